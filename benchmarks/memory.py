@@ -101,7 +101,7 @@ def main() -> None:
         trouble: measure(trouble, field, options.workers, options.steps, options.period, options.scale)
         for trouble in options.troubles
     }
-    answers = rig.total([each.pop("answers") for each in figures.values()])
+    answers = rig.total([figure.pop("answers") for figure in figures.values()])
     rig.report(figures | {"answers": answers}, options.json)
 
 

@@ -132,11 +132,13 @@ def flood(rate: float, seconds: float, rounds: int, seed: int) -> dict[str, Any]
         best = max(rung["analysed"] for rung in rungs)
         played = [[offer(factor * best) for factor in FLOOD_FACTORS] for _ in range(rounds)]
         by_factor = list(zip(*played, strict=True))
-        capacity = max(float(np.mean([each["analysed"] for each in stretches])) for stretches in by_factor)
+        capacity = max(
+            float(np.mean([stretch["analysed"] for stretch in stretches])) for stretches in by_factor
+        )
         figures = {
             f"times_{factor}": {
-                "offered": round(np.mean([each["offered"] for each in stretches])),
-                "analysed": (analysed := [each["analysed"] for each in stretches]),
+                "offered": round(np.mean([stretch["offered"] for stretch in stretches])),
+                "analysed": (analysed := [stretch["analysed"] for stretch in stretches]),
                 "of_capacity": round(float(np.mean(analysed)) / capacity, 2),
             }
             for factor, stretches in zip(FLOOD_FACTORS, by_factor, strict=True)

@@ -204,7 +204,10 @@ def parser(method: str) -> argparse.ArgumentParser:
 def report(figures: dict[str, Any], as_json: bool) -> None:
     """Prints the figures, and fails the command if an answer was wrong."""
     lines = (f"{name}: {_words(value)}" for name, value in figures.items())
-    print(json.dumps(figures, separators=(",", ":")) if as_json else "\n".join(lines), flush=True)
+    print(
+        json.dumps(figures, separators=(",", ":"), default=np.generic.item) if as_json else "\n".join(lines),
+        flush=True,
+    )
     if figures["answers"]["wrong"]:
         sys.exit(1)
 

@@ -53,12 +53,12 @@ def measure(options: argparse.Namespace, for_the_analyst: list[str], directory: 
         counted = []
         for step in (2, options.steps - 1):
             while run.steps_put() < step:
-                assert all(each.pids for each in (*run.simulation, analyst)), "a user's process ended"
+                assert all(program.pids for program in (*run.simulation, analyst)), "a user's process ended"
                 time.sleep(0.1)
             if options.kill and not counted:
                 site.workers[0].kill()
             counted.append(sent_bytes(network, ["ranks"]))
-        assert not any(each.process.wait() for each in (*run.simulation, analyst)), "a user raised"
+        assert not any(program.process.wait() for program in (*run.simulation, analyst)), "a user raised"
     _, record = logs.load([out])
     violations = judge(record, models_of(field), TOLERANT)
     print(*report.figures(record, gap_s=1e9), *report.verdicts(violations), sep="\n")

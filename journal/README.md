@@ -5,6 +5,15 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [earlier-figures.md](earlier-figures.md) | Figures from before 0.7.0 |
+| [figures-of-0.7.md](figures-of-0.7.md) | The figures of 0.7.0 |
+| [last-checks-0.7.0.md](last-checks-0.7.0.md) | What the last checks of 0.7.0 showed |
+| [all-steps.md](all-steps.md) | All steps on one machine of the target |
+| [late-buffers.md](late-buffers.md) | When a promised step gets its buffer |
+| [small-steps.md](small-steps.md) | Small steps from end to end |
+| [a-newcomers-test.md](a-newcomers-test.md) | A newcomer's test of 0.7.0 |
+| [rack-loss.md](rack-loss.md) | A rack loses power, on separate machines |
+| [size-of-the-source.md](size-of-the-source.md) | The size of the source |
 | [adios2-engine.md](adios2-engine.md) | How does a code get in without a change of source? |
 | [allreduce.md](allreduce.md) | What a solver with an allreduce loses |
 | [an-outsiders-test.md](an-outsiders-test.md) | An outsider's test of sizing, diagnosis, recipes and the ADIOS2 engine |

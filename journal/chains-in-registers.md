@@ -85,6 +85,7 @@ These are the final code's ratios on shapes that it was not tuned to, with AVX-5
 ## What stops the rest
 
 - **The skewness and the moment** are two reductions each, which are separate tasks, so they read the field twice. One chain with several endings would halve that.
+- **The interpreter's own bookkeeping** is most of a short chain. With all data in the cache of a busy Zen 5, a sum of cubes still took 6.8 ms for 20 million values, and a weighted sum along rows 10.2. By `perf annotate`, most samples fall on cursors, the places of the eight vectors, prefetches and the dispatch, and few on arithmetic. Only generated machine code would remove that, at the price in Numba's row above.
 - **The gradient** stores its slopes and reads them again, which is three passes. Taking the mean first would be one, but it would no longer add up NumPy's float32 slopes.
 - **The stencil** spends about half of its time inside the piece, where each of seven cursors moves at each row. The rest goes to the rims, where one element costs a cache line, and to Python.
 - **Rows shorter than 32** are still copied row by row. With rows of 10, the chains of a stencil and of a weighted sum gained nothing, and cost 5 to 7 times as much as with long rows.

@@ -284,3 +284,25 @@ Another model read these two changes, and wrote neither.
 |---|---|
 | The recorder in `test_a_replacement_counts_the_steps_that_waited_for_the_recorder` confirms only what it has read (49a9f47b). | The old test was wrong: it confirmed results that it had not read, which lets a store drop them. The 20 s and the exact sum are unchanged, and all three cases pass. The old form first fails at 13365597, which sends small second copies sooner. |
 | Each seed has a test of its own (eb1f11e1). | As strict in `.ci/run`, with the same seeds, patches and assertions. A plain `pytest` now runs only 10 of the main 250 seeds, one or two of each other kind, and none of the campaigns' planted bugs. This change was read, and not run. |
+
+## Since 0.6.0: named scenarios, streams through legs, and the store's speed
+
+A model that wrote none of these changes compared every function and constant of the tests, from `b4ebbfcf` on, by their syntax trees with the local names left out. That sets moves and renamings aside, and leaves these.
+
+| Change | Verdict |
+|---|---|
+| The simulator's scenarios have names, where a seed's range used to select them. | As strict. Every test has its old seeds. One seed of each of seven scenarios played the same kinds of events at the same times before and after. |
+| Tests that had a file of their own have moved, and some constants were renamed. | As strict. The memory limits have their old values. |
+| `test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced` keeps the stand-ins paused until the scheduler has mended the file. | The assertions are the same. It no longer covers a stand-in that wakes first, which may rightly take over from a scheduler that was paused. |
+| Three tests of streams that rejoin after a redistribution are gone, with the rejoining. | Stricter. Four new tests demand a result for every step, and keep the readers that meet in different legs and the run that ends while one is away. |
+| The tests of dicts through redistributions now include their lags, in the simulator too. | Stricter. |
+| `test_a_failed_step_counts_for_a_lag_and_not_for_a_scan` expects a dict's small lag to have no value after a failed step. | It follows a changed rule, and asks less of small lags than 0.6.0 did. The old values are still demanded of a large lag. |
+| The tests of damage and of the receiving thread lower the size from which a thread receives. | As strict, since their payloads would otherwise no longer reach that thread. Those of damage now run with both receivers. |
+
+Another model read the change to the test of an old contact file, and agrees. The scheduler itself must now mend the file, where a stand-in's doing so used to pass.
+`test_strings_hash_alike_in_every_executor` has no fault, and still demands the exact hash on its new cluster. The scenarios and the moves were not compared a second time.
+| `tests.promises.hanging --carry` gives its workers 35 MB more. The reviewer made this change itself. | The least limit for its two dicts rose from 657.1 to 690.8 MB, so the check was refused. It has 695 MB for 660, and is still within 1% of the least. |
+| `test_a_rank_votes_only_with_a_buffer_in_hand` now holds for large steps alone. | It follows a changed design, in which a small step gets its buffer once it is near. A new test demands that a burst of small puts finds its buffers. |
+| `test_reacting.py` and the tests of the arena and of deposits follow changed calls. | The same faults and assertions. |
+| `test_idle_buffers_go_before_any_executor_is_killed` first waits for the threads that fault its buffers in. | As strict. A buffer that a thread still holds is not idle, and the limits and assertions are the same. |
+| The judge of `tests.promises.kept` holds its possible sums in an array. The reviewer made this change itself, and another model read it. | The same sums are allowed. With 295 missed rows, the old judge took almost ten minutes and the new one takes 18 s. Both pass that record. |

@@ -5,6 +5,7 @@
 One machine of the target should analyse all steps with 8 CPU s for each. Shape L should reach 2.8 GB/s for each core, and have its last result in 175 ms.
 A piece is copied out of the socket, hashed, and then read by each analysis. We guessed that fewer and cheaper passes would close most of the gap.
 **None of the three ways that we built gained anything that we could measure.** The gains came from [sending less state](large-state-path.md), from the kernels and from the store's Python.
+[Later work](all-steps.md) found why steps were skipped, and brought the huge pages back.
 
 ## Receiving and hashing in one loop in C
 
@@ -30,7 +31,7 @@ A time average took 215 ms against 214. A backlog, which needs fresh buffers, wo
 
 ## Fusing against isolation
 
-`python -m benchmarks.micro.fusing` runs L's two kernels apart, in one process, and inside the receiving loop. It has no control plane, so these are floors. The goal allows 17 ms for everything.
+`python -m benchmarks.micro.isolation` runs L's two kernels apart, in one process, and inside the receiving loop. It has no control plane, so these are floors. The goal allows 17 ms for everything.
 
 | On a machine of its own | CPU ms for 48 MB: the median and range of nine |
 |---|---|

@@ -33,5 +33,5 @@ Reading a result of 48 MB twenty times over loopback, in three alternating runs 
 | MB/s | 285, 278, 209 | 263, 258, 168 |
 | The scheduler's CPU time meanwhile, ms | 30, 20, 40 | 30, 30, 50 |
 
-The scheduler's time is that of its idle ticks. `tests/promises/short/test_tunnel.py` reads a result through the gateway while the scheduler is paused.
+The scheduler's time is that of its idle ticks. `tests/promises/short/test_networks.py` reads a result through the gateway while the scheduler is paused.
 A large value comes in slices of 512 KiB, one for each round trip, which will bound the rate on a long path. We have not measured one.

@@ -36,7 +36,7 @@ The whole job gains less. In three alternate runs on a quiet Zen 3, L gave 1.37,
 1.47 and 1.37 without. The 0.32 was that machine's first use of its memory. So the gain is about 8%, and the ranges overlap. S gained nothing.
 
 We took them out again. A gain within the noise did not pay for 50 lines that map memory by hand, and whose behaviour on fragmented memory and
-older kernels we had not seen. A [second try](core-budget.md#huge-pages-again) ended the same way.
+older kernels we had not seen. A [second try](core-budget.md#huge-pages-again) ended the same way. The [fifth](all-steps.md#huge-pages-the-fifth-time) stayed.
 
 ## Small pieces in bulk
 

@@ -3,7 +3,7 @@
 ## Problem
 
 One machine has no real network, and cannot hold Halden's 197 GB a step. Runs on hundreds of virtual machines cost too much to repeat at each
-commit. These are the ones that were not repeated. Today's are in [the benchmarks](../benchmarks/README.md#separate-machines).
+commit. These are the ones that were not repeated. Today's are in [the benchmarks](../benchmarks/README.md#separate-machines), and [rack-loss.md](rack-loss.md) has their story.
 
 ## The runs
 
@@ -171,7 +171,38 @@ The copies are needed only if the analyses do not finish soon, and here they wer
 
 ## The same runs after that
 
-These are the runs in the benchmarks: Halden's pieces at 795ec88, its steps at 0cb4598, the three of 1/16 at f9658f8 (two) and 4754af2, and the capped link at 83cfd14.
+Halden is the workload that Tailrace was designed for: 4,096 ranks of 48 MB every 5 s, on 256 workers. **The test network cannot carry that.**
+So it was run once with its pieces and longer steps, and once with its steps and smaller pieces.
+
+In each run one machine's workers were killed about halfway. The job is a derivative's sum, a PCA, an alert and the POD of the whole field.
+Only the memory limit is not a default. The checker judged every result, and every promise that one run can show was kept.
+
+| | Halden, longer steps | Halden, smaller pieces | 1/16 of Halden, three runs |
+|---|---|---|---|
+| Ranks, and their machines | 4,096 on 64 | 4,096 on 64 | 256 on 16 |
+| Workers, and their machines | 256 on 64 | 256 on 64 | 16 on 16 |
+| A piece (MB), and the time between steps (s) | 48, 45 | 4.3, 5 | 48, 16 |
+| Plain sockets: the median machine, and the slowest (s) | Not measured | 4, over 16 (with 6 MB) | 6.8, 12 |
+| Steps, and those skipped | 8, 0 | 60, 0 | 10, 0 in each |
+| `put`: median, worst (ms) | 7.8, 148 | 0.45, 68 | 7.8 to 8.0, 86 |
+| Alert: median, worst (s) | 0.21, 0.56 | 0.19, 3.3 | 0.10 to 0.11, 0.39 |
+| POD: median, worst (s) | 16, 19 | 1.6, 3.5 | 6.6 to 10, 11 |
+| The slowest `close` (s) | 18 | 2.4 | 7.9 to 11 |
+| A worker's limit, and its peak on the fullest machine (GB) | 6.5, 3.0 | 3.5, 0.5 | 6.5, 3.1 |
+| Evictions of living workers | 0 | **8** | 0 |
+| `submit` (s) | 13 | 4.3 | 1.8 to 2.1 |
+
+The virtual machines have four cores, and their links are tunnels through a shared network, whose speed differs by a factor of four or more between machines.
+"Plain sockets" is one step's transfer with no Tailrace, on the same machines just before. Delays count from the step's last `put`.
+At Halden's count 16 ranks share each process, and so make their first buffers in turn, which lengthens `submit`.
+
+The eight evictions were of one machine's four workers, which twice lost touch with several others and were back within 10 s. The cause is not known.
+The scheduler used 2% of a core and 140 MB. With 5 s steps it handled 17 messages a step, and about 1.1 MB for each move or failover.
+
+One more run of 1/16 had a step every 5 s, no kill, and one worker's link capped at half of its need. An alert of a higher priority got all 24 steps,
+in 0.10 s and at worst 0.32 s. The links carried 13 of those steps for the other analyses.
+
+The commits were these: Halden's pieces at 795ec88, its steps at 0cb4598, the three of 1/16 at f9658f8 (two) and 4754af2, and the capped link at 83cfd14.
 An earlier run of 1/16 at 83cfd14, with 15 s steps and a kill, skipped none of 12 either.
 
 At full size the last POD result now came after 17 s, like the others, `close` fell from 71 s to 18 s, and the alert from 1.2 s to 0.21 s. We had estimated 0.3 to 0.5 s.

@@ -88,6 +88,9 @@ A log of four steps would have made a float64 state 3.5 fields, so that type has
 Two things went wrong on the way. Turns by a chunk's number would have given all of a worker's chunks the same turn, since a worker often has every eighth rank.
 And a mean of up to 1 MB in one chunk lies at the coordinator, so its whole log travelled to the piece's worker and back. Such means keep no log.
 
+The first step used to copy the state's initial zeros, which made three real fields that nothing read. That peak also made the executor give freed memory back for good. The zeros now take no memory, as a POD's do.
+With 154 MB on a busy machine, the first step took 3.0 s against 5.9, in one run each, and later steps were as before.
+
 ## What stops the rest
 
 Of the 214 ms, the stores take 141 and the executors 73. The stores still receive 2.5 fields and send 1.5, with a checksum at each end. Any design that keeps the first promise

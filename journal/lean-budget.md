@@ -36,7 +36,7 @@ drop the cover whenever it costs credits: without knowing the past, that rule wo
 ## Figures
 
 `python -m benchmarks.memory`, with 128 ranks of 3 MB on nine workers, and 522 MB each, which is 6.5 GB to scale. The machine was
-busy with other work. [The benchmarks](../benchmarks/README.md#memory) have the other troubles.
+busy with other work. [The benchmarks](earlier-figures.md#memory) have the other troubles.
 
 | A worker is paused | 0.4.0 | Lean |
 |---|---|---|

@@ -103,3 +103,37 @@ Three runs of each, in turn, at 65,536 ranks. The later commit also has other wo
 | Compiling a stencil on 16,384 staggered blocks | 3.5, 3.6, 3.1 | 2.0, 1.3, 1.3 |
 
 A new scheduler's 3.3 s and a status of 0.3 to 0.6 s, which we had listed as misses, were within their goals here even before this pass.
+
+## A third pass
+
+| Change | What we saw before it | After |
+|---|---|---|
+| A lobby's ranks are read again only if that lobby has changed, and the lobbies are merged as sets (`Roll`). | While 65,536 ranks arrived, each tick of 0.1 s took up to 0.2 s on a busy machine. | Not timed by itself. |
+| Pipelines that read the same share their sizes by rank, and a job's reads are unpacked once. | The tenth submit's longest turn took 0.10 to 0.11 s, and the first one's 0.17 to 0.27. | 0.07, and 0.13 |
+
+Among scripted peers, the scheduler's longest turn is now 0.16 and 0.14 s in two runs on a quiet machine.
+That benchmark compiles in the scheduler's process, so a submit finds its reads unpacked already. A real one takes an estimated 0.02 s more.
+
+On real sockets, with all 32 cores busy, the slowest answer still takes 0.15 to 0.61 s. With 4,096 bridges, we once timed the scheduler's turns beside an answer of 0.57 s.
+The longest took 0.09 s, of which 0.02 s were on a core. So we put most of the rest down to waits for a core, but have not shown that at the full size.
+
+### A restart of 16,384 bridges
+
+The first step came after 13.4 and 11.4 s, against a goal of 10. All cores are busy for that time, so only less work helps.
+
+1. A new run placed its ranks afresh, so states moved. Its first job then evened the ranks out in a second epoch, and states moved again. A run of the same size on the same workers now keeps its places.
+   The price is that a restart no longer brings neighbouring ranks back together after a failover.
+2. Each question for an old state made the worker review all of its ranks, and each review searched all partitions for a missing state.
+3. A rank allocated one buffer in each turn of its loop, and reported a vote after each. Tiny buffers now come four at a time, and a rank sends 3 reports in place of 7.
+
+| Seconds until the first step | Ranks, cores | A first start | A restart | The restart's epochs |
+|---|---|---|---|---|
+| Before | 4,096, 8 | 9.9, 6.3, 6.5 | 7.7, 7.6, 7.4 | 2, 2, 2 |
+| With 1 and 2, and a quicker compiler, in turn with the row above | 4,096, 8 | 6.4, 6.9, 7.4 | 6.4, 7.2, 6.3 | 1, 1, 1 |
+| With 1 and 2 | 16,384, 32 | 12.5, 10.3 | 12.5, 10.6 | 3, 2 |
+| With 3, and the rule below | 16,384, 32 | 11.1, 9.0 | 9.0, 8.9 | 1, 1 |
+
+Our first rule held all moves back until the last recipe had come. Any small difference then caused an epoch at the worst moment, which loaded every job and read every state again.
+A restart now moves ranks only if that takes 5% off the busiest worker. The third change shifted the simulator's random numbers, which showed [3482](bugs/3482-joined-steps-take-no-room.md).
+
+The first start has gained nothing that these runs show: it took 9.95 and 9.4 s on an earlier day. In the run of 11.1 s, the virtual machine's cores waited 38 s in all for their host, against 7 s in the other.

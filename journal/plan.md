@@ -47,3 +47,18 @@ So the recorder writes the latest run's layouts to `arrays.json`. It is a file o
 
 The arrays in the directory are those of the last run, and the simulation may have changed since. A job that has queued for days must not end on that guess.
 So the script ends a job for a refusal only if the user has set `PLAN`. It also runs on a login node, where a refusal costs nothing.
+
+## Ten recipes in seconds
+
+With templates, ten recipes for 16,384 ranks still took 63 CPU seconds. We suspected the compiler, which turned out to be a tenth of the samples. Imports were 78%.
+
+| Cause | Change |
+|---|---|
+| Each file had an interpreter of its own, which imported Dask and waited for a new second. | One process forks the runs of all files, and waits at most once. |
+| Each compiling process imported the scheduler again, and they ran in turn. | The fork server imports it, and five run at once. |
+| The digest of the blocks made an object for each, even for a job without state. | It formats the same text from an array, and only where there is a state. |
+| OpenBLAS started a thread for each core in three processes, and those spun. | The command has one thread, as a worker does. |
+
+Side by side on a busy machine, the first three and a quicker compiler took it from 35 to 13 CPU seconds. They were not timed apart.
+A busy machine hid the last cause. On 32 idle cores, it alone took the command from 27 to 6.4 CPU seconds, with the same wall time of 5 to 6 s.
+Ten recipes for 65,536 ranks now take 8.7 s. These figures are for ten recipes of our own, and with cached bytecode, which the profile was without.

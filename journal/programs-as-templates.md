@@ -113,3 +113,28 @@ The main job gained far less than we had reckoned. We expected a third from not 
 Side by side on one core it gained about a tenth. `reads_of` fell from 22% of the samples to 12%, but the process now has three times the page faults, probably because its largest freed block is smaller and the allocator therefore trims sooner.
 The job's document grew from 0.50 to 0.67 MB, although its pages did not: they now compress worse together.
 Fewer pages would save about a seventh, and were rejected on paper, since every worker would then fetch a larger part of a large program.
+
+## A third pass
+
+Ten jobs took 5.9 to 7.5 s, against a goal of 5. Staggered blocks took 3.6 times as long as aligned ones for a stencil, and 4.6 times for a profile, against a goal of 3.
+These are CPU seconds for 65,536 ranks on a busy machine, where equal runs differ by a third. So they show only large gains.
+
+| Change | Job | Before | After |
+|---|---|---|---|
+| A template is divided among all pages at once. Numbers are sorted with their rows in the low bits, and not by `argsort`. | Main | 0.5 to 0.9 | No visible gain |
+| Reads that lie inside another of the same rank never enter the contract's table. Pages sort only the values that leave a partition. | Main, with the row above | 0.55 to 0.97 | 0.42 to 0.65 |
+| | Aligned stencil | 1.2 | 0.5 |
+| A reduction of staggered blocks to at most 64 KiB takes one tree, so that no block is cut ([3481](bugs/3481-a-mean-for-each-staggered-block.md)). | Profile, staggered over aligned | 5.1 | 2.0 |
+| The extents of staggered blocks stay in an array (`RangeRows`). | Stencil, staggered over aligned | 4.2 | 3.6 |
+| Near blocks are searched for 2,048 regions at a time, whose pairs stay in the cache. | The same | 3.6 | 2.1 |
+
+On a quiet machine, ten jobs now take 5.01 and 4.73 s, and the two factors are 2.5 to 2.6 and 1.6. The main job's profile is as flat as before.
+
+- **A gain made a goal harder.** Dropping covered reads helped aligned stencils most, so their factor first rose from 3.9 to over 4.
+- **The batches first gained nothing,** because each still looked up the cells of all regions. Only a second profile showed that.
+- **Finding a region's task with NumPy made 3,000 probed points 70% slower.** With a bucket for each region (`TasksByRegion`), they are still about a fifth slower than with the old dict.
+- The last two tables of reads that were opened are remembered. That saves the benchmark's equal jobs about 2%, which jobs with different reads would not gain.
+- A mean whose result is over 64 KiB, and cuts the blocks along two axes, still takes about six times as long on 4,096 staggered blocks, and six times the tasks.
+- A short list of indices, as in `x[..., [1, 5, 6]]`, is still joined rank by rank, which takes 3.7 s.
+
+We also ran 733 tests of the language with every decomposition declared staggered. Only two failed, both on a stencil's scratch, which is known to be larger there.

@@ -46,3 +46,19 @@ Its rank now ends that turn amid the handshake, as a slow link would, and the te
 The test in which an operator gives up silent ranks failed in one whole run of three, and in one of eight runs alone.
 If the test was slow to stop the woken ranks, they caught up past the end of the aborted run, and the judge wanted results for those steps too.
 A pause of 0.3 s there made it fail each time. The judge is now told that the run was given up, and the test itself demands a result for every step that the run had reached.
+
+## Where the suite's time went
+
+`PYTHONDONTWRITEBYTECODE` was set where the suite ran, and uv compiles nothing when it installs. So every process of every test compiled NumPy, Dask and our source anew.
+`conftest.py` now drops that variable. Three tests on real processes went from 50 CPU seconds to 29, in one run of each. The tests of an analyst's own modules
+then meet cached bytecode, as most users do, and they passed.
+
+The simulator has no such waste. In a profile of five seeds, the invariants took a third of the time, and the rest was spread thin. A slow seed is just long: 53 has 160,000 events.
+
+Every sixth file of a plain `pytest` took 1,610 s in all, at loads of 100 to 190 on 32 cores. That suggests 11 to 14 minutes for the whole on 14 processes, so it now uses up to 18.
+On two cores that others used too, the 73 tests that we thought most likely to need more all passed.
+
+## Naming the simulator's scenarios
+
+A seed's range used to select its kinds of trouble. To show that names changed no story, we took a digest of the time, the receiver and the message of every event, before and after.
+All 437 seeds that the tests list gave the same digests, over 7.0 million events. They ran without the patches that some tests add.

@@ -3,7 +3,7 @@
 ## Problem
 
 A result is gathered on one worker, pickled, and limited to 64 MiB. So a step of 48 MiB took 350 to 1,200 ms to reach an analyst, and one of 128 MiB was refused.
-The aim was the time of ADIOS2's SST, 68 to 83 ms, with the promises of a job. **The promises hold. The time is missed, at [98 to 144 ms](#figures).**
+The aim was the time of ADIOS2's SST, 68 to 83 ms, with the promises of a job. **The promises hold, and [side by side](#beside-sst) a stream is quicker than SST.**
 
 ## Where does a step wait for its reader?
 
@@ -115,7 +115,20 @@ With `--alerts 15`, another job checks a small array every 20 ms, 180 times in a
 One rough trial was dropped. It answered with a whole shard, and encrypted each MiB only while at most three were unconfirmed.
 In two runs on a loaded machine, the reader was done by the commit, but that came later: the delay was 104 and 106 ms, against 93 and 103. The alert's 99th percentile rose from 35 to 53 ms.
 
-## What would close the gap
+## Beside SST
+
+We had called the goal missed, by setting the figures above against those of SST on another machine. Then the two ran in turn on one idle 32-core AMD EPYC virtual machine without AVX-512, on the same 24 cores, at `acb887db`.
+These are the medians in ms of three runs of 30 steps, with no step missed.
+
+| Step | Period | Stream | SST |
+|---|---|---|---|
+| 48 MiB | 0.3 s | 80, 79, 81 | 123, 112, 95 |
+| 128 MiB | 0.4 s | 201, 157, 156 | 308, 296, 294 |
+
+SST is that of ADIOS2 2.12.1, with the WAN transport, one writer and one reader, as in the figure that set the goal. The stream has two ranks and two workers, and eight untimed steps first.
+Its runs took about four times as much CPU time in all, start-up included, since it also keeps a second copy and encrypts.
+
+## What would make it quicker
 
 The reader's one thread is now the limit. In a profile, a step cost it about 17 ms in the kernel, 18 in Python and 10 in the cipher.
 A loop for each worker, in threads, could bring the delay down to that of the commit. It was not tried.

@@ -16,7 +16,7 @@ One sender and one receiver over loopback, on a quiet EPYC. CPU time in ms for 4
 | `vmsplice` | 18.9, 20.3 | 11.4, 13.3 | 6.0, 9.8 | 7.0, 10.1 |
 
 We set out to test zero-copy sends, and found that the congestion control mattered as much. These machines default to BBR,
-which paces a burst with timers. Every socket now asks for Reno, which any user may.
+which paces a burst with timers. Every socket now asks for Reno, which any user may. It has to ask [before it connects](small-steps.md#the-links-were-still-paced).
 
 Zero-copy seemed to save only another 4 to 7 ms of a 5 s step, and we left it. The kernel would read a rank's buffer after the call has
 returned, so a paused worker could wake up to a piece that had been overwritten.

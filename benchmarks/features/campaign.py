@@ -31,7 +31,10 @@ def simulate(address, field, ranks, steps, results):
     for step in steps:
         assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
         seconds["ready"].append(time.monotonic() - began)
-        checkpoint, pieces = (step + 1) % CHECKPOINT_EVERY == 0, [field.piece(step, each) for each in places]
+        checkpoint, pieces = (
+            (step + 1) % CHECKPOINT_EVERY == 0,
+            [field.piece(step, place) for place in places],
+        )
         put_at = time.monotonic()
         for bridge, piece in zip(bridges, pieces, strict=True):
             before = time.perf_counter()
@@ -70,7 +73,7 @@ def main():
             job.save(folder)
             save_s = time.monotonic() - began
             scheduler_bytes = psutil.Process(cluster.scheduler.pids[0]).memory_info().rss
-        sizes = [[file.stat().st_size for file in each.iterdir()] for each in Path(folder).glob("step-*")]
+        sizes = [[file.stat().st_size for file in path.iterdir()] for path in Path(folder).glob("step-*")]
         with tailrace.LocalCluster(workers=6) as cluster, tailrace.Client(cluster.address) as client:
             results = client.submit(analyses, "campaign", resume=folder).results("pod")
             last, from_files = simulate(cluster.address, field, 18, steps[-CHECKPOINT_EVERY:], results)

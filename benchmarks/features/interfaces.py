@@ -50,11 +50,11 @@ def get(url, cluster):
 def reload(url, cluster):
     """The plots of every panel, as a page with all of them in sight would ask for them."""
     panels = json.loads(get(f"{url}state", cluster))["panels"]
-    return [json.loads(get(f"{url}sheet?panel={each['key']}", cluster)) for each in panels]
+    return [json.loads(get(f"{url}sheet?panel={panel['key']}", cluster)) for panel in panels]
 
 
 def await_panels(url, cluster, count, step):
-    while [each["step"] for each in json.loads(get(f"{url}state", cluster))["panels"]] != [step] * count:
+    while [panel["step"] for panel in json.loads(get(f"{url}state", cluster))["panels"]] != [step] * count:
         time.sleep(0.03)
 
 
@@ -67,7 +67,7 @@ def play(cluster, client, data, ranks, jobs):
             block = tailrace.Block(data.shape[1:], (rank * part.shape[1], 0), part.shape[1:], data.dtype)
             bridge = tailrace.Bridge(cluster.address, rank=rank, size=ranks, arrays={"x": block})
             bridges.append(stack.enter_context(bridge))
-        submitted = [client.submit(each, name=name) for name, each in jobs(client.array("x")).items()]
+        submitted = [client.submit(analyses, name=name) for name, analyses in jobs(client.array("x")).items()]
         for step in range(len(data)):
             assert all(bridge.wait_for_analysis(60) for bridge in bridges)
             for bridge, part in zip(bridges, parts, strict=True):
@@ -102,7 +102,9 @@ def results(timed, steps, side, blown_up=False):
         assert timed("watch", lambda: output("watch", cluster.address, "job")).count(b" ok ") == steps
         if blown_up:
             return
-        assert_array_equal(timed("job.results", lambda: [each.value for each in job.results("it")]), expected)
+        assert_array_equal(
+            timed("job.results", lambda: [result.value for result in job.results("it")]), expected
+        )
         assert_array_equal(list(timed("to_pandas", lambda: job.results("it").to_pandas()).value), expected)
         assert_array_equal(timed("to_xarray", lambda: job.results("it").to_xarray()).value, expected)
 

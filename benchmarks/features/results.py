@@ -47,7 +47,7 @@ def play(bridge, steps, period_s):
 def follow(job, analysis):
     """A thread that reads the analysis, and the list that it fills with the time of each put and result."""
     times = []
-    arrivals = ((each.time, time.monotonic()) for each in job.results(analysis) if each.status == "ok")
+    arrivals = ((result.time, time.monotonic()) for result in job.results(analysis) if result.status == "ok")
     thread = threading.Thread(target=times.extend, args=(arrivals,), daemon=True)
     thread.start()
     return thread, times
@@ -87,7 +87,7 @@ def readers(count, rounds):
         x = client.array("x")
         alert = client.submit({"alert": tailrace.alert(x, above=2)})
         total = x[::LARGE_EVERY].sum(axis=1)
-        large = total.map(dask.delayed(lambda each: np.full(LARGE_BYTES // 8, each)))
+        large = total.map(dask.delayed(lambda value: np.full(LARGE_BYTES // 8, value)))
         client.submit({"large": large}, name="large")
         processes = [
             spawn.Process(target=read_large, args=(cluster.address, ready, arrivals))
@@ -99,8 +99,8 @@ def readers(count, rounds):
         thread, times = follow(alert, "alert")
         play(bridge, rounds * LARGE_EVERY, PERIOD_S)
         bridge.close()
-        for each in (thread, *processes):
-            each.join()
+        for runner in (thread, *processes):
+            runner.join()
         delays_s = [np.diff(arrivals.get())[0] for _ in iter(arrivals.empty, True)]
         late_ms = 1000 * np.diff(times).ravel()
         print(
@@ -124,9 +124,11 @@ def day(steps, analyses=30):
         for _ in range(steps):
             bridge.put({"x": np.ones(64)}, time.monotonic(), wait=False).wait(60)
             time.sleep(0.004)
-        grown_mb = [(each.memory_info().rss - rss) // 10**6 for each, rss in zip(stores, before, strict=True)]
+        grown_mb = [
+            (store.memory_info().rss - rss) // 10**6 for store, rss in zip(stores, before, strict=True)
+        ]
         print(f"After {steps} steps the stores have grown by {grown_mb} MB.", flush=True)
-        live = (each for each in job.results("0", start=-1) if each.status == "ok")
+        live = (result for result in job.results("0", start=-1) if result.status == "ok")
         times = []
         thread = threading.Thread(target=times.extend, args=((time.monotonic() for _ in live),))
         thread.start()
@@ -138,8 +140,8 @@ def day(steps, analyses=30):
         began, ok = time.monotonic(), 0
         for analysis in job.analyses:
             results = list(job.results(analysis))
-            assert [each.step for each in results] == list(range(steps + 200))
-            ok += sum(each.value == 1 for each in results)
+            assert [result.step for result in results] == list(range(steps + 200))
+            ok += sum(result.value == 1 for result in results)
         print(
             f"Read every step of {analyses} analyses, {ok} of them ok, in {time.monotonic() - began:.1f} s."
         )

@@ -1,7 +1,12 @@
-"""The figures of one run: its start, a window of steps without faults, and the recovery from each fault."""
+"""The figures of one run: its start, a window of steps without faults, and the recovery from each fault.
+
+The checker then judges every result, and a broken promise exits with 1.
+"""
 
 import argparse
 import json
+import math
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,11 +16,19 @@ import numpy as np
 from benchmarks.machines import notes
 from benchmarks.rig import milliseconds
 from tests.checker import logs, report
-from tests.checker.records import Record
+from tests.checker.field import COLUMNS, Field
+from tests.checker.judge import USED, Violation, judge
+from tests.checker.models import models_of
+from tests.checker.records import Excuses, Record
 
 FAULTS_HELP = "a JSON list of [kind, Unix time of the fault, Unix time of its undoing], in order"
 EARLY_S = 0.5
 """A fault may strike this long before its recorded time."""
+ALERT_GOAL_S = 1.0
+PACKED_GROUP = 256
+"""A packed field has two bytes for each value, and a scale of eight bytes for each group of this many."""
+SUMMARY_BYTES = 40
+"""What a rank sends for an alert, if no analysis reads the plain elements."""
 
 
 def step_times(record: Record) -> tuple[np.ndarray, np.ndarray]:
@@ -53,6 +66,33 @@ def window(record: Record, steps: range, last_put_at: np.ndarray) -> Iterator[st
     yield f"stall, ms: {milliseconds(np.array([put.stall_s for put in puts]))}"
     for name, delays in delays_s(record, steps, last_put_at).items():
         yield f"last put to {name}, ms: {milliseconds(delays)}"
+
+
+def throughput(field: Field, record: Record, steps: range, began_at: float) -> Iterator[str]:
+    """Counts the field's own bytes, packed or not, from the first put to an analysis' last result."""
+    step_bytes = sum(map(field.nbytes, range(field.size)))
+    for name, reading in sorted(report.live(record).items()):
+        used_at = [got.at for got in reading.results if got.status in USED and got.step in steps]
+        if used_at:
+            rate = len(used_at) * step_bytes / (max(used_at) - began_at) / 1e6
+            yield f"{name} analysed {len(used_at)} of {len(steps)} steps, at {rate:.0f} MB/s"
+
+
+def late_alerts(record: Record, steps: range, last_put_at: np.ndarray) -> Iterator[str]:
+    """A step without a computed alert is a miss, as a late one is."""
+    if reading := report.live(record).get("alert"):
+        came_at = {got.step: got.at for got in reading.results if got.status == "ok"}
+        delays = {step: came_at.get(step, np.inf) - last_put_at[step] for step in steps}
+        late = [f"{step} ({delay_s:.2f} s)" for step, delay_s in delays.items() if delay_s > ALERT_GOAL_S]
+        yield f"the alert missed its second on {len(late)} of {len(steps)} steps: {', '.join(late)}"
+
+
+def violations_of(field: Field, record: Record, is_packed: bool, excuses: Excuses) -> list[Violation]:
+    """Packing's errors lie within the models' tolerance for float32, so only the contracted bytes differ."""
+    for log in record.ranks if is_packed else ():
+        values = int(field.rows[log.rank]) * COLUMNS
+        log.contracted_bytes = 2 * values + 8 * math.ceil(values / PACKED_GROUP) + SUMMARY_BYTES
+    return judge(record, models_of(field), excuses)
 
 
 def traffic(directories: list[Path], began_at: float, ended_at: float, period_s: float) -> Iterator[str]:
@@ -116,6 +156,7 @@ def recoveries(
         yield "{} at step {}: gap {:.2f} s, on return {:.2f} s, worst delay {:.2f} s, {} skipped".format(
             kind, steps.start, *row
         )
+        yield from late_alerts(record, steps, last_put_at)
     yield "| Fault | Times | Median gap (s) | Worst gap (s) | Worst gap on return (s) | Most steps skipped |"
     yield "|---|---|---|---|---|---|"
     for kind, rows in sorted(kinds.items()):
@@ -129,9 +170,11 @@ def main() -> None:
     parser.add_argument("directories", type=Path, nargs="+")
     parser.add_argument("--steps", type=int, nargs=2, metavar=("START", "STOP"), help="by default, all")
     parser.add_argument("--faults", type=Path, help=FAULTS_HELP)
+    parser.add_argument("--packed", action="store_true", help="the analyst had this option, and an alert")
+    parser.add_argument("--allow-queueing", action="store_true", help="waiting for a core is no overrun")
     options = parser.parse_args()
     directories = options.directories
-    _, record = logs.load(directories)
+    field, record = logs.load(directories)
     first_put_at, last_put_at = step_times(record)
     steps = range(*options.steps or [len(first_put_at)])
     span = first_put_at[steps.start], first_put_at[steps[-1]]
@@ -139,13 +182,17 @@ def main() -> None:
         *start(directories, first_put_at[0]),
         f"steps {steps.start} to {steps[-1]}:",
         *window(record, steps, last_put_at),
+        *throughput(field, record, steps, span[0]),
+        *late_alerts(record, steps, last_put_at),
         *traffic(directories, *span, np.median(np.diff(first_put_at))),
         *use(directories, *span),
         *computing(directories, *span),
     ]
     if options.faults:
         lines += recoveries(record, json.loads(options.faults.read_text()), first_put_at, last_put_at)
-    print(*lines, sep="\n")
+    violations = violations_of(field, record, options.packed, Excuses(queueing=options.allow_queueing))
+    print(*lines, "the whole run:", *report.figures(record, np.inf), *report.verdicts(violations), sep="\n")
+    sys.exit(bool(violations))
 
 
 if __name__ == "__main__":

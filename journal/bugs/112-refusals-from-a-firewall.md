@@ -22,7 +22,7 @@ A firewall that resets the links between the ranks and most of the cluster still
 
 ## Test
 
-`tests/unit/net/test_refusals.py` uses a real firewall, with IPv4 and IPv6. `tests/simulated/recovery/test_evidence.py` has the firewall that resets, and the three ways in which real deaths are then believed. `test_stand_ins.py` has the firewall between two halves. The case passes.
+`tests/unit/net/test_links.py` uses a real firewall, with IPv4 and IPv6. `tests/simulated/recovery/test_evidence.py` has the firewall that resets, and the three ways in which real deaths are then believed. `test_stand_ins.py` has the firewall between two halves. The case passes.
 
 One test had to change. `test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_dead` demanded that two refusals among three machines be believed with nobody else in reach. It now has a rank connected, and asserts the same.
 

@@ -21,7 +21,7 @@ The case skipped no step in three runs of three, and that of 1103 peaked at 343 
 
 ## Test
 
-`test_jobs_that_begin_late_skip_no_step_while_the_solver_holds_the_gil` in `tests/cluster/bridge/test_late_statics.py` failed each time without the fix.
+`test_jobs_that_begin_late_skip_no_step_while_the_solver_holds_the_gil` in `tests/cluster/bridge/test_hosts.py` failed each time without the fix.
 
 ## Cost
 

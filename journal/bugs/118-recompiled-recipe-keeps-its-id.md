@@ -16,7 +16,7 @@ The id is a digest of the recipe's id, the epoch and the revision, which no othe
 
 ## Test
 
-`tests/simulated/jobs/test_recompiling.py`. Both cases pass, the first in three runs that did compile twice.
+`tests/simulated/jobs/test_late_recipes.py`. Both cases pass, the first in three runs that did compile twice.
 
 ## Cost
 

@@ -17,7 +17,7 @@ It looks between runs too, since [1050](1050-small-machine-gets-waiting-states.m
 
 ## Test
 
-`test_copies_that_a_large_job_brought_together_move_apart_once_it_has_ended_with_its_run` in `tests/simulated/placement/test_between_runs.py`.
+`test_copies_that_a_large_job_brought_together_move_apart_once_it_has_ended_with_its_run` in `tests/simulated/placement/test_machines.py`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The flag is gone. The gate looks whether the scan's first slot has a value, so a
 
 ## Test
 
-`test_a_resumed_scan_needs_nothing_of_its_initial_function` in `tests/cluster/campaign/test_initial_state.py`.
+`test_a_resumed_scan_needs_nothing_of_its_initial_function` in `tests/cluster/campaign/test_saved_states.py`.
 
 ## Cost
 

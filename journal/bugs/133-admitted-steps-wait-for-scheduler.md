@@ -21,7 +21,7 @@ A save that comes just after the takeover now names the state that the analysis 
 
 ## Test
 
-`tests/simulated/recovery/test_without_scheduler.py`, for a crash and a pause. It also bounds the versions of the state.
+`tests/simulated/recovery/test_takeover.py`, for a crash and a pause. It also bounds the versions of the state.
 
 ## Cost
 

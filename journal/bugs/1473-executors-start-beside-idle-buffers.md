@@ -20,7 +20,7 @@ The same tester saw campaigns on 400 and 450 MB peak 1 to 4% over, with stores t
 
 ## Test
 
-`test_a_worker_stays_within_its_limit_as_many_analyses_follow_a_long_lag` in `tests/cluster/worker/test_idle_buffers.py`, which had peaked at 1,105 MB in three runs of five,
+`test_a_worker_stays_within_its_limit_as_many_analyses_follow_a_long_lag` in `tests/cluster/worker/test_executors.py`, which had peaked at 1,105 MB in three runs of five,
 and `test_trimming_keeps_one_step_of_the_sizes_that_were_used_last` in `tests/unit/worker/test_arena.py`.
 
 ## Cost

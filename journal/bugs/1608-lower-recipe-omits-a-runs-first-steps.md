@@ -21,7 +21,7 @@ A recipe now gets [offers of its own](../offers.md) for the steps that the alert
 
 ## Test
 
-`tests/simulated/jobs/test_late_recipes.py`, also with the loss of a worker or the scheduler. `tests/cluster/campaign/test_two_priorities.py` has the case on real processes. It first put as soon as the job was listed, and on a starved core that came before the rank had its contract in five of six runs. It now waits until the job is `running`, and passed twelve of twelve.
+`tests/simulated/jobs/test_late_recipes.py`, also with the loss of a worker or the scheduler. `tests/cluster/campaign/test_starting.py` has the case on real processes. It first put as soon as the job was listed, and on a starved core that came before the rank had its contract in five of six runs. It now waits until the job is `running`, and passed twelve of twelve.
 
 ## Cost
 

@@ -19,7 +19,7 @@ States of 0.5.0 have no keys, and go by position.
 
 ## Test
 
-`test_the_items_of_a_state_go_on_by_their_keys_in_any_order` in `tests/unit/campaign/test_earlier_lags.py`, and `tests/cluster/worker/test_hash_seed.py`.
+`test_the_items_of_a_state_go_on_by_their_keys_in_any_order` in `tests/unit/campaign/test_earlier_lags.py`, and `tests/cluster/worker/test_ordinary_process.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ In a job that replaces a running one, an analysis without an earlier state says 
 
 ## Test
 
-`tests/cluster/campaign/test_added_analysis.py`.
+`tests/cluster/campaign/test_adopting.py`.
 
 ## Cost
 

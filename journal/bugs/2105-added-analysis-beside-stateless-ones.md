@@ -16,4 +16,4 @@ Any started job of that name counts.
 
 ## Test
 
-The second case in `tests/cluster/campaign/test_added_analysis.py` fails without the fix.
+The second case in `tests/cluster/campaign/test_adopting.py` fails without the fix.

@@ -16,4 +16,4 @@ The function has another value in its variable than 0.5.0 gave it, and only the 
 
 ## Test
 
-The analysis `subfolder_memo` in `tests/cluster/campaign/test_upgrades.py`.
+The analysis `subfolder_memo` in `tests/cluster/campaign/test_recognition.py`.

@@ -16,4 +16,4 @@ A row's definition is now known again as a state's is ([the one rule](../observe
 
 ## Test
 
-`tests/cluster/campaign/test_upgrades.py`, on recordings of 0.5.0 and 0.6.0.
+`tests/cluster/campaign/test_recognition.py`, on recordings of 0.5.0 and 0.6.0.

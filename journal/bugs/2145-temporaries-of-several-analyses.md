@@ -22,4 +22,4 @@ None was tried. Dividing the cap among the executors would fail analyses that wo
 
 ## Test
 
-`tests/cluster/worker/test_temporary_values.py` is expected to fail. Its mark is not strict, since the peaks must meet.
+`tests/cluster/worker/test_executors.py` is expected to fail. Its mark is not strict, since the peaks must meet.

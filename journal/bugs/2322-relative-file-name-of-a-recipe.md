@@ -16,4 +16,4 @@ It is absolute. To know a state of 0.5.0 or 0.6.0 again, the file is run once mo
 
 ## Test
 
-`test_a_recipe_finds_its_own_folder_wherever_the_workers_began` in `tests/cluster/campaign/test_recognition.py`, and `file_beside` in `tests/cluster/campaign/test_upgrades.py`.
+`test_a_recipe_finds_its_own_folder_wherever_the_workers_began` in `tests/cluster/campaign/test_recognition.py`, and `file_beside` in `tests/cluster/campaign/test_recognition.py`.

@@ -23,7 +23,7 @@ A recipe's later jobs may overdraw, since it keeps its reservation through losse
 ## Test
 
 `test_more_memory_does_not_get_a_recipe_refused` in `tests/cluster/cli/test_plan.py` has the case. The test after it takes such a recipe through two runs on real processes.
-`tests/unit/scheduler/test_checkpoint_room.py` has the number of checkpoints in a first run and a second.
+`tests/unit/scheduler/test_sizing.py` has the number of checkpoints in a first run and a second.
 
 ## What did not work
 

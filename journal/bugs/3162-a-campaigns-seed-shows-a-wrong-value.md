@@ -1,13 +1,28 @@
-# 3162: A seed of the campaigns shows a wrong value
+# 3162: A recipe that joins a run may leave out steps without saying so
 
-State: open. Harm: wrong. Found by the simulator.
+State: fixed. Harm: wrong. Found by the simulator.
 
-At `4679df27`, `test_every_surviving_step_counts_once[7053]` in `tests/simulated/jobs/test_campaigns.py` fails. The analysis `sliced` gives `ok` at step 50, with no reason, and with another value than the model expects.
-Its job says that it goes on from its state after step 30. The seed passes on the commit before.
+## How it showed
 
-That commit changes when the states that a save holds are freed, and it has been reverted ([3224](3224-frequent-saves-never-free-their-states.md)).
+With the fix of [3224](3224-frequent-saves-never-free-their-states.md), seed 7053 of the campaigns gave `ok` at step 50, with no reason and `since` 0. The value lacked steps 32 to 49.
+That fix had only moved the seed's timing. It was taken back until this was known.
 
-The value is that of the state after step 30 plus step 50. At step 50 a replacement had widened the slice from 7 to 12 elements. It went on from that earlier state, and so left out steps 32 to 49.
-An edit may do that, but its first result must say so. This one had no reason, and `since` was 0.
+## Cause
 
-Why the remark is missing is not known. The reverted commit may only have moved the seed's timing, so the fault is probably still there.
+A replacement had widened a slice, so the running job's state did not serve it. It took the earlier run's state instead, which was good up to step 36.
+Whether a state lacks steps was judged when the job was made, against an estimate of its first step. The estimate was 36. A worker then crashed, and the job began at 50.
+
+Any recipe that joins a running simulation from a stored state could meet this, most easily with a stride: it needs only one of its steps to pass while it loads.
+
+## Fix
+
+Whether a state lacks steps is judged at the pipeline's true first step. One that joins a run awaits that step (`FIRST_STEP`), as one that takes over from a running job always did.
+The workers still read the state before the job starts.
+
+Judging it in the coordinator would have needed no wait. But lags and windows are restored before that, and must not reach over a gap.
+
+The wait for a job of the run before now uses the true first step too. It had asserted that the recipe came before the run's first put.
+
+## Test
+
+`test_a_replacement_says_which_steps_its_origin_lacks_where_it_really_begins` in `tests/simulated/jobs/test_campaigns.py`.

@@ -17,7 +17,7 @@ The scheduler gathers readers by leg and name, and refuses those whose leg is ov
 
 ## Test
 
-The two tests with `rejoin` in their names in `tests/cluster/bridge/test_redistribute.py`.
+The tests with `reader` in their names in `tests/cluster/bridge/test_redistribute.py`. Since [3422](3422-a-streams-state-starts-afresh.md), readers submit only a stream's first job.
 
 ## Cost
 

@@ -17,6 +17,8 @@ A priority that lacks a step of an open invitation is promised nothing beyond th
 
 From the code, it can still happen if a third job gets such a promise meanwhile: one that keeps up, and does not ask for that step because of its stride. Nobody has seen that.
 Holding such a job back too would let a lower priority's overload cost it steps.
+Letting the new job keep its invited steps would owe it the third job's step as well. If that offer were late or had no room, equals would get different verdicts.
+Each breaks a guarantee, while the present fault does not: the step was offered to an analysis, which is all that guarantee 3 says. So it stays.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 3262: A state goes on whose steps use only the size or date of a file
 
-State: partly fixed. Harm: wrong. Found by [the outside tester](../an-outsiders-test.md).
+State: fixed. Harm: wrong. Found by [the outside tester](../an-outsiders-test.md).
 
 ## How it showed
 
@@ -21,7 +21,13 @@ A size or a date counts once the analyst's own code has used that field of a `st
 
 A search by `pkgutil` counts as a `glob` for modules, and `os.getcwdb` as `os.getcwd` does.
 
-Three uses are still not seen: a size or date that an installed package or compiled code takes, a symbolic link's own date, and a result that is unpacked, sliced or compared whole. Small installed packages do count for environment variables, but are left out here, since many of them take dates only for their caches.
+At first that left out installed packages and compiled code, since they take dates for their caches: xarray, for one, puts a file's date into Dask's token. But they then open the file, whose contents count anyway. So their use of a size or a date counts for a file that is never opened, and for no other. Nothing shows which fields machine code takes, so a `stat` by the analyst's own library, or by a Fortran runtime, counts as the size and the date. Unpacking a `stat` counts as all of its fields.
+
+The price is a state that starts afresh, with a reason that names the file, where such code only asked whether a file is there, and the file has been written again. fsspec does that for each entry that it lists. I tried leaving out the entries of listed folders for large packages, but fsspec is as small as an analyst's own package, so that rule gained nothing and went.
+
+A symbolic link's own date is not observed, and the manual says so.
+
+Two silent answers from the same test went with this fix. A module that a function asks for only by `import_module("name")` or `find_spec("name")` now travels as if a statement imported it. If the name is worked out, workers look in the folder of the function's file. And `evaluate` refuses packed integers and fill values that h5py or Zarr hand over undecoded.
 
 ## What was considered
 

@@ -17,7 +17,7 @@ Executors leave 64 descriptors to the store, which needs them in a failover.
 
 ## Test
 
-`tests/unit/net/test_shell.py`, and `test_a_job_that_needs_more_files_than_a_worker_has_is_refused_and_leaves_none_open` in `tests/cluster/worker/test_ordinary_process.py`. The case passes, with no EMFILE in the log.
+`tests/unit/net/test_links.py`, and `test_a_job_that_needs_more_files_than_a_worker_has_is_refused_and_leaves_none_open` in `tests/cluster/worker/test_ordinary_process.py`. The case passes, with no EMFILE in the log.
 
 ## Cost
 

@@ -20,6 +20,8 @@ A cut with over 500 reads is worked out in a thread of its own, while the rank g
 
 What remains: with thousands of probes, steps are also skipped for about half a second before the rank begins that work. The likely cause is the scheduler or the workers taking the job in, which was not profiled.
 
+## Test
+
 The test of 502. In the case the alert now skips none of 87 steps.
 
 `test_a_rank_goes_on_voting_while_another_thread_works_out_thousands_of_probes` in `tests/unit/bridge/test_rank.py` shows the votes.

@@ -16,7 +16,7 @@ The run state has, for each name, the step of the latest value that an analysis 
 
 ## Test
 
-`tests/unit/scheduler/test_steering_order.py`.
+`tests/unit/scheduler/test_scheduler.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ State: fixed. Harm: stops. Found by the operator's tester.
 
 ## Test
 
-`test_watch_follows_a_replacement_at_once_though_the_old_job_hangs` in `tests/cluster/client/test_runs_and_outages.py`, for a dict and a recipe, and `tests/unit/client/test_on_alert.py`.
+`test_watch_follows_a_replacement_at_once_though_the_old_job_hangs` in `tests/cluster/client/test_runs_and_outages.py`, for a dict and a recipe, and `tests/cluster/cli/test_submit.py`.
 
 ## Cost
 

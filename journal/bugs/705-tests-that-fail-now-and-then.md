@@ -41,7 +41,10 @@ They probably waited for the GIL, whose holder had no core. Excusing that would 
 
 ## Since ranks join through workers
 
-`test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced` failed twice in about 30 runs, at a load average near 60 on 32 cores. Neither traceback was kept, so the cause is not known.
+`test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced` failed twice in about 30 runs, at a load average near 60 on 32 cores. Neither traceback was kept, and 18 runs on a crowded core all passed.
+Sleeps at each point of the test then showed a race in it. It woke the scheduler and its stand-ins together. If the stand-ins get a second's start, one takes over, and the file ends up with the
+same scheduler's address but is no longer the same. The stand-ins now stay paused until the scheduler has mended the file. That this caused the two failures is likely, but not proved.
+
 `test_64_ranks_on_4_workers_get_200_steps_right` failed once at that load, on a first `put` of 0.39 s. Its bridges share processes, as in [2584](2584-put-overruns-among-many-bridges.md).
 
 ## Many seeds in one test
@@ -49,10 +52,14 @@ They probably waited for the GIL, whose holder had no core. Excusing that would 
 A batch of 25 of the simulator's seeds took 33 to 95 s in the quickest run of the suite, and one reached pytest's 300 s at a load of over 100. Each seed now has a test of its own.
 All but the first few of each range are marked `slow`, so CI runs the same seeds as before, and a plain `pytest` far fewer.
 
-Two kinds of test still run several seeds. `test_blobs.py` bounds a ratio over ten seeds together. A search for a planted bug stops at the first seed that shows it,
+Two kinds of test still run several seeds. The test of kept blobs bounds a ratio over ten seeds together. A search for a planted bug stops at the first seed that shows it,
 and any change of the code may move that seed. The longest took 60 s when it was last run and 163 s before, and it too has once reached the timeout. That can happen again.
+Before 0.7.0, each of the twelve searches ended within eight seeds, and the longest two took 33 CPU seconds, so none was changed.
 
 ## A step that stays pending in a new cluster
 
 `test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_noted` failed once in a full run, and once in six runs beside it. In the second, the first put after the cluster's replacement ended as `pending` within seconds.
-Forty more runs with tracing all passed. We guessed that `wait_for_analysis` had believed the dead cluster's admission, but in each traced run the rank had already joined the new one. The cause is not known, and nothing was changed.
+Forty more runs with tracing all passed. We guessed that `wait_for_analysis` had believed the dead cluster's admission, but in each traced run the rank had already joined the new one. A script later showed that the guess was right, and [3461](3461-ready-for-a-lost-cluster.md) has the fix.
+
+For 0.7.0, the default tests ran once in 16 parts side by side, each on two cores. Two failed, because a `put` overran its bound by 6 and 37 ms beyond its wait for a core.
+Those puts began within 20 ms of each other, in two clusters on the same two cores, so the machine probably stalled. That was not shown.

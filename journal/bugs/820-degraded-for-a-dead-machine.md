@@ -16,7 +16,7 @@ The status believes the scheduler's present list of silent workers.
 
 ## Test
 
-`test_a_worker_that_was_found_dead_after_the_placement_degrades_nothing` in `tests/unit/client/test_status.py`. The fault test is unchanged.
+`test_a_worker_that_was_found_dead_after_the_placement_degrades_nothing` in `tests/unit/client/test_diagnosis.py`. The fault test is unchanged.
 
 ## Cost
 

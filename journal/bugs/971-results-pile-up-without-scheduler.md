@@ -17,7 +17,7 @@ A new epoch's coordinator walks the records from the run state's old watermark, 
 
 ## Test
 
-`tests/cluster/worker/test_without_scheduler.py`. The stores of the same experiment now stay under 70 MB.
+`tests/cluster/worker/test_large_results.py`. The stores of the same experiment now stay under 70 MB.
 
 ## Cost
 

@@ -29,4 +29,4 @@ State: fixed. Harm: lost. Found by the record tester.
 ## What did not work
 ```
 
-The state is `fixed`, `partly fixed`, `open` or `no fix possible`.
+The state is `fixed`, `partly fixed`, `open` or `no fix possible`. A few entries say instead that a promise has changed, or that the manual states them as a limit.

@@ -195,10 +195,10 @@ def analyse(
         lasting = pool.submit(follow_all, job, "live", out, patience_s)
         lasting.add_done_callback(lambda _: over.set())
         passing = [
-            pool.submit(pay_visits, client, arrays, *each, out, patience_s, over, "listed" in only)
-            for each in enumerate(visitors)
+            pool.submit(pay_visits, client, arrays, *visitor, out, patience_s, over, "listed" in only)
+            for visitor in enumerate(visitors)
         ]
-        for each in as_completed([lasting, *passing]):
-            each.result()
+        for future in as_completed([lasting, *passing]):
+            future.result()
     with tailrace.Client(address, timeout=patience_s) as client:
         follow_all(client.job(name), "replay", out, patience_s)

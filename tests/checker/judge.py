@@ -100,11 +100,12 @@ class Levels:
 
     def __init__(self, readings: Sequence[Reading]) -> None:
         self._skipped = [
-            (each, {got.step for got in each.results if got.status == "skipped"}) for each in readings
+            (reading, {got.step for got in reading.results if got.status == "skipped"})
+            for reading in readings
         ]
         self.lowest: dict[int, Reading] = {}
         """By step, an analysis of the lowest priority that was given it."""
-        for reading in sorted(readings, key=lambda each: -each.priority):
+        for reading in sorted(readings, key=lambda reading: -reading.priority):
             self.lowest |= {got.step: reading for got in reading.results if got.status in (*USED, "failed")}
 
     def may_go_above(self, priority: int, step: int) -> bool:
@@ -165,9 +166,11 @@ def _one_verdict(steps: Steps) -> Iterator[Violation]:
 
 def _given(steps: Steps, readings: Sequence[Reading]) -> Iterator[Violation]:
     """A step that some analysis asks for is accepted only if one was given it, even if they all hang."""
-    skips = [{got.step for got in each.results if got.status == "skipped"} for each in readings]
+    skips = [{got.step for got in reading.results if got.status == "skipped"} for reading in readings]
     for step in sorted(set().union(*skips)):
-        asking = (skipped for each, skipped in zip(readings, skips, strict=True) if each.may_include(step))
+        asking = (
+            skipped for reading, skipped in zip(readings, skips, strict=True) if reading.may_include(step)
+        )
         if steps.told[step]["accepted"] and all(step in skipped for skipped in asking):
             yield Violation("bounded", step, "accepted, but every analysis that asks for it skipped it")
 
@@ -319,15 +322,15 @@ def _skip(got: Got, reading: Reading, steps: Steps, levels: Levels, may_hang: bo
 
 def _blame(reading: Reading, readings: Sequence[Reading], awake: dict[str, set[int]]) -> Iterator[Violation]:
     """A skip's reason must not name an analysis of a lower priority, or one that was suspended by then."""
-    for got in (each for each in reading.results if each.status == "skipped"):
+    for got in (result for result in reading.results if result.status == "skipped"):
         if not (named := re.match(r"overload: analysis '(.*)' of job '(.*)' is behind", got.reason or "")):
             continue
-        blamed = [each for each in readings if each.analysis == named[2]]
-        blamed = blamed or [each for each in readings if each.analysis == named[1]]
-        if blamed and all(each.priority < reading.priority for each in blamed):
+        blamed = [reading for reading in readings if reading.analysis == named[2]]
+        blamed = blamed or [reading for reading in readings if reading.analysis == named[1]]
+        if blamed and all(other.priority < reading.priority for other in blamed):
             yield Violation("apart", got.step, f"skipped for a lower priority: {got.reason}")
-        is_awake = any(got.step in awake.get(each.analysis, ()) for each in blamed)
-        if blamed and not is_awake and all(_is_suspended_around(each, got.step) for each in blamed):
+        is_awake = any(got.step in awake.get(other.analysis, ()) for other in blamed)
+        if blamed and not is_awake and all(_is_suspended_around(other, got.step) for other in blamed):
             yield Violation("apart", got.step, f"skipped for a suspended analysis: {got.reason}")
 
 
@@ -364,21 +367,21 @@ def _values(
                 and not (excuses.lost or reading.analysis in excuses.failed | excuses.suspended)
             )
             others = [] if is_certain else [*histories, *[fresh] * excuses.lost]
-            histories = [*(each.with_step(model, step) for each in histories), *others]
+            histories = [*(history.with_step(model, step) for history in histories), *others]
             if len(histories) > MOST_HISTORIES:
                 return
         elif got and got.status == "lost":
             # A derivative may still read the step that was lost.
             histories += [fresh.with_step(model, step)] * isinstance(model, Lagging)
-            histories += [fresh] * all(each.since is not None for each in histories)
+            histories += [fresh] * all(history.since is not None for history in histories)
         elif got and got.status in USED:
-            histories = [each.with_step(model, step) for each in histories]
-            claimed = [each for each in histories if got.since in (None, each.since)] or histories
-            objections = [model.objection(each.state, got) for each in claimed]
+            histories = [history.with_step(model, step) for history in histories]
+            claimed = [history for history in histories if got.since in (None, history.since)] or histories
+            objections = [model.objection(claim.state, got) for claim in claimed]
             if all(objections):
                 yield Violation("saved", step, str(objections[0]))
             else:
-                histories = [each for each, wrong in zip(claimed, objections, strict=True) if not wrong]
+                histories = [claim for claim, wrong in zip(claimed, objections, strict=True) if not wrong]
 
 
 def _numbered(reading: Reading) -> list[tuple[int, Got]]:

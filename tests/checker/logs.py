@@ -132,7 +132,9 @@ def _add_visit(record: Record, field: Field, visit: Visit, paths: list[Path]) ->
     """The job answers for the steps from its first result, up to its last if it was cancelled."""
     record.visits.append(visit)
     readings, stride = [load_reading(path) for path in paths], visit.sum.stride
-    steps = [step for each in readings for step in (*each.missed, *(got.step for got in each.results))]
+    steps = [
+        step for reading in readings for step in (*reading.missed, *(got.step for got in reading.results))
+    ]
     for reading in readings:
         reading.start, reading.stride = min(steps, default=0) // stride * stride, stride
         reading.priority, reading.last_step = visit.priority, visit.last_step

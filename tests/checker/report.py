@@ -29,7 +29,9 @@ def gaps(reading: Reading) -> list[Gap]:
 def live(record: Record) -> dict[str, Reading]:
     """The first reading of each analysis of the main job."""
     passing = {visit.name for visit in record.visits}
-    return {each.analysis: each for each in reversed(record.readings) if each.analysis not in passing}
+    return {
+        reading.analysis: reading for reading in reversed(record.readings) if reading.analysis not in passing
+    }
 
 
 def verdicts(violations: list[Violation]) -> Iterator[str]:
@@ -75,7 +77,7 @@ def _ending(record: Record, last_put_at: float) -> Iterator[str]:
     endings = [log.closed for log in record.ranks if log.closed]
     late = sum(closed.took_s >= closed.timeout_s for closed in endings)
     yield f"close: {_spread([closed.took_s for closed in endings])}; {late} ranks timed out"
-    if used := [got.at for each in live(record).values() for got in each.results if got.status in USED]:
+    if used := [got.at for reading in live(record).values() for got in reading.results if got.status in USED]:
         yield f"the last computed result came {max(used) - last_put_at:.2f} s after the last put"
 
 

@@ -33,7 +33,9 @@ class Ranks:
         for step in range(self.step, self.step + steps):
             assert not admitted or all(bridge.wait_for_analysis(60) for bridge in self.bridges)
             time = None if times is None else times[step]
-            receipts = [each.put(self._pieces(each.rank, step), time, wait=False) for each in self.bridges]
+            receipts = [
+                bridge.put(self._pieces(bridge.rank, step), time, wait=False) for bridge in self.bridges
+            ]
             for receipt in receipts:
                 receipt.wait(60)
             assert {receipt.status for receipt in receipts} == {"accepted" if admitted else "skipped"}

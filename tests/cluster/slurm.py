@@ -106,7 +106,10 @@ class Slurm:
                 if process.cmdline() == ["slurmd", "-N", node]:
                     doomed.add(process)
                 elif process.environ().get("SLURMD_NODENAME") == node:
-                    doomed |= {process, *(each for each in process.parents() if each.name() == "slurmstepd")}
+                    doomed |= {
+                        process,
+                        *(parent for parent in process.parents() if parent.name() == "slurmstepd"),
+                    }
         # No process may act on another's death, so all are stopped first. Children then die before their
         # parents, because Linux wakes a stopped group that loses its parent.
         depths = {}

@@ -16,7 +16,7 @@ def split(length, parts, rng):
 
 def open_bridges(address, shape, blocks, **options):
     def block(index):
-        start = [each.start for each in index] + [0] * (len(shape) - len(index))
+        start = [span.start for span in index] + [0] * (len(shape) - len(index))
         return tailrace.Block(shape, start, np.empty(shape, bool)[index].shape, "float32")
 
     return [
@@ -54,7 +54,9 @@ def test_64_ranks_and_4_workers_agree_with_numpy_and_scikit_learn():
         summaries = [bridge.close() for bridge in bridges]
         results = {name: list(job.results(name, timeout=60)) for name in job.analyses}
 
-    assert {(each.accepted, each.skipped, len(each.undelivered)) for each in summaries} == {(steps, 0, 0)}
+    assert {(summary.accepted, summary.skipped, len(summary.undelivered)) for summary in summaries} == {
+        (steps, 0, 0)
+    }
     for published in results.values():
         assert [(result.step, result.time) for result in published] == list(enumerate(times))
     assert results["growth"][0].status == "warmup"

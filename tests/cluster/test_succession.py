@@ -140,10 +140,11 @@ def test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced(cluster):
     os.remove(cluster.path)
     scheduler, client = cluster.start_with_a_recipe()
     own = contact.read(cluster.path)
-    with paused([scheduler.process.pid, *eventually(cluster.stand_ins)]):  # A stand-in would mend the file.
-        contact.write(cluster.path, stale)
-        cluster.workers.line("left over from a scheduler that has ended")
-    eventually(lambda: contact.read(cluster.path) == own)
+    with paused(eventually(cluster.stand_ins)):  # One that woke before the scheduler could take over.
+        with paused([scheduler.process.pid]):
+            contact.write(cluster.path, stale)
+            cluster.workers.line("left over from a scheduler that has ended")
+        eventually(lambda: contact.read(cluster.path) == own)
     assert await_workers_jobs(client, cluster.path) == ["recipe"]
 
 
@@ -231,7 +232,7 @@ def test_the_jobs_outlive_a_restart_on_an_old_copy_of_the_file_or_of_its_folder(
 
 def test_paused_workers_bring_no_jobs_to_an_empty_cluster_whose_scheduler_has_restarted(cluster):
     first, client = cluster.start_with_a_recipe()
-    with paused([each.pid for each in cluster.workers.family()]):
+    with paused([process.pid for process in cluster.workers.family()]):
         stop(first)
         os.remove(cluster.path)
         stop(cluster.start_scheduler())

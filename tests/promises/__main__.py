@@ -54,6 +54,8 @@ CHECKS = {
     "compiled": "compiled",
     **{f"neighbours-{n}": "neighbours --cases " + " ".join([*neighbours.CASES][n::3]) for n in range(3)},
     "traffic": "traffic --workers 4 16",
+    "mixed": "mixed {out} --seed {seed}",
+    "mixed-priorities": "mixed {out} --seed {seed} --priorities 1 -1",
 }
 
 

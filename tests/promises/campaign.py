@@ -121,7 +121,9 @@ class Campaign(ExitStack):
         eventually(lambda: is_whole(self.client.status(), len(MACHINES)), "a whole cluster")
         first = max(segment.positions())
         eventually(
-            lambda: any(each.step > first and each.status == "accepted" for each in segment.told().values()),
+            lambda: any(
+                receipt.step > first and receipt.status == "accepted" for receipt in segment.told().values()
+            ),
             f"an accepted step after {first}",
         )
         segment.run = self.jobs["chain"].run
@@ -141,7 +143,7 @@ class Campaign(ExitStack):
 
     def end_run(self, is_killed: bool) -> None:
         print(f"{time.time():.3f} the run is {'killed' if is_killed else 'closed'}")
-        send(signal.SIGKILL if is_killed else signal.SIGTERM, [each.process.pid for each in self.simulation])
+        send(signal.SIGKILL if is_killed else signal.SIGTERM, [rank.process.pid for rank in self.simulation])
         codes = [process.wait() for process in self.simulation]
         assert is_killed or not any(codes), "a rank raised"
 
@@ -194,7 +196,7 @@ class Campaign(ExitStack):
         statuses = dict(Counter(result.status for result in segment.results["sum"]))
         print(
             f"run {number}: {statuses}, {len(peeks)} peeks",
-            *(f"  BROKEN: {each}" for each in found),
+            *(f"  BROKEN: {violation}" for violation in found),
             sep="\n",
         )
         self.broken += found

@@ -52,7 +52,7 @@ def main() -> None:
         eventually(run.steps_put, "the first put")
         time.sleep(options.kill_after)
         site.workers[options.victim].kill()
-        assert not any(each.process.wait() for each in (*run.simulation, run.analyst)), "a user raised"
+        assert not any(program.process.wait() for program in (*run.simulation, run.analyst)), "a user raised"
     judging.run(judging)
 
 

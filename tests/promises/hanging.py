@@ -29,7 +29,7 @@ FIELD = Field(size=6, chunk_bytes=8_000_000, heavy=1)
 PERIOD_S = 0.5
 LIMITS_BYTES = (530_000_000, 700_000_000, 775_000_000)
 """The two jobs reserve seven steps. Beside those, these limits let none, one and two steps float."""
-CARRYING_BYTES = 130_000_000
+CARRYING_BYTES = 165_000_000
 """What a carried lag adds to the least limit at which both jobs are accepted."""
 
 
@@ -51,7 +51,7 @@ def play_through_a_fault(site: Site, run: Company, chance: random.Random) -> Non
 
 
 def is_suspended(run: Company) -> bool:
-    return any(each.suspended for job in run.client.status().jobs for each in job.analyses)
+    return any(analysis.suspended for job in run.client.status().jobs for analysis in job.analyses)
 
 
 def tell(directory: Path, network: Network, chance: random.Random, carries: bool) -> None:

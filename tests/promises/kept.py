@@ -95,16 +95,16 @@ def check(kept: Path, segments: list[Segment]) -> str:
     rows = tailrace.open_results(kept)["slow"].load()
     assert list(rows.step.values) == list(range(rows.sizes["step"])), f"rows are missing: {rows.step.values}"
     assert len({*rows.since.values[rows.status.values == "ok"]}) == 1, "the state began afresh"
-    totals = {0.0}
+    totals = np.zeros(1)
     for step, status, value in zip(
         rows.step.values.tolist(), rows.status.values, rows.value.values, strict=True
     ):
         number = max(segment.plan.number for segment in segments if segment.plan.first_step <= step)
-        with_it = {total + weights(number, step)[0] for total in totals}
+        with_it = totals + weights(number, step)[0]
         assert status in ("skipped", "missed") or value in with_it, f"step {step} is {status}, with {value}"
-        totals = {"ok": {value}, "missed": totals | with_it, "skipped": totals}[status]
+        totals = np.unique({"ok": [value], "missed": [totals, with_it], "skipped": totals}[status])
     return str(
-        dict(zip(*(each.tolist() for each in np.unique(rows.status, return_counts=True)), strict=True))
+        dict(zip(*(column.tolist() for column in np.unique(rows.status, return_counts=True)), strict=True))
     )
 
 

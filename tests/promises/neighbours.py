@@ -281,7 +281,7 @@ def large_constant(scene: Scene) -> str:
         assert analyst.wait() == 0
     sent_mb = scene.client.scheduler_statistics().bytes_out / 1e6
     scene.finish()
-    theirs = Counter((each.status, each.reason) for each in scene.client.job("weighted").results("sum"))
+    theirs = Counter((result.status, result.reason) for result in scene.client.job("weighted").results("sum"))
     gap_s = max(gap.length_s for gap in report.gaps(scene.readings["alert"]))
     figures = f"{gap_s:.2f} s apart at most; the scheduler sent {sent_mb:.0f} MB; {scene.evictions()}"
     return f"{scene.seen()}, {figures}; the other job got {dict(theirs)}"

@@ -1,27 +1,34 @@
-"""Runs many seeds, or replays one: `python -m tests.simulated 0 20000`, `python -m tests.simulated 17`.
+"""Runs many seeds of a scenario, or replays one.
 
-Seeds from `crowds.FIRST_SEED` on run jobs that compete for credits and memory, and those from
-`priorities.FIRST_SEED` on run jobs below an alert. Those in `maintenance.SEEDS` replace workers amid faults.
+For example, `python -m tests.simulated basic 0 20000` or `python -m tests.simulated racks 17`.
+tests/README.md describes the scenarios.
 """
 
 import argparse
 import multiprocessing
 import traceback
+from functools import partial
 
 from tests.simulated import crowds, maintenance, priorities, scenario
 
+SCENARIOS = {
+    "basic": scenario.BASIC.run,
+    "extended": scenario.EXTENDED.run,
+    "summaries": scenario.SUMMARIES.run,
+    "particles": scenario.PARTICLES.run,
+    "successions": scenario.SUCCESSIONS.run,
+    "stand-ins": scenario.STAND_INS.run,
+    "racks": scenario.RACKS.run,
+    "maintenance": maintenance.run,
+    "crowds": crowds.run,
+    "crowds-on-two-machines": partial(crowds.run, machines=2),
+    "priorities": priorities.run,
+}
 
-def run(seed, trace=None):
-    if seed in maintenance.SEEDS:
-        return maintenance.run(seed, trace)
-    if seed >= priorities.FIRST_SEED:
-        return priorities.run(seed, trace)
-    return (crowds if seed >= crowds.FIRST_SEED else scenario).run(seed, trace)
 
-
-def attempt(seed):
+def attempt(run, seed):
     try:
-        return seed, [str(each) for each in run(seed)]
+        return seed, [str(violation) for violation in run(seed)]
     except Exception:
         return seed, [" | ".join(traceback.format_exc().splitlines()[-4:])]
 
@@ -37,16 +44,18 @@ def show(now, end, item):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("first", type=int)
     parser.add_argument("stop", type=int, nargs="?", help="without it, prints every message of the first")
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
+    run = SCENARIOS[options.scenario]
     if options.stop is None:
         print(*run(options.first, show), sep="\n")
     else:
         with multiprocessing.Pool(options.processes) as pool:
-            failures = 0
-            for seed, found in pool.imap_unordered(attempt, range(options.first, options.stop), 10):
+            failures, seeds = 0, range(options.first, options.stop)
+            for seed, found in pool.imap_unordered(partial(attempt, run), seeds, 10):
                 if found:
                     failures += 1
                     print(f"seed {seed}: {len(found)} violations, first {found[0]}", flush=True)

@@ -82,7 +82,8 @@ def expected_across(gaps, name, weights, edition):
     """As `expected`, for weights by step. No lag reaches back over one of the `gaps`."""
     edges = [0, *(gaps if name == "lagged" else ()), sys.maxsize]
     parts = [
-        [each for step, each in weights.items() if start <= step < stop] for start, stop in pairwise(edges)
+        [weight for step, weight in weights.items() if start <= step < stop]
+        for start, stop in pairwise(edges)
     ]
     *earlier, last = (expected(name, part, edition) for part in parts)
     return None if last is None else last + sum(filter(None, earlier))
@@ -338,7 +339,9 @@ class Campaign:
 
     def save(self):
         asyncio.run(saving.save(self.directory, max(self.editions), "edge", self.path, None))
-        states = [each for each in files.read_history(self.path).snapshots if each.run == self.placement.run]
+        states = [
+            state for state in files.read_history(self.path).snapshots if state.run == self.placement.run
+        ]
         marked = [{s.step for s in states if s.is_checkpoint and s.analysis == name} for name in NAMES]
         self.saved |= set.intersection(*marked)
         self.note(self.world.now, f"the checkpoints {sorted(self.saved)} are saved")
@@ -354,7 +357,7 @@ class Campaign:
             assert self.world.run(300, self.cluster.is_repaired), "the cluster was never repaired"
 
     def _check(self, run, first_step, counted, killed):
-        errors = [attempt.error for each in self.placement.campaigns for attempt in each.attempts]
+        errors = [attempt.error for campaign in self.placement.campaigns for attempt in campaign.attempts]
         assert not any(errors), errors
         jobs = [job for job in self.placement.jobs if job.run == self.placement.run]
         if counted is self.counted:
@@ -369,7 +372,7 @@ class Campaign:
             readers = [HeadReader(self.world, job.by_name()[name].id, name) for job in ordered]
             for reader in readers:
                 self.world.start(f"reader{reader.pipeline}", reader)
-            assert self.world.run(60, partial(lambda all_of: all(each.done for each in all_of), readers))
+            assert self.world.run(60, partial(lambda all_of: all(reader.done for reader in all_of), readers))
             steps = [got.step for reader in readers for got in reader.reading.results]
             assert name == "rare" or steps == [*range(first_step, steps[-1] + 1)]
             for job, reader in zip(ordered, readers, strict=True):
@@ -386,7 +389,9 @@ class Campaign:
                         assert reader.since[got.step] == min(weights), (name, got, note)
         if counted is self.counted and killed:  # The last analysis asks for every step.
             for step in range(steps[-1] + 1, run.position):
-                assert all(each.status != "accepted" for each in run.receipts[step]), f"{step} has no result"
+                assert all(receipt.status != "accepted" for receipt in run.receipts[step]), (
+                    f"{step} has no result"
+                )
                 self.unheard.add(step)
 
     def _held_before(self, name, got, states, note, gaps):

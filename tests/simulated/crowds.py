@@ -19,22 +19,19 @@ from tests.simulated.scenario import MACHINE_BYTES, Cluster, Faults
 from tests.simulated.users import Simulation
 from tests.simulated.world import World
 
-FIRST_SEED = 2_000_000
-ON_TWO_MACHINES = 2_500_000
-"""From this seed on, the workers share two machines."""
 SIZE = 8
 ANALYSES = ("total", "chunked", "change", "rare", "corner")
 HANG_S = 30
 """Long enough for a hung analysis to be suspended."""
 
 
-def run(seed, trace=None):
+def run(seed, trace=None, machines=None):
     """Returns the violations. The same seed always gives the same run."""
     rng = random.Random(seed)
     # With even blocks, the loss of a worker raises what a step takes on the others.
     blocks = users.rows_by_rank(4) if rng.random() < 0.6 else nullcontext()
     with blocks, mock.patch.object(memory, "DATA_SHARE", 40 / MACHINE_BYTES):
-        return _Crowd(rng, trace, 2 if seed >= ON_TWO_MACHINES else None).run()
+        return _Crowd(rng, trace, machines).run()
 
 
 class _Crowd:

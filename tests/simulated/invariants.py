@@ -134,8 +134,8 @@ class Invariants:
     def _is_past_cover(self, store):
         """Whether the store holds a step since whose offer more workers have gone than it had cover for."""
         serving = {member.id for member in store.view.placement.members}
-        for each in {(pipeline, key.step) for key in store._replicas.items for pipeline in key.readers}:
-            members, is_covered = self._offers.get(each, ((), True))
+        for lease in {(pipeline, key.step) for key in store._replicas.items for pipeline in key.readers}:
+            members, is_covered = self._offers.get(lease, ((), True))
             gone = [member for member in members if member.id not in serving]
             # Where all workers share a machine, the cover is for one of them.
             is_one_machine = len({member.machine for member in members}) == 1
@@ -174,7 +174,7 @@ class Invariants:
         self._leases.update((n, step) for n, cursor in run_state.cursors.items() for step in cursor.leased)
         for step in (offer.step for offer in schedule.offers):
             self._workers_at_offer.setdefault(step, scheduler.placement.members)
-            for pipeline in (each for job in scheduler.placement.fed() for each in job.pipelines):
+            for pipeline in (pipeline for job in scheduler.placement.fed() for pipeline in job.pipelines):
                 self._offers.setdefault(
                     (pipeline.id, step), (scheduler.placement.members, run_state.is_covered)
                 )

@@ -31,8 +31,10 @@ class LastCopies:
         cursors, jobs = scheduler.registry.admission.run_state.cursors, scheduler.placement.jobs
         if not isinstance(scheduler.phase, Running) or (cursors is self._cursors and jobs is self._jobs):
             return
-        running = {each.id for job in scheduler.placement.running() for each in job.pipelines}
-        leases = {(each, step) for each in running & cursors.keys() for step in cursors[each].leased}
+        running = {pipeline.id for job in scheduler.placement.running() for pipeline in job.pipelines}
+        leases = {
+            (pipeline, step) for pipeline in running & cursors.keys() for step in cursors[pipeline].leased
+        }
         if scheduler is self._scheduler:
             self._ended |= self._leases - leases
         self._scheduler, self._cursors, self._jobs = scheduler, cursors, jobs
@@ -45,7 +47,7 @@ class LastCopies:
                 self._committed[pipeline], self._witnesses[pipeline] = watermark, set()
             if watermark and watermark.step == self._committed[pipeline].step:
                 coordinators = store.view.pipelines[pipeline].coordinators
-                self._witnesses[pipeline].update(store.view.workers[each].id for each in coordinators)
+                self._witnesses[pipeline].update(store.view.workers[worker].id for worker in coordinators)
         run, before = self._stores.get(store, ("", set()))
         self._stores[store] = (store.view.placement.run, held := set(store._replicas.items))
         self._check_gone(store, run, before - held, "dropped")
@@ -53,10 +55,10 @@ class LastCopies:
     def check_machines(self):
         """Call it once the cluster has recovered: no machine alone has something that is needed."""
         stores = [node.machine for node in self._cluster.live_workers() if node.machine.view.serving]
-        for store in stores if len({each.member.machine for each in stores}) > 1 else ():
+        for store in stores if len({store.member.machine for store in stores}) > 1 else ():
             if self._outgrows_other_machines(store, stores):
                 continue
-            elsewhere = [each._replicas for each in stores if each.member.machine != store.member.machine]
+            elsewhere = [other._replicas for other in stores if other.member.machine != store.member.machine]
             for key, item in store._replicas.items.items():
                 if item.waiting or not self._is_needed(key, store.view.placement.run):
                     continue
@@ -70,12 +72,12 @@ class LastCopies:
         """
         needed = {
             key: len(item.payload)
-            for each in stores
-            for key, item in each._replicas.items.items()
-            if key.kind is Kind.PIECE and self._is_needed(key, each.view.placement.run)
+            for store in stores
+            for key, item in store._replicas.items.items()
+            if key.kind is Kind.PIECE and self._is_needed(key, store.view.placement.run)
         }
-        others = [each for each in store.view.placement.members if each.machine != store.member.machine]
-        room_bytes = sum(memory.divide(each.memory_limit_bytes).data_bytes for each in others)
+        others = [member for member in store.view.placement.members if member.machine != store.member.machine]
+        room_bytes = sum(memory.divide(other.memory_limit_bytes).data_bytes for other in others)
         said = degradation_of(store.view.placement, store.view.run_state)
         return sum(needed.values()) > room_bytes and "have too little memory" in said
 
@@ -97,13 +99,13 @@ class LastCopies:
                 return any((pipeline, key.step) in self._leases for pipeline in key.readers)
             case Kind.TIMESTAMP:
                 return any(
-                    (each.id, key.step) in self._leases and key.step not in _carried_timestamps(each)
+                    (pipeline.id, key.step) in self._leases and key.step not in _carried_timestamps(pipeline)
                     for job in jobs
-                    for each in job.pipelines
+                    for pipeline in job.pipelines
                     if job.run == run
                 )
             case Kind.STATE if key.step >= 0 and key.pipeline in self._committed:
-                is_running = any(each.id == key.pipeline for job in jobs for each in job.pipelines)
+                is_running = any(pipeline.id == key.pipeline for job in jobs for pipeline in job.pipelines)
                 is_current = key.step in self._committed[key.pipeline].state_versions
                 return is_running and is_current and not self._is_commit_forgotten(key.pipeline)
         return False
@@ -130,7 +132,7 @@ class LastCopies:
     def _is_on_a_rank(self, key):
         nodes = self._cluster.world.nodes.values()
         outboxes = [node.machine.outbox for node in nodes if node.alive and isinstance(node.machine, Rank)]
-        entries = (each.entries.get(key.step) or each.parked.get(key.step) for each in outboxes)
+        entries = (outbox.entries.get(key.step) or outbox.parked.get(key.step) for outbox in outboxes)
         return any(entry and key in (entry.copies or ()) for entry in entries)
 
 

@@ -23,7 +23,6 @@ from tests.simulated.scenario import LONG_S, MACHINE_BYTES, Cluster, Faults
 from tests.simulated.users import Simulation
 from tests.simulated.world import World
 
-SEEDS = range(1_800_000, 1_900_000)
 ANALYSES = ("total", "chunked", "change", "rare", "corner")
 PATIENCE_S = 200
 LEAST_DATA_BYTES = 2000
@@ -167,7 +166,7 @@ class _Maintenance:
         for reader, again in zip(readers, late, strict=True):
             used = [got.step for got in reader.reading.results if got.status in USED]
             models = {(name := reader.reading.analysis): users.models(self.size, used)[name]}
-            record = Record(simulation.logs(), [each.reading for each in (*readers, again)])
+            record = Record(simulation.logs(), [reader.reading for reader in (*readers, again)])
             violations += judge(record, models, Excuses(suspended=frozenset(self.names[:1]), awake=awake))
         return violations
 

@@ -17,7 +17,6 @@ from tests.simulated.scenario import MACHINE_BYTES, Cluster
 from tests.simulated.users import Simulation
 from tests.simulated.world import World
 
-FIRST_SEED = 3_000_000
 SIZE, ROWS = 4, 1000
 PIECE_BYTES = 8 * ROWS
 ANALYSES = ("total", "chunked", "change", "rare", "corner", "recent", "tail", "climb")

@@ -10,12 +10,9 @@ from functools import partial
 from itertools import pairwise
 from unittest import mock
 
-from msgspec.structs import replace
-
 import tailrace
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.campaign import transcripts
-from tailrace.graph import compile_job
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.state import legs
 from tailrace.protocol.wire import fragments
@@ -65,8 +62,6 @@ class Redistributions(Campaign):
         self.world = WorldWithHelpers(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
         self.cluster = Cluster(self.world, rng.randint(2, 4), has_stand_ins=rng.random() < 0.5)
         self.is_dict = seed % 4 == 1
-        """A dict's lags warm up again at its first redistribution, so it goes without that analysis."""
-        self.names = [name for name in NAMES if not (self.is_dict and name == "lagged")]
         self.waited_for = set()
         """The steps before which every rank has waited for the analysis."""
         self._is_fault_over = True
@@ -81,7 +76,7 @@ class Redistributions(Campaign):
             self.propose(Edition())
         run = MovingRun(world, "run", 0, rng.choice([0.01, 0.1, 0.4]))
         if self.is_dict:
-            self._submit_dict()
+            self.submit_dict()
         self._put(run, rng.randint(1, 8), waits=True)
         for _ in range(4):
             self._plan_fault(run)
@@ -107,11 +102,11 @@ class Redistributions(Campaign):
     def _run_state(self):
         return self.cluster.scheduler.machine.registry.admission.run_state
 
-    def _submit_dict(self):
+    def submit_dict(self, job=1000, priority=0):
         assert self.world.run(60, lambda: self.placement.run)
         analyses = recipe(Edition(), transcripts.noted_arrays(self.cluster.scheduler.machine.registry.run))
-        spec = replace(compile_job("", analyses, None), transcript=transcripts.transcript_of(analyses))
-        self.world.start("submitter", submitter := Submitter(self.world, 1000, spec))
+        spec = transcripts.compile_dict("", analyses, None)
+        self.world.start(f"submitter{job}", submitter := Submitter(self.world, job, spec, priority))
         assert self.world.run(60, lambda: submitter.done) and not submitter.refusal
 
     def _put(self, run, steps, waits):
@@ -148,7 +143,7 @@ class Redistributions(Campaign):
         assert len({legs.whole_run(attempt.run) for attempt in campaign.attempts}) == 1
         assert not any(attempt.error for attempt in campaign.attempts), campaign.attempts
         listed = {job.id: job for job in self.placement.jobs}
-        for name in self.names:
+        for name in NAMES:
             results = self.results(name, [listed[attempt.job] for attempt in campaign.attempts])
             steps = [got.step for got in results]
             stride = 3 if name == "rare" else 1

@@ -3,16 +3,13 @@
 Most seeds bring one fault at a time, each after the repair of the last, and nothing may be lost. In a
 storm faults overlap and may destroy every copy, so losses are allowed, but wrong answers are not.
 
-Seeds from `EXTENDED` on draw more kinds of trouble. Lower ones make none of those draws, so that a seed which
-once found a fault keeps its story. From `SUMMARISED` on, ranks also send summaries, which pass their other
-tiles. From `SUCCESSIONS` on, the schedulers' clocks disagree, and the living are replaced or refused.
-From `UNATTENDED` on, workers keep stand-ins, and steps must flow while the scheduler's fault lasts.
-From `RACKS` on, machines lie in racks, and what would befall a machine befalls its whole rack.
-The seeds in `PARTICLES` add particles, whose steps may fail only beyond a limit.
+A `Scenario` says which kinds of trouble a seed may draw. A new kind gets a new scenario, and the others make
+none of its draws, so that a seed which once found a fault keeps its story.
 """
 
 import random
 from contextlib import ExitStack
+from dataclasses import dataclass
 from itertools import count, product
 from unittest import mock
 
@@ -40,12 +37,6 @@ from tests.simulated.unattended import Unattended
 from tests.simulated.users import Canceller, Reader, Simulation, Submitter
 from tests.simulated.world import World
 
-EXTENDED = 1_000_000
-SUMMARISED = 1_500_000
-PARTICLES = range(1_700_000, 1_800_000)
-SUCCESSIONS = 1_900_000
-UNATTENDED = 1_950_000
-RACKS = 1_990_000
 RACK_LAYOUTS = ("aabb", "abcabc", "aaab", "aaabc", ["a", "a", "", ""], ["a", "b", "a", "b", ""])
 UNIX_TIME = 1.8e9
 RANK_TIMEOUT_TICKS = 50
@@ -222,7 +213,7 @@ class Faults:
             self.world.reset(self.rng.choice(ends))
 
     def fault_kill_executor(self, victim):
-        if executors := [each for each in victim.executors if each.alive]:
+        if executors := [executor for executor in victim.executors if executor.alive]:
             self.world.kill_executor(self.rng.choice(executors))
 
     def fault_join(self, victim):
@@ -257,29 +248,49 @@ class Faults:
         return lambda: self.world.heal(cuts)
 
 
-def run(seed, trace=None):
-    """Returns the violations. The same seed always gives the same run."""
-    rng = random.Random(seed)
-    with ExitStack() as patches:
-        patches.enter_context(mock.patch.object(relay, "FAN_IN", rng.choice([2, 16])))
-        if seed in PARTICLES:
-            patches.enter_context(users.with_particles())
-        if rng.random() < (0.8 if seed in PARTICLES else 0.3):  # The workers have room for only a few steps.
-            data_bytes = rng.choice([1500, 2500]) + particles.LEAST_DATA_BYTES * (seed in PARTICLES)
-            patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
-        if rng.random() < 0.2:  # Every program is large enough to go to its coordinators in fragments.
-            patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
-        if seed >= SUMMARISED:
-            patches.enter_context(users.in_floats())
-        racks = rng.choice(RACK_LAYOUTS) if seed >= RACKS else ()
-        scenario = _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED, seed >= UNATTENDED, racks)
-        if seed >= EXTENDED and seed % 2:  # Closing ranks wait for the commit, as on slow links.
-            scenario.world.intake_s = scenario.simulation.period_s
-        if seed >= SUCCESSIONS:
-            scenario.outages = (Unattended if seed >= UNATTENDED else Successions)(
-                scenario.cluster, scenario.simulation
-            )
-        return scenario.run()
+@dataclass(frozen=True)
+class Scenario:
+    is_extended: bool = True
+    """Whether seeds also draw outages, faults while no job runs, and arrays of different `every`."""
+    has_summaries: bool = True
+    """Whether ranks also send summaries, which pass their other tiles."""
+    has_particles: bool = False
+    """Whether ranks put particles, whose steps may fail only beyond a limit."""
+    outages: type[Outages] = Outages
+    has_racks: bool = False
+
+    def run(self, seed, trace=None):
+        """Returns the violations. The same seed always gives the same run."""
+        rng = random.Random(seed)
+        with ExitStack() as patches:
+            patches.enter_context(mock.patch.object(relay, "FAN_IN", rng.choice([2, 16])))
+            if self.has_particles:
+                patches.enter_context(users.with_particles())
+            if rng.random() < (0.8 if self.has_particles else 0.3):  # Workers have room for only a few steps.
+                data_bytes = rng.choice([1500, 2500]) + particles.LEAST_DATA_BYTES * self.has_particles
+                patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
+            if rng.random() < 0.2:  # Every program is large enough to go to its coordinators in fragments.
+                patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
+            if self.has_summaries:
+                patches.enter_context(users.in_floats())
+            play = _Play(self, rng, trace)
+            if self.is_extended and seed % 2:  # Closing ranks wait for the commit, as on slow links.
+                play.world.intake_s = play.simulation.period_s
+            if self.outages is not Outages:
+                play.outages = self.outages(play.cluster, play.simulation)
+            return play.run()
+
+
+BASIC = Scenario(is_extended=False, has_summaries=False)
+EXTENDED = Scenario(has_summaries=False)
+SUMMARIES = Scenario()
+PARTICLES = Scenario(has_particles=True)
+SUCCESSIONS = Scenario(outages=Successions)
+"""The schedulers' clocks disagree, and the living are replaced or refused."""
+STAND_INS = Scenario(outages=Unattended)
+"""Workers keep stand-ins, and steps must flow while the scheduler's fault lasts."""
+RACKS = Scenario(outages=Unattended, has_racks=True)
+"""Machines lie in racks, and what would befall a machine befalls its whole rack."""
 
 
 def _was_suspended_only_to_wait(reading):
@@ -288,15 +299,18 @@ def _was_suspended_only_to_wait(reading):
     return bool(reasons) and all(WAITED in reason for reason in reasons)
 
 
-class _Scenario:
-    def __init__(self, rng, trace, extended, summarised, has_stand_ins=False, racks=()):
-        self.rng, self.note, self.extended = rng, trace or (lambda *_: None), extended
+class _Play:
+    """One seed's run of a scenario."""
+
+    def __init__(self, scenario, rng, trace):
+        self.rng, self.note, self.extended = rng, trace or (lambda *_: None), scenario.is_extended
+        racks = rng.choice(RACK_LAYOUTS) if scenario.has_racks else ()
         with_sparse = self._draws_extra(0.2)
         self.storm = rng.random() < 0.3
         self.world = world = World(rng, rng.choice([0.0005, 0.005, 0.02]), rng.choice([0.001, 0.01, 0.1]))
         world.trace = trace
         workers, machines = len(racks) or rng.randint(2, 5), len(racks) or rng.choice([None, None, 2])
-        self.cluster = Cluster(world, workers, machines, has_stand_ins, racks)
+        self.cluster = Cluster(world, workers, machines, scenario.outages is Unattended, racks)
         self.size = rng.choice([1, 3, 6])
         self.simulation = Simulation(
             world,
@@ -315,7 +329,7 @@ class _Scenario:
         self.faults = Faults(self.cluster, self.simulation)
         self.outages = Outages(self.cluster, self.simulation)
         self.names = ("even", "slope") if with_sparse else tuple(sorted(rng.sample(ANALYSES, 3)))
-        if summarised and not with_sparse:
+        if scenario.has_summaries and not with_sparse:
             self.names = (*rng.sample(OF_SUMMARIES, 2), *self.names[: rng.choice([0, 1, 2])])
             world.bulk_s = rng.choice([0, 0.3]) * self.simulation.period_s
         if users.HAS_PARTICLES and not with_sparse:

@@ -188,7 +188,7 @@ def models(size, accepted, lossy=False, lost=()):
         "chunked": RunningSum(whole),
         "change": OfStep(
             lambda step: whole(step) - whole(two_before[step]) if step in two_before else None,
-            lambda step: lossy or any(two_before.get(step, step) <= each < step for each in lost),
+            lambda step: lossy or any(two_before.get(step, step) <= lost_step < step for lost_step in lost),
         ),
         "even": OfStep(whole),
         "gathered": OfStep(whole),

@@ -349,9 +349,9 @@ class World:
         if isinstance(message, Beat | Assignment):
             message = replace(message, intake_s=self.intake_s)
         watermark = frames.head(message, 0)
-        for each in (node, end.other.node):
-            each.messages += 1
-            each.bytes += len(watermark)
+        for party in (node, end.other.node):
+            party.messages += 1
+            party.bytes += len(watermark)
         return frames.decode(memoryview(watermark)[frames.PREFIX.size :])
 
     def _tick(self, node):
@@ -383,7 +383,7 @@ class World:
         if address == EXECUTOR:
             target = Node(self, f"{node.name}/executor{link}", Executor(self), host=node)
             target.machine.node = target
-            node.executors = [each for each in node.executors if each.alive] + [target]
+            node.executors = [executor for executor in node.executors if executor.alive] + [target]
         elif address == STAND_IN:
             stand_in = WorkersStandIn(node.machine.member, 1, can_write=True)
             target = self.start_beside(node, "stand-in", stand_in)
@@ -487,8 +487,8 @@ class World:
                 self.trace(self.now, end, item)
             if item is OPEN:
                 unsent, end.unsent = end.unsent, None
-                for each in unsent:
-                    self._post(end.other, each)
+                for message in unsent:
+                    self._post(end.other, message)
                 node.machine.opened(end.link)
             elif isinstance(item, Ending):
                 del node.ends[end.link]

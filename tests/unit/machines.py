@@ -125,7 +125,7 @@ class Driver:
             if isinstance(action, Send) and isinstance(action.message, kind)
             if action.link == self.links[name] or self.dialled.get(action.link) == name
         ]
-        self.actions = [action for action in self.actions if not any(action is each for each in taken)]
+        self.actions = [action for action in self.actions if not any(action is other for other in taken)]
         return [action.message for action in taken]
 
     def hear_placement(self, message):
@@ -211,7 +211,11 @@ class DrivenStore(Driver):
     def confirm(self):
         """The standby confirms all that it has been sent or offered. Returns those keys."""
         sent = self.take("b", m.Copy | m.Have)
-        keys = [key for each in sent for key in (each.keys if isinstance(each, m.Have) else [each.key])]
+        keys = [
+            key
+            for message in sent
+            for key in (message.keys if isinstance(message, m.Have) else [message.key])
+        ]
         self.hear("b", m.Got(keys))
         return keys
 
@@ -271,7 +275,7 @@ class DrivenScheduler(Driver):
 
     @property
     def serving(self):
-        return "".join(sorted(each.id for each in self.placement.members))
+        return "".join(sorted(member.id for member in self.placement.members))
 
     def report(self, *names, suspects=()):
         """These workers answer their latest seal."""

@@ -220,7 +220,7 @@ def assert_like_numpy(draw, got, want):
         if draw.function in IN_64_BITS and want.dtype.kind in "iu":
             got = got.astype(want.dtype)
     if want.dtype.kind == "c":  # Which part of a complex infinity is NaN depends on the order of operations.
-        got, want = (np.where(np.isfinite(each), each, np.nan) for each in (got, want))
+        got, want = (np.where(np.isfinite(array), array, np.nan) for array in (got, want))
     if want.dtype.kind in "fc":
         scale = abs(want[np.isfinite(want)]).max(initial=1)
         np.testing.assert_allclose(got, want, rtol=1e-5, atol=1e-6 * scale)

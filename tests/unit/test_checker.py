@@ -13,11 +13,14 @@ import pytest
 from msgspec.structs import replace
 from sklearn.decomposition import PCA
 
+import tailrace
 from tests.checker import logs, sums
 from tests.checker.field import PSI, THRESHOLD, Field, time_of
 from tests.checker.judge import Load, judge, judge_loads
 from tests.checker.models import COMPONENTS, POD_THIN, models_of, whole_points
 from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record, Visit
+from tests.promises.harness import chain
+from tests.promises.harness.restarting import arrays_of, field
 
 FIELD = Field(size=5, chunk_bytes=1024)
 STEPS = 12
@@ -394,7 +397,7 @@ def test_the_command_joins_logs_from_several_machines(tmp_path, pytestconfig):
 
 
 def reading_of(record, analysis):
-    return next(each for each in record.readings if each.analysis == analysis)
+    return next(reading for reading in record.readings if reading.analysis == analysis)
 
 
 def test_a_step_that_all_of_an_analysis_ranks_delivered_may_not_be_lost():
@@ -418,7 +421,7 @@ def test_a_step_that_all_of_an_analysis_ranks_delivered_may_not_be_lost():
 )
 def test_a_state_that_restarts_after_a_loss_must_say_so(since, reason, promises):
     record = record_of(lost=7)
-    for got in (each for each in reading_of(record, "total").results if each.status == "ok"):
+    for got in (result for result in reading_of(record, "total").results if result.status == "ok"):
         got.since, got.reason = 0 if got.step < 8 else since, reason if got.step == 8 else ""
     assert broken(record, lost=True) == promises
 
@@ -449,6 +452,29 @@ def test_a_step_without_a_value_may_not_claim_another_first_step():
     record = record_of()
     result("total", 4, since=2)(record)
     assert broken(record) == {"continuous"}
+
+
+CHAIN_STEPS = [(0, step) for step in range(6)]
+
+
+@pytest.fixture(scope="module")
+def results():
+    arrays, times = (
+        arrays_of(np.stack([field(*step) for step in CHAIN_STEPS])),
+        [time_of(s) for _, s in CHAIN_STEPS],
+    )
+    main, guard = (
+        tailrace.evaluate(make(), arrays, time=times) for make in (chain.make_recipe, chain.make_guard)
+    )
+    return {**main, **guard}
+
+
+@pytest.mark.parametrize("analysis", [*chain.STATEFUL, "window", "leased"])
+def test_a_state_fits_its_own_history_alone(results, analysis):
+    value = results[analysis][-1].value
+    assert chain.is_right(analysis, value, CHAIN_STEPS)
+    for in_place_of_step_2 in ([], [(1, 2), (0, 2)], [(1, 2)]):
+        assert not chain.is_right(analysis, value, [*CHAIN_STEPS[:2], *in_place_of_step_2, *CHAIN_STEPS[3:]])
 
 
 def test_a_line_that_is_finished_between_two_reads_is_left_for_the_next_time(tmp_path):

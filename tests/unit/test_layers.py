@@ -30,17 +30,20 @@ MAY_IMPORT = {
 GRAPH_LAYERS = ["templates", "ir", "blockwise", "rules", "dask", "api", "functions", "compile"]
 
 
-def imports_of(package, leaving_out=None):
-    """Each dotted name that a package or a module imports, in whatever way that is written."""
+def imports_in(path):
+    """Each dotted name that a module imports, even inside a function or only for its annotations."""
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            assert not node.level, f"{path} has a relative import"
+            yield from (f"{node.module}.{alias.name}" for alias in node.names)
+
+
+def imports_of(package):
     paths = [*(SOURCE / package).rglob("*.py"), *SOURCE.glob(f"{package}.py")]
     assert paths, f"there is no {package}"
-    for path in (path for path in paths if path.parent.name != leaving_out):
-        for node in ast.walk(ast.parse(path.read_text())):
-            if isinstance(node, ast.Import):
-                yield from (alias.name for alias in node.names)
-            elif isinstance(node, ast.ImportFrom):
-                assert not node.level, f"{path} has a relative import"
-                yield from (f"{node.module}.{alias.name}" for alias in node.names)
+    return [name for path in paths for name in imports_in(path)]
 
 
 @pytest.mark.parametrize("package", MAY_IMPORT)
@@ -63,17 +66,6 @@ def test_the_parts_of_a_package_have_no_cycle(package):
     assert set(TopologicalSorter(uses).static_order()) >= parts
 
 
-def executed_imports(node):
-    """The dotted names that a module imports when it runs, whether at its top or inside a function."""
-    if isinstance(node, ast.Import):
-        yield from (alias.name for alias in node.names)
-    elif isinstance(node, ast.ImportFrom):
-        yield from (f"{node.module}.{alias.name}" for alias in node.names)
-    elif not (isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING"):
-        for child in ast.iter_child_nodes(node):
-            yield from executed_imports(child)
-
-
 def test_the_modules_have_no_cycle():
     paths = {
         ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts).removesuffix(".__init__"): path
@@ -81,8 +73,9 @@ def test_the_modules_have_no_cycle():
     }
     uses = {}
     for module, path in paths.items():
-        names = executed_imports(ast.parse(path.read_text()))
+        names = imports_in(path)
         uses[module] = {name if name in paths else name.rpartition(".")[0] for name in names} - {module}
+    uses["tailrace"] = set()  # It lists the public names, and imports each only when a user asks for it.
     assert set(TopologicalSorter(uses).static_order()) >= paths.keys()
 
 

@@ -56,7 +56,7 @@ def _watch_rows(watch: Levels, column: VirtualArray) -> VirtualArray:
     real = column.astype(watch.dtype)
     compared = real if column.dtype.kind == "f" else column
     count = (~((compared >= watch.low) & (compared <= watch.high))).sum()
-    figures = real.min(initial=math.inf), real.max(initial=-math.inf), count
+    figures: list[VirtualArray] = [real.min(initial=math.inf), real.max(initial=-math.inf), count]
     return figures[0].derive(called(partial(_announce_rows, watch), *(x.expression for x in figures)))
 
 

@@ -1,6 +1,5 @@
 """The mean over simulation time of the steps that an analysis used."""
 
-from dataclasses import replace
 from functools import partial
 from operator import itemgetter
 from typing import TypeAlias
@@ -9,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
+from tailrace.analyses.uniform import zeros
 from tailrace.executor.failures import ClockError
 from tailrace.executor.kernels.moments import precise
 from tailrace.executor.kernels.running_means import (
@@ -52,8 +52,8 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
 
 def _initial(first: tuple[Expression, Expression]) -> tuple[Initial, ...]:
     step, _ = first
-    mean = replace(Initial.zeros(Chunking.of(step, precise(step.dtype))), turnover=_turnover(step))
-    return Initial.of(np.full(2, np.nan)), mean, Initial.zeros(Chunking.of(step))
+    mean = zeros(Chunking.of(step, precise(step.dtype)), _turnover(step))
+    return Initial.of(np.full(2, np.nan)), mean, zeros(Chunking.of(step))
 
 
 def _turnover(step: Expression) -> Turnover | None:

@@ -37,7 +37,9 @@ def _rate(x: VirtualArray, before: VirtualArray, interval: VirtualArray) -> Virt
     if x.dtype.kind not in "fc":
         change = x.map(without_copies(_exact_difference), before, elementwise=True)
     else:
-        x, before = (each.astype(np.float32) if each.dtype == np.float16 else each for each in (x, before))
+        x, before = (
+            operand.astype(np.float32) if operand.dtype == np.float16 else operand for operand in (x, before)
+        )
         change = x - before
     # The plus sign keeps a later sum of products from widening this arithmetic too.
     rate: VirtualArray = +(change / interval)

@@ -140,9 +140,14 @@ class RankShell(Shell[Rank]):
 
         def is_done() -> bool:
             to_holders = (
-                each for link, each in self.connections.copy().items() if link not in self._unproven
+                connection
+                for link, connection in self.connections.copy().items()
+                if link not in self._unproven
             )
-            is_shaking = any(not each.proven and each.greeted_at > self._turn_ended_at for each in to_holders)
+            is_shaking = any(
+                not connection.proven and connection.greeted_at > self._turn_ended_at
+                for connection in to_holders
+            )
             return not (is_shaking or self.machine.is_reaching_holders)
 
         if not is_done():

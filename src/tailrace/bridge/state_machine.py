@@ -96,9 +96,12 @@ class Rank(Machine):
 
     @property
     def admitted(self) -> bool:
-        """Whether the next step is admitted."""
-        schedule = self._schedule
-        return self.position in schedule.admitted and not (self.closing or schedule.aborted)
+        """Whether the next step is admitted, by a cluster that the rank has not lost.
+
+        A lost one may have been replaced, and the new cluster's jobs would never get the step.
+        """
+        schedule, is_lost = self._schedule, self.session is None or self.session.links.lost
+        return self.position in schedule.admitted and not (self.closing or schedule.aborted or is_lost)
 
     @property
     def is_ready(self) -> bool:
@@ -310,7 +313,7 @@ class Rank(Machine):
                 self.waiting = answer
             elif answer:
                 self._join_run(answer)
-        elif self.session:
+        elif self.session and self.session.links.owns(link):
             self._from_worker(self.session, link, message)
 
     def opened(self, link: Link) -> None:

@@ -220,7 +220,7 @@ def _from_format_1(history: History) -> History:
         signature = Signature("", grid, state.signature.shapes)
         return replace(state, signature=signature, since=_first_step(state, history))
 
-    marked = [each for each in history.snapshots if each.is_checkpoint]
+    marked = [state for state in history.snapshots if state.is_checkpoint]
     segments = [
         segment.with_checkpoints(s.step for s in marked if s.run == segment.run)
         for segment in history.segments
@@ -236,11 +236,11 @@ def _first_step(state: Snapshot, history: History) -> int:
     """
 
     def started_in(line: int) -> set[str]:
-        return {each.run for each in history.snapshots if 0 <= line - each.job < _MOST_PIPELINES}
+        return {other.run for other in history.snapshots if 0 <= line - other.job < _MOST_PIPELINES}
 
-    unknown = [each.line for each in history.snapshots if not started_in(each.line)]
+    unknown = [state.line for state in history.snapshots if not started_in(state.line)]
     if state.line in unknown and max(unknown) - min(unknown) >= _MOST_PIPELINES:
-        return min(each.state_version for each in history.snapshots if each.line == state.line)
+        return min(other.state_version for other in history.snapshots if other.line == state.line)
     place = next((n for n, segment in enumerate(history.segments) if segment.run == state.run), -1)
     runs = started_in(state.line) or snapshots.surviving(history.segments[: place + 1]).keys()
     return min((segment.first_step for segment in history.segments if segment.run in runs), default=0)

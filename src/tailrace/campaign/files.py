@@ -85,7 +85,7 @@ def remove_unnamed_folders(lock: storage.WriterLock) -> None:
     """Removes replaced states and failed saves. Unless the manifest can be read, it removes nothing."""
     with suppress(OSError):
         folders = _folders(lock.directory)
-        named = {paths.path_of(each.folder).name for each in read_history(lock.directory).snapshots}
+        named = {paths.path_of(state.folder).name for state in read_history(lock.directory).snapshots}
         for name in folders - named:
             lock.remove(lock.directory / name)
 

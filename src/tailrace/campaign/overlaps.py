@@ -52,7 +52,7 @@ def shared(source: StateSlot, target: StateSlot) -> tuple[tuple[Any, ...], tuple
 def covers(sources: Sequence[StateSlot], target: StateSlot) -> bool:
     """Whether the sources hold every element of the target."""
     if not any(slot.lists for slot in (*sources, target)):
-        held = boxes.disjoint(boxes.within([each.box for each in sources], target.box))
+        held = boxes.disjoint(boxes.within([source.box for source in sources], target.box))
         return sum(map(boxes.size, held)) == boxes.size(target.box)
     if sum(prod(source.shape) for source in sources) < prod(target.shape):  # The target may be a whole array.
         return False

@@ -18,7 +18,7 @@ def pack_recipe(recipe: Any) -> bytes:
     for called, argument in pairwise(_values_named_in(recipe)):
         if called is import_on_workers and isinstance(argument, ModuleType):
             import_on_workers(argument)
-    return pickle.dumps(Copy([recipe], "the recipe"))
+    return pickle.dumps(Copy([recipe], "the recipe", builds_analyses=True))
 
 
 def _values_named_in(recipe: Any) -> Iterator[Any]:

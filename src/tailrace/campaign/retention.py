@@ -40,19 +40,19 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     for latest in history.segments[-1:]:
         if latest.awaits_time:  # It is not yet known which states it supersedes.
             return history.snapshots
-        if not latest.clock.times and all(each.run != latest.run for each in states):
-            protected.update(each for each in states if each.run in stops and not survives(each))
+        if not latest.clock.times and all(state.run != latest.run for state in states):
+            protected.update(state for state in states if state.run in stops and not survives(state))
     fixed = _latest(filter(survives, states))
-    protected.update(each for each in fixed if each.line not in lines)
+    protected.update(state for state in fixed if state.line not in lines)
     places: dict[_Place, list[Snapshot]] = defaultdict(list)
-    for state in sorted((each for each in states if each not in protected), key=lambda each: each.step):
+    for state in sorted((state for state in states if state not in protected), key=lambda state: state.step):
         if survives(state) or (state.line in lines and state.run not in earlier) or state.run in undone:
             places[state.step, state.run].append(state)
     # A restart needs the other analyses' states beside a slow one's latest.
-    latest_places = {(each.step, each.run) for each in fixed if each.line in lines}
-    fixed.update(each for each in states if (each.step, each.run) in latest_places and survives(each))
+    latest_places = {(state.step, state.run) for state in fixed if state.line in lines}
+    fixed.update(state for state in states if (state.step, state.run) in latest_places and survives(state))
     # The place that a slow analysis comes to next goes last, or its latest state would stand alone.
-    fronts = {each.line: each.step for each in sorted(fixed, key=lambda s: s.step) if each.line in lines}
+    fronts = {state.line: state.step for state in sorted(fixed, key=lambda s: s.step) if state.line in lines}
     ahead = [place for place, own in places.items() if any(map(survives, own))]
     awaited = {p for front in fronts.values() for p in [p for p in ahead if p[0] > front][:1]}
     gone: set[Snapshot] = set()
@@ -66,16 +66,16 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
             removable = [place for place in removable if place not in awaited] or removable
         place = superseded[0] if superseded else _least_missed(removable, places)
         gone |= set(places[place]) - fixed
-        places[place] = [each for each in places[place] if each in fixed]
+        places[place] = [state for state in places[place] if state in fixed]
         if not places[place]:
             del places[place]
-    return [each for each in states if each not in gone]
+    return [state for state in states if state not in gone]
 
 
 def _with_shared_checkpoints(states: list[Snapshot]) -> list[Snapshot]:
     """An analysis that skipped a checkpoint's step marks it only later, if at all, but another may have."""
-    marks = {(each.run, each.step) for each in states if each.is_checkpoint}
-    own = {(each.line, each.run, each.step) for each in states if each.is_checkpoint}
+    marks = {(state.run, state.step) for state in states if state.is_checkpoint}
+    own = {(state.line, state.run, state.step) for state in states if state.is_checkpoint}
     completed = []
     for state in states:
         for run, step in () if state.is_checkpoint else sorted(marks):
@@ -89,18 +89,18 @@ def _with_shared_checkpoints(states: list[Snapshot]) -> list[Snapshot]:
 def _without_passed_ends(states: list[Snapshot]) -> list[Snapshot]:
     """A state that is at no checkpoint is of use only until its line has gone on from there."""
     furthest: dict[tuple[int, str], int] = {}
-    for each in states:
-        furthest[each.line, each.run] = max(each.step, furthest.get((each.line, each.run), 0))
-    last_runs = {each.line: each.run for each in states}
+    for state in states:
+        furthest[state.line, state.run] = max(state.step, furthest.get((state.line, state.run), 0))
+    last_runs = {state.line: state.run for state in states}
     # The end of the run before stays, in case the present run was started with the wrong first step.
-    before = {each.line: each.run for each in states if each.run != last_runs[each.line]}
+    before = {state.line: state.run for state in states if state.run != last_runs[state.line]}
     return [
-        each
-        for each in states
-        if each.is_checkpoint
+        state
+        for state in states
+        if state.is_checkpoint
         or (
-            each.step == furthest[each.line, each.run]
-            and each.run in (last_runs[each.line], before.get(each.line))
+            state.step == furthest[state.line, state.run]
+            and state.run in (last_runs[state.line], before.get(state.line))
         )
     ]
 
@@ -108,13 +108,13 @@ def _without_passed_ends(states: list[Snapshot]) -> list[Snapshot]:
 def _latest(states: Iterable[Snapshot]) -> set[Snapshot]:
     """The states that always stay: each line's latest, and those at its last checkpoints."""
     by_line: dict[int, list[Snapshot]] = defaultdict(list)
-    for state in sorted(states, key=lambda each: (each.state_version, each.step)):
+    for state in sorted(states, key=lambda state: (state.state_version, state.step)):
         by_line[state.line].append(state)
-    return {each for own in by_line.values() for each in snapshots.furthest(own, KEPT_CHECKPOINTS)}
+    return {state for own in by_line.values() for state in snapshots.furthest(own, KEPT_CHECKPOINTS)}
 
 
 def _fits(places: dict[_Place, list[Snapshot]], room_bytes: int | None) -> bool:
-    size_bytes = sum({each.id: each.size_bytes for own in places.values() for each in own}.values())
+    size_bytes = sum({state.id: state.size_bytes for own in places.values() for state in own}.values())
     if room_bytes is None:
         return len(places) <= DEFAULT_CHECKPOINTS and size_bytes <= DEFAULT_BYTES
     return size_bytes <= room_bytes
@@ -127,7 +127,7 @@ def _least_missed(removable: list[_Place], places: dict[_Place, list[Snapshot]])
     """
     by_line: dict[int, list[_Place]] = defaultdict(list)
     for place, states in places.items():
-        for line in {each.line for each in states}:
+        for line in {state.line for state in states}:
             by_line[line].append(place)
     gaps: dict[_Place, int] = {}
     for own in by_line.values():

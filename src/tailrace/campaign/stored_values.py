@@ -36,8 +36,8 @@ def with_classes(value: Any, classes: Sequence[type]) -> Any:
     A class of a script travels inside the state, and would else come back as a second class, with its old
     methods, and with members that are not equal to the recipe's.
     """
-    names = [(each.__module__, each.__qualname__) for each in classes]
-    present = {name: each for name, each in zip(names, classes, strict=True) if names.count(name) == 1}
+    names = [(kind.__module__, kind.__qualname__) for kind in classes]
+    present = {name: kind for name, kind in zip(names, classes, strict=True) if names.count(name) == 1}
     if not present or (is_plain(value) and not value.dtype.hasobject):
         return value
 
@@ -57,7 +57,7 @@ def with_classes(value: Any, classes: Sequence[type]) -> Any:
 def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
     """By slot number: those of a partition's values that outlive a run."""
     stored = {PADDED_STEPS: carried[PADDED_STEPS]} if PADDED_STEPS in carried else {}
-    for slot in (each for each in (*states.slots, *states.history) if each.number in carried):
+    for slot in (slot for slot in (*states.slots, *states.history) if slot.number in carried):
         value = carried[slot.number]
         if slot.kind == "value":
             stored[slot.number] = value.replay() if isinstance(value, LoggedMean) else value
@@ -121,9 +121,9 @@ def to_record(state: LagState | WindowState, slot: StateSlot) -> Any:
         return None
     length = state.length if isinstance(state, WindowState) else len(values)
     present = [age in found for age in range(len(values))]
-    are_arrays = all(is_plain(each) and each.shape == slot.shape for each in found.values())
+    are_arrays = all(is_plain(value) and value.shape == slot.shape for value in found.values())
     is_object = not (are_arrays or slot.box)
-    dtype = object if is_object else np.result_type(*{np.asarray(each).dtype for each in found.values()})
+    dtype = object if is_object else np.result_type(*{np.asarray(value).dtype for value in found.values()})
     timed = [state.time_before] if isinstance(state, LagState) and not isnan(state.time_before) else []
     record = _record(slot, dtype, state.last, length, present, bool(timed))
     for age, value in found.items():

@@ -8,7 +8,7 @@ as its *transcript*, which then serves as its recipe.
 
 import pickle
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -20,10 +20,15 @@ from typing import Any, TypeAlias
 from weakref import finalize
 
 import numpy as np
+from msgspec.structs import replace
 
 from tailrace.executor import nested
 from tailrace.executor.copies.taking import Copy
-from tailrace.graph import Analysis, VirtualArray, source
+from tailrace.graph import Analysis, VirtualArray, compile_job, source
+from tailrace.graph.api.reactions import as_reaction
+from tailrace.graph.ir.fields import Source
+from tailrace.graph.ir.moving_windows import sources_behind
+from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state import public_calls
 from tailrace.protocol.wire.documents import Run
 
@@ -60,6 +65,11 @@ def noted_arrays(run: Run) -> dict[str, VirtualArray]:
     return arrays
 
 
+def compile_dict(name: str, analyses: Mapping[str, Analysis], deadline_s: float | None) -> JobSpec:
+    """Compiles a dict as its transcript will be compiled, so that the next leg finds its lags and windows."""
+    return replace(compile_job(name, analyses, deadline_s, is_dict=True), transcript=transcript_of(analyses))
+
+
 def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
     """It is empty if some call behind the analyses was not noted, or if it would be too large."""
     if not all(id(analysis) in _origins for analysis in analyses.values()):
@@ -74,14 +84,17 @@ def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
         (call.number, call.module, call.function, call.arguments, [*map(_key, call.inputs)])
         for call in sorted(calls, key=attrgetter("number"))
     ]
-    pickled = pickle.dumps((lines, {name: _key(origin) for name, origin in results.items()}))
+    keys = {name: _key(origin) for name, origin in results.items()}
+    # Taking `x.coords` is no call, but it decides whether a step with a shift fails.
+    fixed = {(read.layout.name, axis) for read in _sources(analyses.values()) for axis in read.fixed_axes}
+    pickled = pickle.dumps((lines, keys, sorted(fixed)))
     packed = zlib.compress(pickled, 1) if len(pickled) <= 2 * MOST_ARGUMENT_BYTES else b""
     return packed if len(packed) <= MOST_BYTES else b""
 
 
 def replay(transcript: bytes, arrays: Mapping[str, VirtualArray]) -> dict[str, Any]:
     """Makes the transcript's calls on these arrays, and returns the analyses."""
-    lines, results = pickle.loads(zlib.decompress(transcript))
+    lines, results, fixed = pickle.loads(zlib.decompress(transcript))
     made: dict[Any, Any] = dict(arrays)
     for number, module, name, opened, inputs in lines:
         found = attrgetter(name)(import_module(module))
@@ -90,7 +103,14 @@ def replay(transcript: bytes, arrays: Mapping[str, VirtualArray]) -> dict[str, A
         with opened.entered():
             returned = public_calls.flattened(function(*arguments, **keywords))
         made |= {(number, place): result for place, result in enumerate(returned)}
-    return {name: made[key] for name, key in results.items()}
+    analyses = {name: made[key] for name, key in results.items()}
+    for read in _sources(analyses.values()):
+        read.fixed_axes.update(axis for array, axis in fixed if array == read.layout.name)
+    return analyses
+
+
+def _sources(analyses: Iterable[Analysis]) -> list[Source]:
+    return sources_behind(x for analysis in analyses for x in as_reaction(analysis).expressions)
 
 
 def _key(origin: _Origin) -> str | tuple[int, int]:
@@ -114,7 +134,7 @@ def _copy_of(call: "partial[Any]") -> _Call | None:
     constant_bytes = sum(constant.nbytes for constant in nested.split(with_holes, np.ndarray)[1])
     if constant_bytes > MOST_ARGUMENT_BYTES or not all(id(array) in _origins for array in inputs):
         return None
-    copy = Copy([with_holes], call.func.__name__)
+    copy = Copy([with_holes], call.func.__name__, builds_analyses=True)
     if sum(len(table.contents) for table, _ in copy.tables) > MOST_ARGUMENT_BYTES:
         return None
     return _Call(

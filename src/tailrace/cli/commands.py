@@ -1,6 +1,7 @@
 """The commands. Each imports only what it runs, so a worker starts quickly and without Dask."""
 
 import logging
+import os
 import signal
 import sys
 import time
@@ -17,6 +18,7 @@ from tailrace.cli import options
 from tailrace.cli.options import flag, listen_on, number, seconds
 from tailrace.cli.text import log_as, note, say
 from tailrace.errors import ClusterError
+from tailrace.preload import ONE_THREAD
 
 if TYPE_CHECKING:
     from tailrace.cli.submit import Until
@@ -167,6 +169,10 @@ def scheduler(
 @click.option(
     "--machine", metavar="NAME", help="Workers with one name may fail together. Default: the host's name."
 )
+# When three machines of nine lost power, no step was skipped or lost with racks, and 11 were skipped and 4
+# lost without. It is off because only the operator knows the racks, and they need more memory: 8.1 GB a
+# worker in place of 6.4 with four. Turn it on if the machines lie in racks of about equal size. See
+# journal/racks.md.
 @click.option("--rack", metavar="NAME", help="Machines that may fail together. Second copies go elsewhere.")
 @options.host
 @options.interface
@@ -246,9 +252,9 @@ def watch(
     """Print a line for each result of a job, until the job ends."""
     _interrupt_once()
     log_as("watch")
-    from tailrace.cli.watch import print_results
+    from tailrace.cli.watch import ending_with_cluster, print_results
 
-    with _connect(address, timeout) as client:
+    with _connect(address, timeout) as client, ending_with_cluster(client):
         print_results(client, job, list(analysis), start, json, on_alert)
 
 
@@ -378,6 +384,7 @@ def plan(
         raise click.UsageError(f"{racks} racks need at least as many --machines, not {machines}")
     _interrupt_once()
     log_as("plan")
+    os.environ.update(ONE_THREAD)  # A worker compiles with that, and idle BLAS threads spin on every core.
     from tailrace.cli.plan import Cluster, imagined_run, make_plan, show
 
     run = imagined_run(arrays, ranks, keep, first_step, put_timeout)
@@ -489,6 +496,9 @@ def config(cflags: bool, libs: bool, fortran_module: bool, cmake_dir: bool, adio
     print(*(answer() for answer, asked in wanted.items() if asked))
 
 
+# With TAILRACE_BUNDLE, a starting rank looked into the shared environment 31 times in place of 2,979. It is
+# off by default, since the archive must be unpacked on every node. Turn it on if thousands of C or Fortran
+# ranks start from one file system. See journal/bundle.md.
 @app.command("bundle")
 @click.argument("archive", type=click.Path(dir_okay=False, path_type=Path))
 def write_bundle(archive: Path) -> None:

@@ -39,7 +39,7 @@ class AlertCommand:
         firing = {path for path, alert in alerts.items() if alert.fired}
         by_job = self._firing.setdefault(analysis, {})
         # A replacement goes on from the old job's alerts only if those are known for the step before.
-        inherited = next((each for each in by_job.values() if each[0] == result.step - 1), (0, set()))
+        inherited = next((seen for seen in by_job.values() if seen[0] == result.step - 1), (0, set()))
         if firing - by_job.get(job_id, inherited)[1]:
             self._runs.append(self._pool.submit(self._run, b"".join([*to_json(details), b"\n"])))
         by_job[job_id] = result.step, firing

@@ -1,6 +1,6 @@
 """`tailrace status`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from rich.console import Console
 from rich.filesize import decimal
@@ -32,29 +32,32 @@ def show(status: Status, as_json: bool) -> None:
     for subject, rows in tables(status).items():
         if rows:
             console.print(table(subject, rows), "")
+    for remark, colour in _remarks(status):
+        console.print(Text(plain(remark), colour))
+
+
+def _remarks(status: Status) -> Iterator[tuple[str, str]]:
+    """The lines below the tables, each with its colour."""
     if status.run and status.run.reason:
-        console.print(Text(f"The run {plain(endings.describe(status.run.reason))}", "red"))
+        yield f"The run {endings.describe(status.run.reason)}", "red"
     if status.degradation:
-        console.print(Text(f"Degraded: {plain(status.degradation)}. Add a worker.", "yellow"))
+        yield f"Degraded: {status.degradation}. Add a worker.", "yellow"
     for job in status.jobs:
         if job.reason:
-            console.print(Text(f"Job {plain(job.name)} is refused: {plain(job.reason)}", "red"))
-        for analysis in (
-            each for each in job.analyses if each.resumed and job.state in ("starting", "running")
-        ):
-            console.print(Text(f"{plain(analysis.name)} of job {plain(job.name)} {plain(analysis.resumed)}"))
-        for analysis in (each for each in job.analyses if each.suspended):
-            console.print(Text(f"Suspended: {plain(analysis.name)} of job {plain(job.name)}", "yellow"))
+            yield f"Job {job.name} is refused: {job.reason}", "red"
+        for analysis in job.analyses:
+            if analysis.resumed and job.state in ("starting", "running"):
+                yield f"{analysis.name} of job {job.name} {analysis.resumed}", ""
+            if analysis.suspended:
+                yield f"Suspended: {analysis.name} of job {job.name}", "yellow"
     for silence in status.silent[:NAMED_SILENT]:
-        console.print(
-            Text(f"Silent for {duration(silence.seconds)}: {silence.role} {plain(silence.name)}", "red")
-        )
+        yield f"Silent for {duration(silence.seconds)}: {silence.role} {silence.name}", "red"
     if (more := len(status.silent) - NAMED_SILENT) > 0:
-        console.print(Text(f"Silent: {more:,} more, which --json lists", "red"))
+        yield f"Silent: {more:,} more, which --json lists", "red"
     for line in status.overload:  # These come late, since a long status scrolls its start out of sight.
-        console.print(Text(plain(line), "yellow"))
+        yield line, "yellow"
     if status.waiting_for:
-        console.print(Text(f"Waiting for {plain(status.waiting_for)}", "yellow"))
+        yield f"Waiting for {status.waiting_for}", "yellow"
 
 
 def table(subject: str, rows: list[Row]) -> Table:

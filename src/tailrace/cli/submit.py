@@ -126,10 +126,10 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
                 job = submit(client, _for_recording(wanted, recorder), states)
             except JobRefused:  # The recipe stays for the next run, and this one has to be noted too.
                 refused = _jobs_of_recording(client, recorder.manifest, states)[-1:]
-                if not refused or refused[0].id in [each.id for each in earlier]:
+                if not refused or refused[0].id in [other.id for other in earlier]:
                     raise
                 job = refused[0]
-        earlier = [each for each in earlier if each.id != job.id]
+        earlier = [other for other in earlier if other.id != job.id]
         recorder.note(
             job=wanted.name,
             recipe=digest,
@@ -168,7 +168,7 @@ def _has_lost_recorder(directory: Path) -> bool:
 def _is_in_use(client: Client, directory: Path) -> bool:
     states = (directory.expanduser() / STATES).resolve()
     campaigns = [job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)]
-    return any(each.is_active and each.saved == paths.text_of(states) for each in campaigns)
+    return any(campaign.is_active and campaign.saved == paths.text_of(states) for campaign in campaigns)
 
 
 def note_run(client: Client, directory: Path, timeout_s: float) -> None:
@@ -192,12 +192,12 @@ def _ended_runs(client: Client, job: RecipeJob) -> list[str]:
     The status calls a run `running` while no worker answers, and a new scheduler calls none open at first.
     """
     run, open_run = client.status().run, loops.call(job.directory.describe()).open_run
-    unfinished = {each.id for each in job.directory.placement.running()}
+    unfinished = {other.id for other in job.directory.placement.running()}
     return [
-        each.run
-        for each in job.campaign().attempts
-        if each.run != open_run
-        and not (run and (run.id, run.state) == (each.run, "running") and each.job in unfinished)
+        attempt.run
+        for attempt in job.campaign().attempts
+        if attempt.run != open_run
+        and not (run and (run.id, run.state) == (attempt.run, "running") and attempt.job in unfinished)
     ]
 
 
@@ -207,7 +207,7 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     Those are the ones that it names, and any later one that was submitted with its states.
     """
     found: list[RecipeJob] = []
-    for job in (each for each in client.jobs() if isinstance(each, RecipeJob)):
+    for job in (job for job in client.jobs() if isinstance(job, RecipeJob)):
         campaign = job.campaign()
         is_later = campaign.saved == paths.text_of(states) and (campaign.is_active or bool(found))
         if job.id in (contents.replaced_id, contents.job_id) or (job.name == contents.job and is_later):
@@ -220,14 +220,14 @@ def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents)
     was_renamed = contents.states in ("", campaign.saved) and not storage.despite_disk_faults(
         lambda: files.has_history(paths.path_of(campaign.saved)), f"{campaign.saved} cannot be read"
     )
-    has_runs = {each.id for each in contents.runs}.issuperset(each.run for each in campaign.attempts)
+    has_runs = {run.id for run in contents.runs}.issuperset(attempt.run for attempt in campaign.attempts)
     return not (campaign.saved in ("", paths.text_of(states)) or was_renamed or has_runs)
 
 
 def _is_noted(campaign: Campaign) -> bool:
     """Whether the job's own directory has all its runs, or is gone."""
-    noted = {each.run for each in files.await_history(paths.path_of(campaign.saved)).segments}
-    return not noted or noted.issuperset(each.run for each in campaign.attempts)
+    noted = {segment.run for segment in files.await_history(paths.path_of(campaign.saved)).segments}
+    return not noted or noted.issuperset(attempt.run for attempt in campaign.attempts)
 
 
 def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest: str) -> bool:

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import TypeAlias
 
 from tailrace.cli.json_lines import print_json
@@ -15,6 +15,7 @@ from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.dashboard.views.values import summary
 from tailrace.errors import ClusterError, JobRefused, ResultsMissed
+from tailrace.net.calls import ClusterStopped
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
@@ -44,24 +45,35 @@ def print_results(
     history = _published(job, status) if was_there and start is None else {}
     command = AlertCommand(on_alert, reading, history) if on_alert else None
     successors = _Successors(client, job, analyses, start)
-    for (source, analysis), result in merged(_streams(job, reading, start), successors.new_streams):
-        if isinstance(result, ResultsMissed):
-            note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
-            continue
-        details = {"job": name, "analysis": analysis} | {key: getattr(result, key) for key in JSON_FIELDS}
-        if result.shift:
-            details["shift"] = result.shift
-        if successors.followed.index(source) > successors.followed.index(job):
-            job = source
-        if command:
-            command.see(source.id, analysis, result, details)
-        if as_json:
-            print_json(details)
-        else:
-            say(_line(analysis, result))
+    with suppress(ClusterStopped):  # The alerts that have come still get their command.
+        for (source, analysis), result in merged(_streams(job, reading, start), successors.new_streams):
+            if isinstance(result, ResultsMissed):
+                note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
+                continue
+            details = {"job": name, "analysis": analysis} | {key: getattr(result, key) for key in JSON_FIELDS}
+            if result.shift:
+                details["shift"] = result.shift
+            if successors.followed.index(source) > successors.followed.index(job):
+                job = source
+            if command:
+                command.see(source.id, analysis, result, details)
+            if as_json:
+                print_json(details)
+            else:
+                say(_line(analysis, result))
     if command and (failures := command.finish()):
         raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
     fail_if_aborted(job)
+
+
+@contextmanager
+def ending_with_cluster(client: Client) -> Iterator[None]:
+    """Leaves the block without an error once an operator has stopped the cluster."""
+    client.directory.caller.ends_with_cluster = True
+    with suppress(ClusterStopped):
+        yield
+    if client.directory.caller.has_ended:
+        note("The cluster was stopped.")
 
 
 class _Successors:
@@ -70,7 +82,7 @@ class _Successors:
     def __init__(self, client: Client, job: Job, analyses: list[str], start: int | None) -> None:
         self._client, self._analyses, self._start = client, analyses, max(0, start or 0)
         self.followed = [job]
-        self._seen = {job.id, *(each.id for each in self._namesakes() if not _is_coming(each))}
+        self._seen = {job.id, *(job.id for job in self._namesakes() if not _is_coming(job))}
 
     def new_streams(self, wait: bool) -> _Streams:
         """With `wait`, it waits for a recipe that has yet to have a run, and so has no analyses."""
@@ -79,8 +91,8 @@ class _Successors:
                 self._client.jobs()
             if not self._is_replaced():
                 return {}
-            unseen = [each for each in self._namesakes() if each.id not in self._seen]
-            streams = {key: stream for each in unseen for key, stream in self._follow(each).items()}
+            unseen = [job for job in self._namesakes() if job.id not in self._seen]
+            streams = {key: stream for job in unseen for key, stream in self._follow(job).items()}
             if streams or not wait or not any(map(_is_coming, unseen)):
                 return streams
             time.sleep(POLL_S)
@@ -100,14 +112,12 @@ class _Successors:
         return _streams(job, reading, self._start)
 
     def _namesakes(self) -> list[JobEntry | Campaign]:
-        return [
-            each for each in self._client.directory.placement.listed() if each.name == self.followed[0].name
-        ]
+        return [job for job in self._client.directory.placement.listed() if job.name == self.followed[0].name]
 
     def _is_replaced(self) -> bool:
         placement = self._client.directory.placement
         replaced = {job.replaces for job in placement.jobs}
-        replaced.update(each.id for each in placement.campaigns if each.state == "replaced")
+        replaced.update(campaign.id for campaign in placement.campaigns if campaign.state == "replaced")
         return any(job.id in replaced for job in self.followed)
 
 
@@ -116,7 +126,7 @@ def _is_coming(entry: JobEntry | Campaign) -> bool:
 
 
 def _streams(job: Job, analyses: list[str], start: int | None) -> _Streams:
-    return {(job, each): _past_refusals(job, each, start) for each in analyses}
+    return {(job, analysis): _past_refusals(job, analysis, start) for analysis in analyses}
 
 
 def _past_refusals(job: Job, analysis: str, start: int | None) -> Iterator[Result | ResultsMissed]:
@@ -137,10 +147,10 @@ def fail_if_aborted(job: Job) -> None:
 
 def _published(job: Job, status: JobStatus) -> dict[tuple[str, str], int]:
     """By run and analysis: the step before which the results were there when the status was taken."""
-    runs = [each.run for each in job.runs()]
+    runs = [run.run for run in job.runs()]
     earlier = runs[: runs.index(status.run)] if status.run in runs else []
     ends = {(run, analysis): FOREVER for run in earlier for analysis in job.analyses}
-    return ends | {(status.run, each.name): each.committed for each in status.analyses}
+    return ends | {(status.run, analysis.name): analysis.committed for analysis in status.analyses}
 
 
 def _line(analysis: str, result: Result) -> str:

@@ -10,7 +10,6 @@ from operator import index
 from typing import TYPE_CHECKING, Any, Self
 from weakref import WeakSet
 
-from msgspec import structs
 from numpy.typing import ArrayLike
 
 from tailrace.client import deadlines, peeks, submission
@@ -91,8 +90,7 @@ class Client:
         No job of a lower `priority` can hold it back. With `replace`, it takes over from the running job of
         its name at a step's border. A step that keeps an executor for `deadline` seconds fails.
         """
-        from tailrace.campaign.transcripts import transcript_of
-        from tailrace.graph import compile_job
+        from tailrace.campaign.transcripts import compile_dict
 
         if deadline is not None and not deadline > 0:
             raise ValueError(f"deadline must be a positive number of seconds, or None, not {deadline}")
@@ -109,10 +107,9 @@ class Client:
             raise TypeError(
                 "only a recipe can resume or adopt: submit a function that returns the dict of analyses"
             )
-        spec = compile_job(name, analyses, deadline_s)
+        spec = compile_dict(name, analyses, deadline_s)
         for analysis in spec.by_name():
             check_name(analysis, "an analysis' name")
-        spec = structs.replace(spec, transcript=transcript_of(analyses))
         try:
             return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
         except JobRefused:
@@ -160,7 +157,7 @@ class Client:
                 try:
                     value = peeks.first_value(peek, timeout, began)
                 except peeks.LenderEndedError:
-                    ended.update(each.loan.pipeline for each in spec.analyses if each.loan)
+                    ended.update(analysis.loan.pipeline for analysis in spec.analyses if analysis.loan)
                     spec = with_state()
                 except ClusterError:
                     if not peeks.was_dropped(self._placement(), peek):
@@ -186,22 +183,25 @@ class Client:
         readers give the same `name` and arrays. They are one job, which starts once all are there.
         `timeout` bounds the wait for each step.
         """
-        from tailrace.graph.api.reactions import streaming
+        from tailrace.graph.api.reactions import Streaming, streaming
 
         _check_priority(priority)
         reader, readers = checked_shard(shard, name)
-        job_name, analysis = _job_name(name, "stream", _new_id()), streaming(arrays, readers)
-        arrays, written_for = dict(arrays), analysis.array.timeline.run
+        # A transcript finds virtual arrays in a plain dict, but in no other mapping.
+        arrays = dict(arrays) if isinstance(arrays, Mapping) else arrays
+        job_name, written = _job_name(name, "stream", _new_id()), streaming(arrays, readers)
 
-        def subscribe(leg: str) -> Subscription:
-            own = analysis if leg == written_for else streaming(self._on_blocks_of(leg, arrays), readers)
+        def subscribe(analysis: Streaming) -> Subscription:
             request = m.Submit(_new_id(), index(priority))
-            self._subscriptions.add(
-                subscription := Subscription(self._directory, request, job_name, own, reader)
-            )
+            subscription = Subscription(self._directory, request, job_name, analysis, reader)
+            self._subscriptions.add(subscription)
             return subscription
 
-        return Stream(subscribe, written_for, timeout)
+        def subscribe_after(leg: str) -> Subscription | None:
+            rebuilt = self._on_present_blocks({job_name: written}, leg)
+            return subscribe(rebuilt[job_name]) if rebuilt else None
+
+        return Stream(subscribe(written), subscribe_after, timeout)
 
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""
@@ -213,9 +213,7 @@ class Client:
     def jobs(self) -> list[Job]:
         listed = self._placement().listed()
         return [
-            open_job(self._directory, each)
-            for each in listed
-            if isinstance(each, Campaign) or not each.is_peek
+            open_job(self._directory, job) for job in listed if isinstance(job, Campaign) or not job.is_peek
         ]
 
     def steer(self, name: str, value: ArrayLike) -> None:
@@ -235,7 +233,7 @@ class Client:
 
         The cluster stops waiting for them, and whatever only they hold is lost.
         """
-        if worker is None and not any(each.role == "rank" for each in self.status().silent):
+        if worker is None and not any(process.role == "rank" for process in self.status().silent):
             raise ClusterError("no rank is silent, so there is none to give up")
         if refusal := loops.call(self._directory.ask(m.GiveUp(worker), m.Answer))[0].refusal:
             raise ClusterError(refusal)
@@ -260,15 +258,14 @@ class Client:
 
     def _on_present_blocks(self, analyses: Mapping[str, "Analysis"], leg: str) -> dict[str, Any] | None:
         """The same analyses built anew, if the ranks have redistributed since their leg. Otherwise None."""
+        from tailrace.campaign import transcripts
+
         present = leg
         with suppress(ClusterError):  # The caller's own error says more.
             present = loops.call(self._directory.describe_once()).open_run
-        return self._on_blocks_of(present, analyses) if legs.is_other_leg(present, leg) else None
-
-    def _on_blocks_of(self, leg: str, analyses: Mapping[str, "Analysis"]) -> dict[str, Any]:
-        from tailrace.campaign import transcripts
-
-        arrays = transcripts.noted_arrays(loops.call(self._directory.run(leg)))
+        if not legs.is_other_leg(present, leg):
+            return None
+        arrays = transcripts.noted_arrays(loops.call(self._directory.run(present)))
         if not (transcript := transcripts.transcript_of(analyses)):
             raise JobRefused(
                 "the ranks have redistributed their blocks, and these arrays cannot be built again for the "

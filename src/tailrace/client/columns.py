@@ -94,7 +94,7 @@ def fields_of(value: Any, labels: Mapping[str, Labels]) -> Iterator[ValueField]:
     for (path, dims, leaf), key, name in zip(leaves, keys, names, strict=True):
         unique = name
         if counts[name] > 1:
-            unique = "value" + "".join(f"[{each!r}]" for each in path)
+            unique = "value" + "".join(f"[{key!r}]" for key in path)
             while unique in given:
                 unique += "_"
             given.add(unique)

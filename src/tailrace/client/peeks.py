@@ -49,8 +49,10 @@ def with_state_of_job(
         if job.is_peek or name not in (None, job.name):
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
+        campaign = placement.campaign(job.campaign)
+        is_dict = campaign is None or campaign.is_dict
         for pipeline, other in zip(job.pipelines, analyses, strict=True):
-            spec = as_job(is_recipe=bool(other.states.history))
+            spec = as_job(is_recipe=not is_dict, is_dict=is_dict) if other.states.history else as_job()
             (own,) = spec.analyses
             if (
                 job.name in found
@@ -94,12 +96,12 @@ async def _with_program(directory: Directory, pipeline: Pipeline, spec: Analysis
     return replace(spec, program=fragments.join(spec.program, payloads))
 
 
-async def renew_hold(directory: Directory, hold: m.Hold) -> None:
+async def renew_hold(directory: Directory, hold: Callable[[], m.Hold]) -> None:
     """Goes on until it is cancelled."""
     while True:
         await asyncio.sleep(RENEW_S)
         with suppress(ClusterError):
-            await directory.caller.ask(SCHEDULER, hold, m.Answer)
+            await directory.caller.ask(SCHEDULER, hold(), m.Answer)
 
 
 @contextmanager
@@ -109,7 +111,7 @@ def holding(directory: Directory, job_id: int) -> Iterator[None]:
     If this client dies, the scheduler forgets the job after a few seconds.
     """
     hold = m.Hold(job_id, keep=True)
-    renewing = asyncio.run_coroutine_threadsafe(renew_hold(directory, hold), loops.background())
+    renewing = asyncio.run_coroutine_threadsafe(renew_hold(directory, lambda: hold), loops.background())
     try:
         yield
     finally:

@@ -47,8 +47,7 @@ class RunJob(Job):
         return list(self._entry.by_name())
 
     def end_reason(self) -> str | None:
-        listed = (job for job in self._directory.placement.jobs if job.id == self.id)
-        if (entry := next(listed, self._entry)).is_over:
+        if (entry := self._directory.placement.job(self.id) or self._entry).is_over:
             return endings.graver(self._aborted, entry.aborted)
         if self._aborted or not self._unended:
             return self._aborted
@@ -97,7 +96,10 @@ class RunJob(Job):
             if pipeline.room and not pipeline.readers
         }
         with deadlines.within(timeout):
-            return {name: [Capture(event, each) for event in each.events()] for name, each in sources.items()}
+            return {
+                name: [Capture(event, source) for event in source.events()]
+                for name, source in sources.items()
+            }
 
     def shards_of(self, pipeline: Pipeline) -> RemoteShards:
         def find_plan() -> ShardPlan:

@@ -95,19 +95,19 @@ async def _try_to_save(
     """
     before = files.read_history(path)
     await directory.describe()
-    listed = (each for each in directory.placement.campaigns if each.id == campaign)
-    source, saved_run = next(((each.saved, each.saved_run) for each in listed), ("", ""))
+    listed = (entry for entry in directory.placement.campaigns if entry.id == campaign)
+    source, saved_run = next(((entry.saved, entry.saved_run) for entry in listed), ("", ""))
     elsewhere = (
         files.read_history(paths.path_of(source)) if source and paths.path_of(source) != path else History()
     )
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
         raise ClusterError(held.refusal)
-    in_files = {each.id for each in (*before.snapshots, *elsewhere.snapshots)}
+    in_files = {state.id for state in (*before.snapshots, *elsewhere.snapshots)}
     present = [
-        each
-        for each in held.history.snapshots
-        if (misses[each.id] < MISSES_OF_A_LOST_STATE if each.held else each.id in in_files)
+        state
+        for state in held.history.snapshots
+        if (misses[state.id] < MISSES_OF_A_LOST_STATE if state.held else state.id in in_files)
     ]
     saved = History(
         lineage.merged_segments(before, elsewhere.segments), [*before.snapshots, *elsewhere.snapshots]
@@ -117,7 +117,7 @@ async def _try_to_save(
         await asyncio.to_thread(files.write_history, lock, History(segments, before.snapshots))
     others = [*elsewhere.snapshots, *present]
     everything = await _with_folders(directory, path, History(segments, before.snapshots), others, misses)
-    kept = retention.to_keep(everything, {each.line for each in present}, keep_bytes)
+    kept = retention.to_keep(everything, {state.line for state in present}, keep_bytes)
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
     await asyncio.to_thread(files.write_history, lock, History(everything.segments, kept))
@@ -131,30 +131,32 @@ async def _with_folders(
     order = {segment.run: place for place, segment in enumerate(own.segments)}
     # A state may serve one checkpoint in two runs, and a rollback to the earlier does not look at the later.
     merged = {(s.id, s.run, s.step, s.is_checkpoint): s for s in (*own.snapshots, *others)}
-    states = sorted(merged.values(), key=lambda each: (order.get(each.run, -1), each.state_version))
-    folders = {each.id: each.folder for each in own.snapshots}
-    held = {each.id: each for each in others if each.held}
+    states = sorted(merged.values(), key=lambda state: (order.get(state.run, -1), state.state_version))
+    folders = {state.id: state.folder for state in own.snapshots}
+    held = {state.id: state for state in others if state.held}
     for key in held.keys() & folders.keys():
         if not await asyncio.to_thread(files.is_whole, paths.path_of(folders[key])):
             del folders[key]  # It is written again.
-    sizes = {each.id: each.size_bytes for each in own.snapshots if each.size_bytes and each.id in folders}
-    new = {each.id: held.get(each.id, each) for each in states if each.id not in folders}
-    folders |= {
-        key: paths.text_of(path / f"step-{each.state_version}-{secrets.token_hex(6)}")
-        for key, each in new.items()
+    sizes = {
+        state.id: state.size_bytes for state in own.snapshots if state.size_bytes and state.id in folders
     }
-    if in_memory := [replace(each, folder=folders[key]) for key, each in new.items() if each.held]:
+    new = {state.id: held.get(state.id, state) for state in states if state.id not in folders}
+    folders |= {
+        key: paths.text_of(path / f"step-{state.state_version}-{secrets.token_hex(6)}")
+        for key, state in new.items()
+    }
+    if in_memory := [replace(state, folder=folders[key]) for key, state in new.items() if state.held]:
         await _write(directory, in_memory, misses)
-    for each in (each for each in new.values() if not each.held):
+    for state in (state for state in new.values() if not state.held):
         try:
             await asyncio.to_thread(
-                files.copy_state, paths.path_of(each.folder), paths.path_of(folders[each.id])
+                files.copy_state, paths.path_of(state.folder), paths.path_of(folders[state.id])
             )
         except FileNotFoundError:
-            if storage.exists(paths.path_of(each.folder)):
+            if storage.exists(paths.path_of(state.folder)):
                 raise
-            logger.warning("%s is gone, so the save leaves that state out.", each.folder)
-            del folders[each.id]
+            logger.warning("%s is gone, so the save leaves that state out.", state.folder)
+            del folders[state.id]
     for key in folders.keys() - sizes.keys():
         sizes[key] = await asyncio.to_thread(files.size_of, paths.path_of(folders[key]))
     placed = [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states if s.id in folders]

@@ -82,7 +82,7 @@ class _RecordedPanel(Panel):
         batch = self.disk.results.read(rows, whole=False)
         first_in_strip = int(self.disk.results.steps[-STRIP_STEPS:][0])
         for (is_missed, run), group in groupby(
-            batch, lambda each: (each[0].status == manifest.MISSED, each[0].run)
+            batch, lambda row: (row[0].status == manifest.MISSED, row[0].run)
         ):
             if is_missed:
                 steps = [result.step for result, _ in group]
@@ -160,7 +160,7 @@ class Recording:
             ):
                 panels, self._strip = {}, Strip()
             self._panels = [
-                panels.get(name) or _RecordedPanel(job, name, each) for name, each in results.items()
+                panels.get(name) or _RecordedPanel(job, name, dataset) for name, dataset in results.items()
             ]
             for panel in self._panels:
                 panel.disk.results, panel.captures = results[panel.analysis], captures[panel.analysis]
@@ -184,7 +184,9 @@ class Recording:
         banner = Condition("Recorded results", "neutral", f"from {directory}. This page watches no alert.")
         if unread := sum(len(panel.unread_rows) for panel in panels):
             banner = Condition("Still reading", "warning", f"{counted(unread, 'more result')} of {directory}")
-        held = [each.disk.results.steps[each.disk.results.rows_with_value] for each in panels if each.latest]
+        held = [
+            panel.disk.results.steps[panel.disk.results.rows_with_value] for panel in panels if panel.latest
+        ]
         return BoardSnapshot(
             recorded=True,
             cluster=Condition("none", "neutral", "This is a recording"),
@@ -193,7 +195,9 @@ class Recording:
             counts=self._counts,
             verdicts=self._strip.verdicts,
             skip_reason=self._strip.skip_reason,
-            held=(int(min(each[0] for each in held)), int(max(each[-1] for each in held))) if held else None,
+            held=(int(min(steps[0] for steps in held)), int(max(steps[-1] for steps in held)))
+            if held
+            else None,
             alerts=listed_stretches(panels),
             panels=[PanelView.of(panel, Condition("recorded", "neutral")) for panel in panels],
         )
@@ -212,18 +216,19 @@ def _saved_captures(directory: Path, analysis: str) -> list[HeldCapture]:
 @cache
 def _saved_capture(path: Path) -> HeldCapture:
     """A saved capture never changes. Its name has the step that triggered it, and the run."""
-    import zarr
+    import xarray as xr
+    from zarr.storage import LocalStore
 
-    store = zarr.storage.LocalStore(path, read_only=True)
-    steps, values = (zarr.open_array(store, path=name, mode="r") for name in ("step", "value"))
+    capture = xr.open_zarr(LocalStore(path, read_only=True), chunks=None)
+    steps, nbytes = capture["step"], sum(values.nbytes for values in capture.data_vars.values())
     (first, last), (_, step, run) = np.asarray(steps)[[0, -1]].tolist(), path.stem.split("-", 2)
-    return HeldCapture("", run, int(step), first, last, values.nbytes, str(path))
+    return HeldCapture("", run, int(step), first, last, nbytes, str(path))
 
 
 def _counts(analyses: list[RecordedResults]) -> StepCounts:
     every, accepted = set[int](), set[int]()
-    for each in analyses:
-        known = each.statuses != manifest.MISSED
-        every.update(each.steps[known].tolist())
-        accepted.update(each.steps[known & (each.statuses != "skipped")].tolist())
+    for analysis in analyses:
+        known = analysis.statuses != manifest.MISSED
+        every.update(analysis.steps[known].tolist())
+        accepted.update(analysis.steps[known & (analysis.statuses != "skipped")].tolist())
     return StepCounts(max(every, default=None), len(accepted), len(every - accepted))

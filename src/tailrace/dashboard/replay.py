@@ -66,7 +66,9 @@ class RecordedResults:
         if self._may_be_pca:  # Nothing of a PCA is drawn over time, and its mean may be large.
             self._over_time = [name for name in names if self._fields[name] not in _PCA_ARRAYS]
         self._items = {name: variable.attrs.get(ITEMS, ()) for name, variable in self._variables.items()}
-        self._blank_rows = {name: each.attrs.get(BLANK_ROWS, []) for name, each in self._variables.items()}
+        self._blank_rows = {
+            name: variable.attrs.get(BLANK_ROWS, []) for name, variable in self._variables.items()
+        }
         self._older_rows = older_rows(data.attrs, data.sizes[ROW])
         self._members = {field: self._member(field) for field in self._fields.values()}
         row_bytes = sum(8 * math.prod(self._variables[name].shape[1:]) for name in self._over_time)
@@ -105,8 +107,8 @@ class RecordedResults:
         return [
             field
             for field, cells in forms.items()
-            if len({each.shape for each in cells}) > 1
-            and all(each.dtype.kind in "fc" and each.size and np.isnan(each).all() for each in cells)
+            if len({cell.shape for cell in cells}) > 1
+            and all(cell.dtype.kind in "fc" and cell.size and np.isnan(cell).all() for cell in cells)
         ]
 
     def _value(self, row: dict[str, Any], stored_row: int, legend: Legend) -> Any:
@@ -179,7 +181,7 @@ def _with_alerts(members: dict[str, Any], cells: dict[str, Any]) -> dict[str, An
         start = f"{key}."
         own = {name.removeprefix(start): cell for name, cell in cells.items() if name.startswith(start)}
         if _holds(Alert, own):
-            members = {key if name.startswith(start) else name: each for name, each in members.items()}
+            members = {key if name.startswith(start) else name: member for name, member in members.items()}
             members[key] = _alert(own)
     return members
 

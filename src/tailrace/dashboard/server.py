@@ -65,7 +65,9 @@ def application(source: PageSource, present_token: Callable[[], str]) -> web.App
         """Returns the viewing token."""
         viewing = viewing_token(token := present_token())
         offered = request.headers.get("Authorization", "").encode(errors="replace")
-        if not any(hmac.compare_digest(offered, f"Bearer {each}".encode()) for each in (viewing, token)):
+        if not any(
+            hmac.compare_digest(offered, f"Bearer {accepted}".encode()) for accepted in (viewing, token)
+        ):
             raise web.HTTPUnauthorized(
                 text="Send the token in the header 'Authorization: Bearer TOKEN'.\n",
                 headers={"WWW-Authenticate": "Bearer"},

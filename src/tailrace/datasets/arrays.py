@@ -99,8 +99,9 @@ class SavedArray:
         # NumPy's own conversion of a Dask array would drop its mask.
         values = values.data if time_axes.is_xarray(values) else values
         loaded: NDArray[Any] = np.asanyarray(values.compute() if hasattr(values, "compute") else values)
-        is_from_file = time_axes.is_xarray(self.stored) and "source" in self.stored.encoding
-        if is_from_file and (is_unwritten := loaded == time_axes.NETCDF_FILL).any():
+        if not time_axes.is_xarray(self.stored):
+            return netcdf.heeding_attributes(self.name, getattr(self.stored, "attrs", {}), loaded)
+        if "source" in self.stored.encoding and (is_unwritten := loaded == time_axes.NETCDF_FILL).any():
             return np.where(is_unwritten, np.nan, loaded)
         return loaded
 

@@ -1,7 +1,8 @@
-"""Finds what a killed model left unwritten in a netCDF file, which the libraries pass off as data."""
+"""Finds what the libraries pass off as data in a netCDF file: unwritten values, and undecoded ones."""
 
 import mmap
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +35,18 @@ def require_whole(stored: Any) -> None:
                 variable[(slice(-1, None),) * variable.ndim or ...]
             except RuntimeError:
                 raise ValueError(f"{source} is truncated: the end of {name!r} is missing") from None
+
+
+def heeding_attributes(name: str, attributes: Mapping[str, Any], values: NDArray[Any]) -> NDArray[Any]:
+    """h5py and Zarr give the numbers as they are stored. This masks missing ones, and refuses packed ones."""
+    # For floats, `scale_factor` more often means the expansion of the universe.
+    if values.dtype.kind in "iu" and ("scale_factor" in attributes or "add_offset" in attributes):
+        raise ValueError(f"{name!r} holds packed integers: open its file with xarray, which unpacks them")
+    for key in "_FillValue", "missing_value":
+        fill = np.asarray(attributes.get(key, ()))
+        if fill.size and fill.dtype.kind in "iuf" and (is_missing := np.isin(values, fill)).any():
+            values = np.ma.masked_where(is_missing, values)
+    return values
 
 
 def is_unwritten(stored: Any, values: NDArray[Any]) -> bool:

@@ -12,7 +12,7 @@ import msgspec
 
 from tailrace.demo.solver import SHARED_BYTES
 from tailrace.net.system.memfd import memfd
-from tailrace.protocol.control.placement import ONE_THREAD
+from tailrace.preload import ONE_THREAD
 
 STOP_TIMEOUT_S = 15
 

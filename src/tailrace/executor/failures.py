@@ -48,14 +48,14 @@ def _is_shortage(error: BaseException) -> bool:
     """Whether it is one of Python's three ways to say so, or was raised while one was being handled."""
     seen: list[BaseException] = []
     cause: BaseException | None = error
-    while cause is not None and all(cause is not each for each in seen):
+    while cause is not None and all(cause is not earlier for earlier in seen):
         seen.append(cause)
         cause = cause.__context__
     return any(
-        isinstance(each, MemoryError)
-        or (isinstance(each, OSError) and each.errno in (errno.ENOMEM, errno.EMFILE))
-        or (type(each) is RuntimeError and "can't start new thread" in str(each))
-        for each in seen
+        isinstance(cause, MemoryError)
+        or (isinstance(cause, OSError) and cause.errno in (errno.ENOMEM, errno.EMFILE))
+        or (type(cause) is RuntimeError and "can't start new thread" in str(cause))
+        for cause in seen
     )
 
 

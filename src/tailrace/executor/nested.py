@@ -46,7 +46,12 @@ def rebuild(like: Any, items: dict[Any, Any]) -> Any:
 
 def apply(f: Callable[[Any], Any], value: Any) -> Any:
     """The same structure, with `f` of each leaf."""
-    items = None if type(value) in _COMMON_LEAVES else children(value)
+    kind = type(value)
+    if kind in _COMMON_LEAVES:
+        return f(value)
+    if kind is tuple or (issubclass(kind, tuple) and hasattr(kind, "_make")):  # Partial results mostly are.
+        return getattr(kind, "_make", tuple)([apply(f, item) for item in value])
+    items = children(value)
     return f(value) if items is None else rebuild(value, {k: apply(f, item) for k, item in items.items()})
 
 

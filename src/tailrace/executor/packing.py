@@ -150,7 +150,7 @@ def _pack(value: Any, what: str, old: Payload, make_blob: Callable[[memoryview],
             pickle_place[:] = inside
             return old
     parts: list[Payload] = [head, inside, *apart]
-    padded = [each for part in parts for each in (part, bytes(-len(part) % ALIGNMENT))]
+    padded = [buffer for part in parts for buffer in (part, bytes(-len(part) % ALIGNMENT))]
     # NumPy asks for huge pages, which `bytes.join` does not.
     return np.concatenate([np.frombuffer(part, np.uint8) for part in padded]).data
 

@@ -109,9 +109,11 @@ class BoxReader:
             and (overlap := self._overlap(tile, part))
         ]
         # Only the parts of static arrays can overlap, and those have all that their job reads.
-        if whole := [each for each in overlaps if each.box == self._box]:
+        if whole := [overlap for overlap in overlaps if overlap.box == self._box]:
             return whole[:1]
-        return overlaps if sum(boxes.size(each.box) for each in overlaps) >= boxes.size(self._box) else []
+        return (
+            overlaps if sum(boxes.size(overlap.box) for overlap in overlaps) >= boxes.size(self._box) else []
+        )
 
     def _overlap(self, tile: int, part: Part) -> _Overlap | None:
         if (shared := boxes.intersect(self._box, part.box)) is None:

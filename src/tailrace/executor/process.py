@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from dataclasses import dataclass
 from itertools import groupby
 from pathlib import Path
 from typing import TypeVar, cast
@@ -26,6 +27,7 @@ from tailrace.executor.peaks import Peaks
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
+from tailrace.net.system import shared_pages
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
@@ -103,15 +105,15 @@ class MemoryLimit:
 
 def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     set_up_after_fork()
-    arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
+    arena = shared_pages.map_file(arena_fd, mmap.PROT_READ).data.toreadonly()
     activity = Activity(activity_fd)
     inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
-    outbox = Outbox(store, inbox, arena_fd)
+    loop = _TaskLoop(Outbox(store, inbox, arena_fd), inbox, runner, activity, limit)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
     guards.around_apply = activity.applying
     with suppress(ConnectionError):  # The store has hung up.
         while True:
-            _in_new_thread(lambda: _run_tasks(outbox, inbox, runner, activity, limit))
+            _in_new_thread(loop.run)
 
 
 def set_up_after_fork() -> None:
@@ -145,55 +147,79 @@ def _in_new_thread(work: Callable[[], None]) -> None:
     done.result()
 
 
-def _run_tasks(
-    outbox: "Outbox", inbox: "Inbox", runner: Runner, activity: Activity, limit: MemoryLimit
-) -> None:
-    """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
-    activity.take_over()
-    cpu_ns = time.process_time_ns()
-    while not activity.is_promoted():
-        if idle := runner.next_step() is None:
-            activity.mark(IDLE)
-        _pass_on(inbox.take(wait=idle), runner, activity, limit)
-        if outputs := runner.take():
-            outbox.send(outputs)
-        if (step := runner.next_step()) is not None and not activity.is_promoted():
-            if borrows := activity.must_borrow(limit.peaks.highest_bytes):
+@dataclass
+class _TaskLoop:
+    """Takes the store's messages in, runs the tasks that they make ready, and sends what those emit."""
+
+    outbox: "Outbox"
+    inbox: "Inbox"
+    runner: Runner
+    activity: Activity
+    limit: MemoryLimit
+
+    def run(self) -> None:
+        """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
+        activity, peaks = self.activity, self.limit.peaks
+        activity.take_over()
+        cpu_ns = time.process_time_ns()
+        while not activity.is_promoted():
+            if idle := self.runner.next_step() is None:
                 activity.mark(IDLE)
-                outbox.send([(tasks.Borrow(step, limit.peaks.highest_bytes), b"")])
-                inbox.await_answer(tasks.Lent)
-            activity.mark(step)
-            if outputs := runner.work(_timer(BATCH_S)):
-                outbox.send(outputs)
-                has_finished = type(outputs[-1][0]) is tasks.Finished
+            self._take_inputs(wait=idle)
+            if (step := self.runner.next_step()) is None or activity.is_promoted():
+                continue
+            if borrows := activity.must_borrow(peaks.highest_bytes):
+                activity.mark(IDLE)
+                self.outbox.send([(tasks.Borrow(step, peaks.highest_bytes), b"")])
+                self.inbox.await_answer(tasks.Lent)
+            if self._work_on(step):
+                before_ns, cpu_ns = cpu_ns, time.process_time_ns()
+                self._end_step(cpu_ns - before_ns)
+            if borrows:
+                peak_bytes = peaks.highest_bytes or 0
+                self.outbox.send([(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")])
+        activity.step_down()
+
+    def _take_inputs(self, *, wait: bool) -> None:
+        """Its return lets go of the payloads, which an idle executor would otherwise keep."""
+        for message, payload in self.inbox.take(wait=wait):
+            self.limit.follow()
+            if type(message) is tasks.Load:
+                self.activity.mark(LOADING)
+                _rename_process(NAME_PREFIX + message.name)
+            self.runner.receive(message, payload)
+        if outputs := self.runner.take():
+            self.outbox.send(outputs)
+
+    def _work_on(self, step: int) -> bool:
+        """Runs batches of the step's tasks for about `BATCH_S` at most. Returns whether the step has ended.
+
+        One loan covers them all, since each loan means a wait for the store.
+        """
+        runner, is_out_of_time = self.runner, _timer(BATCH_S)
+        while runner.next_step() == step:
+            self.activity.mark(step)
+            if outputs := runner.work(is_out_of_time):
+                self.outbox.send(outputs)
+                has_ended = type(outputs[-1][0]) is tasks.Finished
                 outputs.clear()
                 if runner.is_overdrawn:
                     _stop_keeping_freed_memory()
-                if has_finished:
-                    before, cpu_ns = cpu_ns, time.process_time_ns()
-                    activity.charge(cpu_ns - before)
-                    limit.peaks.note_step()
-                    if activity.must_borrow(limit.peaks.highest_bytes):
-                        _stop_keeping_freed_memory()
-                    if limit.calls_for_a_new_process():
-                        activity.mark(IDLE)
-                        os._exit(SPOILED_STATUS)
-            if borrows:
-                peak_bytes = limit.peaks.highest_bytes or 0
-                outbox.send([(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")])
-    activity.step_down()
+                if has_ended:
+                    return True
+            if runner.next_step() != step or is_out_of_time() or self.activity.is_promoted():
+                break
+            self._take_inputs(wait=False)
+        return False
 
-
-def _pass_on(
-    inputs: list[tuple[tasks.Input, Payload]], runner: Runner, activity: Activity, limit: MemoryLimit
-) -> None:
-    """Its return lets go of the payloads, which an idle executor would otherwise keep."""
-    for message, payload in inputs:
-        limit.follow()
-        if type(message) is tasks.Load:
-            activity.mark(LOADING)
-            _rename_process(NAME_PREFIX + message.name)
-        runner.receive(message, payload)
+    def _end_step(self, cpu_ns: int) -> None:
+        self.activity.charge(cpu_ns)
+        self.limit.peaks.note_step()
+        if self.activity.must_borrow(self.limit.peaks.highest_bytes):
+            _stop_keeping_freed_memory()
+        if self.limit.calls_for_a_new_process():
+            self.activity.mark(IDLE)
+            os._exit(SPOILED_STATUS)
 
 
 def _rename_process(name: str) -> None:

@@ -28,7 +28,7 @@ from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
 from tailrace.executor.kernels import elementwise
-from tailrace.executor.templates import IntegerTuples, Several, Varying, unpack_tuples, unpack_varying
+from tailrace.executor.templates import IntegerTuples, Several, Slices, Varying, unpack_tuples, unpack_varying
 from tailrace.protocol.arrays.integers import Integers, pack_columns, unpack_columns
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
 from tailrace.protocol.state_machine import Payload
@@ -58,7 +58,7 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 
 DASK_VERSION = version("dask")
 _APART = Copy, Opened, Table
-_IN_PAGE = slice, range, Varying, Several, IntegerTuples
+_IN_PAGE = slice, range, Varying, Several, IntegerTuples, Slices
 """Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""
 
 REMARK = -1

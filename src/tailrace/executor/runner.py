@@ -117,6 +117,8 @@ class _Step:
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     estimates: dict[int, int] = field(default_factory=dict)
     """By worker: the estimated size of the values in `outbox`."""
+    has_handout: bool = False
+    """Whether `outbox` has a value of the coordinator's, without which other workers may be idle."""
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
     opened: dict[int, packing.PackedState] = field(default_factory=dict)
     """By partition: the packed state that it started from, until the new state is packed."""
@@ -124,6 +126,15 @@ class _Step:
     remark: str = ""
     spent_ticks: float = 0
     """The longest chain of work that has led to here, on any workers. Waiting for inputs does not count."""
+
+    @property
+    def is_outbox_due(self) -> bool:
+        """Values wait until no task is ready, so that they share one message to each worker.
+
+        The coordinator's leave before any rank's task runs, or the other workers would start only once this
+        one had finished.
+        """
+        return not self.ready or (self.has_handout and self.ready[-1].partition != COORDINATOR)
 
 
 class Runner:
@@ -302,9 +313,9 @@ class Runner:
         self._unplanned = {number: size for number, size in self._unplanned.items() if number >= first}
         self._unplanned_bytes = sum(self._unplanned.values())
         self._finished = {number for number in self._finished if number >= first}
-        self._arrivals = {key: value for key, value in self._arrivals.items() if self._is_kept(key)}
-        self._tiles = {key: tiles for key, tiles in self._tiles.items() if self._is_kept(key)}
-        self._waiting = {key: tasks for key, tasks in self._waiting.items() if self._is_kept(key)}
+        for table in (self._arrivals, self._tiles, self._waiting):
+            for arrival in [key for key in table if key[1] < first and not self._is_kept(key)]:
+                del table[arrival]
 
     def _is_kept(self, arrival: _Arrival) -> bool:
         kind, step, _ = arrival
@@ -316,15 +327,17 @@ class Runner:
         arrival = PIECE, message.step, message.rank
         if arrival in self._arrivals or not self._is_kept(arrival):
             return
-        tiles = self._tiles.setdefault(arrival, {})
-        tiles.setdefault(message.tile, (message.parts, payload))
-        if len(tiles) < message.tiles:
-            return
-        in_order = [tile for _, tile in sorted(self._tiles.pop(arrival).items())]
-        parts = [held for held, _ in in_order]
+        parts, payloads = [message.parts], [payload]
+        if message.tiles > 1:
+            tiles = self._tiles.setdefault(arrival, {})
+            tiles.setdefault(message.tile, (message.parts, payload))
+            if len(tiles) < message.tiles:
+                return
+            in_order = [tile for _, tile in sorted(self._tiles.pop(arrival).items())]
+            parts, payloads = [held for held, _ in in_order], [data for _, data in in_order]
         if message.rank not in self._parts or self._parts[message.rank].tiles != parts:
             self._parts[message.rank] = pieces.PartIndex(parts)
-        self._arrive(arrival, (self._parts[message.rank], [data for _, data in in_order]))
+        self._arrive(arrival, (self._parts[message.rank], payloads))
 
     def _arrive(self, arrival: _Arrival, value: Any) -> None:
         if arrival not in self._arrivals and self._is_kept(arrival):
@@ -393,11 +406,12 @@ class Runner:
             self._reads.observe(task.is_observed, self._run, step, task)
             tasks += 1
             nbytes += task.nbytes
-            if out_of_time():
+            if out_of_time() or step.is_outbox_due:
                 break
         if self._stopwatch:
             step.spent_ticks = self._stopwatch.exact_ticks()
-        if not step.ready:
+        if step.is_outbox_due:
+            step.has_handout = False
             for worker in list(step.outbox):
                 size_bytes = self._send(step, worker, step.outbox.pop(worker))
                 self._charge(step, size_bytes - step.estimates.pop(worker))
@@ -468,6 +482,7 @@ class Runner:
             for worker in task.workers:
                 step.outbox.setdefault(worker, {})[task.number] = value
                 step.estimates[worker] = step.estimates.get(worker, 0) + task.nbytes
+                step.has_handout |= task.partition == COORDINATOR
         self._provide(step, task.number, value)
         step.unfinished -= 1
 
@@ -482,7 +497,7 @@ class Runner:
         if task.kind == PUBLISH:
             as_numbers, shards = task.details
             if absent:
-                has_shards = shards > 0 and all(each is not ABSENT for each in inputs[-shards:])
+                has_shards = shards > 0 and all(shard is not ABSENT for shard in inputs[-shards:])
                 # Any numbers on a warm-up say that the step belongs in a capture.
                 numbers = steering.encode(False) if has_shards else None
                 return self._emit(self._outcome(step, "warmup", step.remark, numbers))

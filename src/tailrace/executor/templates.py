@@ -8,18 +8,20 @@ NumPy, and an executor calls `instances` to get the details of each of its own t
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice, repeat
+from operator import attrgetter
 from typing import Any, Generic, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays.integers import Integers, distinct, in_runs, number_rows, starts_of
+from tailrace.protocol.arrays.integers import Integers, distinct, in_parts, in_runs, number_rows, starts_of
 
 T = TypeVar("T", covariant=True)
 R = TypeVar("R")
 H = TypeVar("H", bound=Hashable)
 Rows: TypeAlias = NDArray[Any] | slice
 """Some of the tasks: their positions, a mask or a slice."""
+start_of, stop_of, step_of = attrgetter("start"), attrgetter("stop"), attrgetter("step")
 
 
 class IntegerTuples(Sequence[Any]):
@@ -36,11 +38,34 @@ class IntegerTuples(Sequence[Any]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         dtype = np.min_scalar_type(self.rows.max())
-        return unpack_tuples, (self.rows.astype(dtype).tobytes(), dtype.str, len(self.rows))
+        return unpack_tuples, (type(self), self.rows.astype(dtype).tobytes(), dtype.str, len(self.rows))
 
 
-def unpack_tuples(rows: bytes, dtype: str, count: int) -> IntegerTuples:
-    return IntegerTuples(np.frombuffer(rows, dtype).reshape(count, -1))
+class Slices(IntegerTuples):
+    """Each row has the arguments of a slice."""
+
+    def __getitem__(self, position: Any) -> Any:
+        return slice(*self.rows[position].tolist())
+
+
+class RangeRows(IntegerTuples):
+    """Each row has the start, step and length of a different ascending range. A single index has a step of 1.
+
+    Staggered blocks have tens of thousands of extents along an axis, which are too many to go through.
+    """
+
+    def __getitem__(self, position: Any) -> Any:
+        start, step, length = self.rows[position].tolist()
+        return range(start, start + length * step, step)
+
+    def measures(self) -> dict[Callable[[Any], int], Integers]:
+        """The results of the usual functions for all of the ranges."""
+        starts, steps, lengths = self.rows.T
+        return {start_of: starts, step_of: steps, len: lengths, stop_of: starts + lengths * steps}
+
+
+def unpack_tuples(kind: type[IntegerTuples], rows: bytes, dtype: str, count: int) -> IntegerTuples:
+    return kind(np.frombuffer(rows, dtype).reshape(count, -1))
 
 
 class Varying(Generic[T]):
@@ -96,16 +121,30 @@ class Varying(Generic[T]):
 
     def integers(self, function: Callable[[T], int]) -> Integers:
         """The function's result for each task."""
-        return np.fromiter(map(function, self.values), int, len(self.values))[self.codes]
+        if type(self.values) is RangeRows and function in (measures := self.values.measures()):
+            return measures[function].take(self.codes)
+        results = np.fromiter(map(function, self.values), int, len(self.values))
+        return np.full(len(self), results[0]) if len(results) == 1 else results.take(self.codes)
 
     def take(self, rows: Rows) -> "Varying[T]":
         """That of some of the tasks. It lists only the values that they have."""
         if len(self.values) == 1:
             return Varying(self.values, self.codes[rows])
         used, codes = distinct(self.codes[rows])
-        if type(self.values) is IntegerTuples:
-            return Varying(IntegerTuples(self.values.rows.take(used, axis=0)), codes)
-        return Varying([*Varying(self.values, used)], codes)
+        return Varying(self._values_at(used), codes)
+
+    def split(self, counts: Integers) -> Iterator["Varying[T]"]:
+        """`take` for each of some runs of tasks, which have these lengths and lie end to end."""
+        runs, width = np.arange(len(counts)).repeat(counts), len(self.values)
+        pairs, codes = distinct(runs * width + self.codes)
+        owners, used = np.divmod(pairs, width)
+        codes = codes - starts_of(value_counts := np.bincount(owners, minlength=len(counts)))[runs]
+        return map(Varying, map(self._values_at, in_parts(used, value_counts)), in_parts(codes, counts))
+
+    def _values_at(self, codes: Integers) -> Sequence[T]:
+        if isinstance(self.values, IntegerTuples):
+            return type(self.values)(self.values.rows.take(codes, axis=0))
+        return [*map(self.values.__getitem__, codes.tolist())]
 
     def beside(self, other: "Varying[R]") -> "Varying[tuple[T, R]]":
         """Each task's pair of values."""
@@ -156,6 +195,18 @@ def take(details: Any, rows: Rows) -> Any:
         items = in_runs(starts_of(counts)[rows], counts[rows])
         return Several(details.counts.take(rows), take(details.items, items))
     return tuple([take(part, rows) for part in details]) if type(details) is tuple else details
+
+
+def split(details: Any, counts: Integers) -> Iterator[Any]:
+    """The details of each of some runs of tasks, which have these lengths and lie end to end."""
+    if type(details) is Varying:
+        return map(simplified, details.split(counts))
+    if type(details) is Several:
+        item_counts = np.add.reduceat(details.counts.integers(int), starts_of(counts))
+        return map(Several, details.counts.split(counts), split(details.items, item_counts))
+    if varies(details):
+        return zip(*[split(part, counts) for part in details], strict=True)
+    return repeat(details, len(counts))
 
 
 def instances(details: Any, count: int) -> Iterator[Any]:

@@ -18,8 +18,8 @@ import psutil
 from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net import contact
+from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control.memory import parse_limit
-from tailrace.protocol.control.placement import ONE_THREAD
 from tailrace.protocol.state_machine import TICK_S
 
 START_TIMEOUT_S = 180.0
@@ -54,9 +54,9 @@ class Process:
     def address(self) -> str:
         """Empty until it listens."""
         if not self._address and self._popen.poll() is None:
-            for each in psutil.Process(self._popen.pid).net_connections("tcp"):
-                if each.status == psutil.CONN_LISTEN:
-                    self._address = contact.join(*each.laddr)
+            for connection in psutil.Process(self._popen.pid).net_connections("tcp"):
+                if connection.status == psutil.CONN_LISTEN:
+                    self._address = contact.join(*connection.laddr)
         return self._address
 
     def kill(self) -> None:
@@ -151,7 +151,7 @@ class LocalCluster:
             while workers:
                 for process in (self.scheduler, *workers):
                     process.check()
-                serving = {each.address for each in client.status().workers if each.state == "serving"}
+                serving = {worker.address for worker in client.status().workers if worker.state == "serving"}
                 if len(serving) >= len(workers) and all(worker.address in serving for worker in workers):
                     return
                 if time.monotonic() > deadline:

@@ -245,7 +245,7 @@ class Calls:
         failure = f"it exited with status {exit_status}" if exit_status else ""
         if self._engines:
             self._engines.close_all(failure)
-        summaries = [each.bridge.close(failure=each.failure or failure) for each in self._open.values()]
+        summaries = [opened.bridge.close(failure=opened.failure or failure) for opened in self._open.values()]
         if undelivered := [step for summary in summaries for step in summary.undelivered]:
             self._report(f"at exit: steps {undelivered} were not delivered")
         self._open.clear()

@@ -16,6 +16,7 @@ from operator import sub
 from typing import NamedTuple
 
 from tailrace.net.system.memfd import memfd
+from tailrace.net.system.proc_files import ProcFile
 from tailrace.protocol.state_machine import TICK_S
 
 IDLE = -1
@@ -49,10 +50,10 @@ class Work(NamedTuple):
     """The step whose tasks are running, unless it is in such a call."""
 
 
-def _scheduled_ns() -> tuple[int, int]:
-    """For how long this thread has had a core, and waited for one. Both stay 0 unless the kernel counts."""
-    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as counts:
-        ran_ns, waited_ns = map(int, counts.read(64).split()[:2])
+def _scheduled_ns(counts: ProcFile) -> tuple[int, int]:
+    """For how long a thread has had a core, and waited for one. Both stay 0 unless the kernel counts."""
+    with suppress(OSError):
+        ran_ns, waited_ns, *_ = counts.numbers()
         return ran_ns, waited_ns
     return 0, 0
 
@@ -118,7 +119,7 @@ class Activity:
 
     def charge(self, cpu_ns: int) -> None:
         """Takes note of a finished step's CPU time, and of how long it took."""
-        before, self._scheduled_ns = self._scheduled_ns, _scheduled_ns()
+        before, self._scheduled_ns = self._scheduled_ns, _scheduled_ns(self._thread_counts)
         ran_ns, waited_ns = map(sub, self._scheduled_ns, before)
         self._count_time_in_tasks()
         step, spent_ns = self._words[_STEP], self._spent_ns
@@ -143,7 +144,8 @@ class Activity:
 
     def take_over(self) -> None:
         """Makes the calling thread, which must be new, the one that runs the tasks."""
-        self._promotions, self._scheduled_ns = self._words[_PROMOTIONS], _scheduled_ns()
+        self._thread_counts = ProcFile("/proc/thread-self/schedstat")
+        self._promotions, self._scheduled_ns = self._words[_PROMOTIONS], _scheduled_ns(self._thread_counts)
         self._words[_BASE_NICENESS] = os.getpriority(os.PRIO_PROCESS, 0)
         self._words[_THREAD] = threading.get_native_id()
         self._apply_demotion()

@@ -12,6 +12,7 @@ from xxhash import _xxhash  # type: ignore[attr-defined]
 
 from tailrace.errors import ClusterError
 from tailrace.net import _sender
+from tailrace.net.stream import known_checksums
 from tailrace.net.stream.segments import Segments
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Payload
@@ -40,8 +41,11 @@ class BulkWriter:
         return 0 if error == errno.EPIPE else error  # A send gets EPIPE after any earlier error.
 
     def write(self, segments: Segments, bodies: list[Payload], delay_s: float) -> int:
-        """Returns how many bytes will be written. The thread computes the checksums too."""
-        batch = [(segments.header_for(body), body, self._may_lend(body)) for body in bodies]
+        """Returns how many bytes will be written. The thread computes the checksums that are not known."""
+        batch = [
+            (segments.header_for(body), body, self._may_lend(body), known_checksums.take(body))
+            for body in bodies
+        ]
         return _sender.push(self._queue, batch, delay_s)
 
     def release(self) -> None:

@@ -14,6 +14,7 @@ from tailrace.net.locator import FIRST_PAUSE_S, Locator
 from tailrace.net.waiting import logger
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Stop
 
 M = TypeVar("M", bound=Message)
 PATIENCE_S = TIMEOUTS.suspect * TICK_S
@@ -27,8 +28,15 @@ class HungUpError(ClusterError):
     """The peer's machine closed the link after the question had been sent."""
 
 
+class ClusterStopped(Exception):
+    """An operator has stopped the cluster. It is no ClusterError, so that nothing is tried again."""
+
+
 class _Channel:
-    def __init__(self, token: str, scheduler: Contact | None, gateway: Contact | None) -> None:
+    def __init__(
+        self, token: str, scheduler: Contact | None, gateway: Contact | None, on_stop: Callable[[], None]
+    ) -> None:
+        self._on_stop = on_stop
         self.scheduler = scheduler
         """The scheduler that it leads to, or None if it leads to a worker."""
         self.gateway = gateway
@@ -46,7 +54,10 @@ class _Channel:
         )
 
     def received(self, message: Message, payload: Payload) -> None:
-        if not self.answer.done():
+        if isinstance(message, Stop):
+            self._on_stop()
+            self.lost("the cluster was stopped", Ending.UNKNOWN)
+        elif not self.answer.done():
             self.answer.set_result((message, payload))
 
     def opened(self) -> None:
@@ -69,6 +80,9 @@ class Caller:
         self._prefers_gateway = False
         """Whether some worker could be reached only through the scheduler's port."""
         self.is_closed = False
+        self.ends_with_cluster = False
+        """Whether questions raise ClusterStopped after `tailrace stop`. If not, a new cluster may answer."""
+        self.has_ended = False
 
     @property
     def token(self) -> str:
@@ -87,6 +101,8 @@ class Caller:
         """Raises ClusterError if the link breaks, or if no byte comes for `patience_s`."""
         if self.is_closed:
             raise ValueError("the client is closed")
+        if self.has_ended:
+            raise ClusterStopped
         ask_at = partial(self._ask_at, address, question, payload, patience_s, allocate)
         if address != SCHEDULER:
             answer, load = await self._ask_worker(address, partial(ask_at, None))
@@ -103,6 +119,9 @@ class Caller:
     def close(self) -> None:
         self.is_closed = True
         self.forget(set())
+
+    def _note_stop(self) -> None:
+        self.has_ended = self.ends_with_cluster
 
     async def _ask_scheduler(
         self, ask_at: Callable[[Contact], Awaitable[tuple[Message, Payload]]]
@@ -155,7 +174,9 @@ class Caller:
         """Asks on an idle connection, or else dials the worker at `address`, or the scheduler."""
         channel, tasks = self._reuse(address, scheduler, gateway), []
         if channel is None:
-            channel = _Channel(scheduler.token if scheduler else self.token, scheduler, gateway)
+            channel = _Channel(
+                scheduler.token if scheduler else self.token, scheduler, gateway, self._note_stop
+            )
             target, name = (scheduler.address, scheduler.name) if scheduler else (address, address)
             opening = channel.connection.open(gateway.address if gateway else target, name)
             tasks.append(asyncio.create_task(opening))

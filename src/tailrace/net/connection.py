@@ -15,7 +15,7 @@ from time import perf_counter
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, bulk, contact, frames, handshake, powers, sockets
+from tailrace.net import _sender, bulk, contact, frames, handshake, loops, powers, sockets
 from tailrace.net.filling import Fillers
 from tailrace.net.frames import FrameReader
 from tailrace.net.gateway import Gateway
@@ -24,7 +24,6 @@ from tailrace.net.stream import segments
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import Segments
 from tailrace.net.stream.tls import Tls
-from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 
 CHECK_S = 0.5
@@ -34,6 +33,10 @@ BACKLOG_BYTES = 256 << 20
 """About the most that waits in the transport. At 2 GiB uvloop closes the link."""
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
+CACHED_BYTES = 512 << 10
+"""The most that the event loop reads at once, so that the checksum finds it in the core's own cache."""
+TURN_BYTES = 2 << 20
+"""After this much, a link lets the loop see to the others, so that no alert waits behind whole pieces."""
 REJECTED = "the peer hung up in the handshake, as one with another token does"
 
 
@@ -87,7 +90,7 @@ class Connection(asyncio.BufferedProtocol):
         """Set it at the accepting end to have analysts put through to workers."""
         self.dials_gateway = False
         """Set it before `open`, whose address is then the scheduler's, and whose name a worker's."""
-        self._held = self._filling = False
+        self._held = self._filling = self._yields = False
         self._listener: Listener | None = listener
         self._dialled, self._use = dialled, use
         self._allowed: set[type[Message]] = set()
@@ -265,11 +268,18 @@ class Connection(asyncio.BufferedProtocol):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         assert self._reader
-        return self._reader.room()
+        return self._reader.room()[:CACHED_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
         self._count(nbytes)
         self._digest(nbytes)
+        if self.traffic.bytes_in % TURN_BYTES < nbytes and self.is_in_transfer:
+            self._yield_turn(True)
+            asyncio.get_running_loop().call_soon(self._yield_turn, False)
+
+    def _yield_turn(self, yields: bool) -> None:
+        self._yields = yields
+        self._pause_or_resume()
 
     def _count(self, size_bytes: int) -> None:
         """Notes bytes that have come. Whoever reads the socket calls it: the event loop, or else a thread."""
@@ -316,7 +326,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def _pause_or_resume(self) -> None:
         if self._transport and not self._transport.is_closing():
-            paused = self._held or self._filling
+            paused = self._held or self._filling or self._yields
             (self._transport.pause_reading if paused else self._transport.resume_reading)()
 
     @property
@@ -329,17 +339,17 @@ class Connection(asyncio.BufferedProtocol):
         loop, errors, targets = asyncio.get_running_loop(), list[OSError](), list[str]()
         host, port = contact.split(address)
         try:
-            for target in (targets := await hosts.resolve(host)):
+            for target in (targets := await loops.resolve(host)):
                 try:
-                    await loop.create_connection(lambda: self, target, port)
+                    await loop.create_connection(lambda: self, sock=await sockets.dial(target, port))
                     return
                 except OSError as error:
                     errors.append(error)
         except OSError as error:
             errors.append(error)
-        other = next((each for each in errors if not isinstance(each, ConnectionRefusedError)), None)
+        other = next((error for error in errors if not isinstance(error, ConnectionRefusedError)), None)
         cause = (other or errors[0]).strerror or "timed out"
-        is_refused = not other and all([await sockets.answers_with_reset(each, port) for each in targets])
+        is_refused = not other and all([await sockets.answers_with_reset(target, port) for target in targets])
         self.fail(f"{address} cannot be reached: {cause}", Ending.REFUSED if is_refused else Ending.UNKNOWN)
 
     def _shake_hands(self, token: str, transport: asyncio.Transport) -> Generator[int, Payload, Reader]:

@@ -8,8 +8,8 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-LEAST_BYTES = 2 << 20
-"""Less than this is received sooner by the event loop itself."""
+LEAST_BYTES = 16 << 20
+"""The event loop receives less than this by itself, since a thread would cost more than it saves."""
 THREADS = 3
 WAKE_BYTES = 1 << 20
 POLL_TIMEOUT_MS = 10

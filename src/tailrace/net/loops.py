@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import ipaddress
 import logging
 import os
 import resource
@@ -19,7 +20,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from tailrace.errors import ClusterError
-from tailrace.net import logs
+from tailrace.net import logs, sockets
 
 BACKLOG = 4096
 WARNING_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU, signal.SIGALRM)
@@ -79,6 +80,21 @@ async def in_daemon_thread(work: Callable[[], T]) -> T:
 
     threading.Thread(target=run, name="tailrace-files", daemon=True).start()
     return await asyncio.wrap_future(outcome)
+
+
+async def resolve(host: str) -> list[str]:
+    """The addresses of a host. A name is looked up in a thread that ends with the look-up.
+
+    uvloop's `getaddrinfo` leaves a pool of threads behind, which crashes every forked child at its exit.
+    asyncio's executor takes no work once Python is exiting, when a bridge may still have to dial.
+    """
+    with suppress(ValueError):
+        return [str(ipaddress.ip_address(host))]
+    try:
+        targets = await in_daemon_thread(lambda: socket.getaddrinfo(host, None, type=socket.SOCK_STREAM))
+    except RuntimeError as error:  # No thread can be started.
+        raise OSError(None, str(error)) from None
+    return [str(target[0]) for *_, target in targets]
 
 
 def _open_standard_streams() -> None:
@@ -146,7 +162,9 @@ def ignore_warnings() -> None:
 
 def listen(host: str, port: int) -> socket.socket:
     with _binding(host, port) as family:
-        return socket.create_server((host, port), family=family, backlog=BACKLOG, dualstack_ipv6=host == "::")
+        sock = socket.create_server((host, port), family=family, backlog=BACKLOG, dualstack_ipv6=host == "::")
+    sockets.use_reno(sock)
+    return sock
 
 
 def reserve(host: str, port: int) -> socket.socket:

@@ -418,14 +418,16 @@ static PyObject *forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
 
 enum { HEADER, CHECKSUM, BODY, PARTS };
 
-/* Makes the item for one part of a (header, body, is_borrowed). Returns NULL with a Python error set. */
+/* Makes the item for one part of a (header, body, is_borrowed, checksum). Returns NULL with a Python error set. */
 static Item *make_item(PyObject *segment, int part) {
     Item *item = calloc(1, sizeof *item);
     if (!item) return (Item *)PyErr_NoMemory();
-    if (part == CHECKSUM) {
+    static const int places[PARTS] = {[HEADER] = 0, [BODY] = 1, [CHECKSUM] = 3};
+    PyObject *contents = PyTuple_GetItem(segment, places[part]);
+    if (part == CHECKSUM && contents == Py_None) {
         item->view = (Py_buffer){.buf = &item->checksum, .len = sizeof item->checksum};
         item->lacks_checksum = true;
-    } else if (PyObject_GetBuffer(PyTuple_GetItem(segment, part == BODY), &item->view, PyBUF_SIMPLE) < 0) {
+    } else if (!contents || PyObject_GetBuffer(contents, &item->view, PyBUF_SIMPLE) < 0) {
         free(item);
         return NULL;
     }
@@ -494,8 +496,8 @@ static PyMethodDef methods[] = {
     {"own", own, METH_VARARGS, "own(fd): keeps a socket out of the children that are forked from now on."},
     {"forks", forks, METH_NOARGS, "How many times this process has forked."},
     {"push", push, METH_VARARGS,
-     "push(queue, segments, delay_s): adds a list of (header, body, is_borrowed) to the queue, to be written "
-     "no sooner than the delay. Returns the number of bytes."},
+     "push(queue, segments, delay_s): adds a list of (header, body, is_borrowed, checksum or None) to the queue, "
+     "to be written no sooner than the delay. Returns the number of bytes."},
     {"error", error, METH_O, "error(queue): the errno of the write that failed, or 0."},
     {"close", close_queue, METH_O, "close(queue): drops whatever is unwritten, without waiting."},
     {NULL},

@@ -91,8 +91,8 @@ class Shell(Generic[M]):
         if self._timer:
             self._timer.cancel()
             self._timer = None
-        for each in self.connections.values():
-            each.close()
+        for opened in self.connections.values():
+            opened.close()
         self.connections.clear()
 
     def accept(self) -> Connection:
@@ -224,7 +224,7 @@ class Shell(Generic[M]):
         self.flush_soon()
 
     def tick(self) -> None:
-        heard = {link for link, each in self.connections.items() if each.heard}
+        heard = {link for link, connection in self.connections.items() if connection.heard}
         for link in heard:
             self.connections[link].heard = False
         with self._lock:

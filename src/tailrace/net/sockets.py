@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import socket
 import struct
 import sys
@@ -38,10 +39,47 @@ SINCE_HEARD_MS = struct.Struct("52xII")
 TCP_INFO_MIN_RTT_US = slice(148, 152)
 
 
-def tune(sock: socket.socket) -> None:
-    # BBR, the default on some systems, paces bursts with timers, which doubles the sender's CPU time.
-    with suppress(OSError):  # The site may have locked the route's choice.
+def use_reno(sock: socket.socket) -> None:
+    """BBR, the default on some systems, paces bursts with timers, which doubles the sender's CPU time.
+
+    Call this before the socket connects or accepts, since a connection that began with BBR keeps its timers.
+    """
+    with suppress(OSError):  # Some sandboxes refuse it.
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
+async def dial(host: str, port: int) -> socket.socket:
+    """Returns a socket that is connected to this numeric address, or raises OSError."""
+    sock = _socket_for(host)
+    try:
+        use_reno(sock)
+        if error := await _connect(sock, host, port):
+            raise OSError(error, os.strerror(error))
+    except BaseException:
+        sock.close()
+        raise
+    return sock
+
+
+def _socket_for(host: str) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK, socket.IPPROTO_TCP)
+
+
+async def _connect(sock: socket.socket, host: str, port: int) -> int:
+    """Returns the error's number, or 0. uvloop's `sock_connect` would start threads: see `hosts.resolve`."""
+    if (error := sock.connect_ex((host, port))) != errno.EINPROGRESS:
+        return error
+    loop, has_ended = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_writer(sock.fileno(), has_ended.set)
+    try:
+        await has_ended.wait()
+    finally:
+        loop.remove_writer(sock.fileno())
+    return sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+
+
+def tune(sock: socket.socket) -> None:
     # On a full link, a heartbeat is sent again every 0.2 s, and not after ever longer waits.
     sock.setsockopt(socket.IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1)
     # A machine that loses power closes nothing, so the kernel has to notice. It probes every second,
@@ -113,22 +151,10 @@ async def answers_with_reset(host: str, port: int) -> bool:
     The kernel also reports ICMP's "port unreachable" as a refusal, though only firewalls send that for TCP.
     A socket that asks for such messages gets them in its queue of errors, and a reset leaves that empty.
     """
-    loop, has_ended = asyncio.get_running_loop(), asyncio.Event()
-    family, level, option = (
-        (socket.AF_INET6, socket.IPPROTO_IPV6, IPV6_RECVERR)
-        if ":" in host
-        else (socket.AF_INET, socket.IPPROTO_IP, IP_RECVERR)
-    )
-    with suppress(OSError), socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as probe:
+    level, option = (socket.IPPROTO_IPV6, IPV6_RECVERR) if ":" in host else (socket.IPPROTO_IP, IP_RECVERR)
+    with suppress(OSError), _socket_for(host) as probe:
         probe.setsockopt(level, option, 1)
-        error = probe.connect_ex((host, port))
-        if error == errno.EINPROGRESS:
-            loop.add_writer(probe.fileno(), has_ended.set)
-            try:
-                await has_ended.wait()
-            finally:
-                loop.remove_writer(probe.fileno())
-            error = probe.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        error = await _connect(probe, host, port)
         try:
             probe.recv(1, socket.MSG_ERRQUEUE)
         except BlockingIOError:

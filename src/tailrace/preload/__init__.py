@@ -4,6 +4,8 @@ import os
 from functools import cache
 from importlib.util import find_spec
 
+ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+"""A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
 LAUNCHER_PREFIXES = (
     *("PMI_", "PMI2_", "PMIX_"),
     *("HYDI_", "HYDRA_", "MPI_LOCAL", "I_MPI_HYDRA_", "MV2_COMM_WORLD_", "MPIRUN_"),

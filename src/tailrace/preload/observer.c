@@ -29,6 +29,7 @@ int tailrace_is_read_only = 0;
     type observed_##name parameters __asm__(#name);                    \
     type observed_##name parameters
 #define ORIGINAL(name) original_##name()
+#define CALLER __builtin_return_address(0)
 
 static int is_refused(int writes) {
     if (writes && tailrace_is_read_only) errno = EACCES;
@@ -56,6 +57,23 @@ static void note_path(char kind, int folder, const char *path) {
     }
     errno = error;
     if (is_known) note(kind, start, path);
+}
+
+/* Python's own hooks know better what its calls are for. */
+static int is_noted_from(void *caller) {
+    static Dl_info python;
+    Dl_info its;
+    if (tailrace_event_log < 0) return 0;
+    if (!python.dli_fbase) dladdr(dlsym(RTLD_DEFAULT, "Py_Initialize"), &python);
+    return !dladdr(caller, &its) || its.dli_fbase != python.dli_fbase;
+}
+
+static int note_status(int failed, const struct stat *status, void *caller) {
+    char file[64];
+    if (failed || !is_noted_from(caller)) return failed;
+    snprintf(file, sizeof file, "%llu %llu", (unsigned long long)status->st_dev, (unsigned long long)status->st_ino);
+    note('s', "", file);
+    return 0;
 }
 
 /* A failed attempt to read counts, since the caller may act on the file's absence. A mode such as "r+" is no
@@ -116,12 +134,12 @@ static int opened(int file, int folder, const char *path, int flags) {
 #define STAT_FUNCTIONS(name, old_name, flags)                                          \
     STAND_IN(int, name, (const char *path, struct stat *status)) {                     \
         note_path('e', AT_FDCWD, path);                                                \
-        return ORIGINAL(name)(path, status);                                           \
+        return note_status(ORIGINAL(name)(path, status), status, CALLER);              \
     }                                                                                  \
     STAND_IN(int, old_name, (int version, const char *path, struct stat *status)) {    \
         (void)version;                                                                 \
         note_path('e', AT_FDCWD, path);                                                \
-        return fstatat(AT_FDCWD, path, status, flags);                                 \
+        return note_status(fstatat(AT_FDCWD, path, status, flags), status, CALLER);    \
     }
 
 OPEN_FUNCTIONS()
@@ -152,6 +170,39 @@ STAND_IN(void *, opendir, (const char *path)) {
     return ORIGINAL(opendir)(path);
 }
 
+STAND_IN(void *, fdopendir, (int folder)) {
+    if (is_noted_from(CALLER)) note_path('l', folder, ".");
+    return ORIGINAL(fdopendir)(folder);
+}
+
+static void note_walk(const char *path) {
+    char pattern[PATH_MAX + 4];
+    snprintf(pattern, sizeof pattern, "%s/**", path);
+    note_path('g', AT_FDCWD, pattern);
+}
+
+/* These list folders inside the C library, where no stand-in is called. */
+#define LISTING_FUNCTIONS(bits)                                                               \
+    STAND_IN(int, glob##bits, (const char *pattern, int flags, void *on_error, void *found)) { \
+        note_path('g', AT_FDCWD, pattern);                                                    \
+        return ORIGINAL(glob##bits)(pattern, flags, on_error, found);                         \
+    }                                                                                         \
+    STAND_IN(int, scandir##bits, (const char *path, void *found, void *filter, void *order)) { \
+        note_path('l', AT_FDCWD, path);                                                       \
+        return ORIGINAL(scandir##bits)(path, found, filter, order);                           \
+    }                                                                                         \
+    STAND_IN(int, ftw##bits, (const char *path, void *visit, int most_open)) {                \
+        note_walk(path);                                                                      \
+        return ORIGINAL(ftw##bits)(path, visit, most_open);                                   \
+    }                                                                                         \
+    STAND_IN(int, nftw##bits, (const char *path, void *visit, int most_open, int flags)) {    \
+        note_walk(path);                                                                      \
+        return ORIGINAL(nftw##bits)(path, visit, most_open, flags);                           \
+    }
+
+LISTING_FUNCTIONS()
+LISTING_FUNCTIONS(64)
+
 STAND_IN(int, connect, (int socket, const struct sockaddr *address, socklen_t size)) {
     if (tailrace_event_log >= 0 && address && address->sa_family != AF_UNIX) note('x', "", "");
     return ORIGINAL(connect)(socket, address, size);
@@ -161,7 +212,7 @@ STAND_IN(int, connect, (int socket, const struct sockaddr *address, socklen_t si
 STAND_IN(char *, getenv, (const char *name)) {
     if (tailrace_event_log >= 0) {
         char caller[32];
-        snprintf(caller, sizeof caller, "%p", __builtin_return_address(0));
+        snprintf(caller, sizeof caller, "%p", CALLER);
         note('c', caller, name);
     }
     size_t length = strlen(name);

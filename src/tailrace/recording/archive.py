@@ -182,8 +182,8 @@ class Archive:
 
     def is_open_for(self, run: str) -> bool:
         """Whether no later run has a row, so that the rows of this one can be appended in order."""
-        later = takewhile(lambda each: each.id != run, reversed(self._runs))
-        return all(each.id not in self._last_steps for each in later)
+        later = takewhile(lambda other: other.id != run, reversed(self._runs))
+        return all(other.id not in self._last_steps for other in later)
 
     def append(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
         rows = range(self.rows, self.rows + len(results))
@@ -195,7 +195,7 @@ class Archive:
         self.rows = rows.stop
         for row, result in zip(rows, results, strict=True):
             self._note_row(row, result.run, result.step, result.status)
-        if missed := [each for each in results if each.status == MISSED]:
+        if missed := [result for result in results if result.status == MISSED]:
             first, last = missed[0], missed[-1]
             message = "%s: %d steps from %d to %d are recorded as missed: %s"
             logger.warning(message, self._path, len(missed), first.step, last.step, first.reason)
@@ -203,12 +203,12 @@ class Archive:
     def fill_in(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
         """Gives the results to their rows, where those are `missed`. The status is written last."""
         late = [
-            (self._missed_rows[each.run, each.step], each)
-            for each in results
-            if each.status != MISSED and (each.run, each.step) in self._missed_rows
+            (self._missed_rows[result.run, result.step], result)
+            for result in results
+            if result.status != MISSED and (result.run, result.step) in self._missed_rows
         ]
         for _, group in groupby(enumerate(late), lambda item: item[1][0] - item[0]):
-            places, own = zip(*(each for _, each in group), strict=True)
+            places, own = zip(*(result for _, result in group), strict=True)
             rows, self._definition = range(places[0], places[-1] + 1), definition
             cells = self._cells(own, labels, definition)
             for name in cells.keys() - {"status"}:
@@ -217,8 +217,8 @@ class Archive:
             self._write(self._arrays["status"], rows, cells["status"])
             self._lock.sync()
             self._definition = None
-            for each in own:
-                del self._missed_rows[each.run, each.step]
+            for missed in own:
+                del self._missed_rows[missed.run, missed.step]
 
     def _note_row(self, row: int, run: str, step: int, status: str) -> None:
         self._last_steps[run] = step
@@ -236,7 +236,7 @@ class Archive:
         }
         cells[DEFINITION] = {row: definition for row, result in enumerate(results) if result.status != MISSED}
         cells[SUPERSEDED] = {
-            row: each.step >= self._stops.get(each.run, 0) for row, each in enumerate(results)
+            row: result.step >= self._stops.get(result.run, 0) for row, result in enumerate(results)
         }
         for row, result in enumerate(results):
             for axis, distance in result.shift.items():
@@ -325,7 +325,7 @@ class Archive:
 
     def _add_variable(self, name: str, field: ValueField, form: str, siblings: list[ValueField]) -> None:
         value, labels = field.value, field.labels
-        names = [each.name for each in siblings]
+        names = [sibling.name for sibling in siblings]
         reserved = {name, *_RESERVED, *self._along_rows(), *names}
         dims = self._axes.name(name, value.shape, labels, reserved)
         for dim in dims:

@@ -66,10 +66,9 @@ class CaptureSaver:
         except (ClusterError, OSError) as error:
             with self._lock:
                 self._used_bytes -= reserved_bytes
-            if isinstance(error, ClusterError):
-                is_listed = any(each.id == job.id for each in job.directory.placement.jobs)
-                if not (is_listed and isinstance(error, CaptureLost)):
-                    raise
+            is_lost = isinstance(error, CaptureLost) and job.directory.placement.job(job.id)
+            if isinstance(error, ClusterError) and not is_lost:
+                raise
             logger.warning("%s is not saved: %s", what, error)
 
     def _reserve(self, size_bytes: int) -> int:
@@ -94,17 +93,17 @@ def _write(capture: Capture, path: Path) -> None:
 def _captures(job: Job, analysis: str, held: list[Capture]) -> Iterator[Capture]:
     """In order, and some twice. The cluster may hold a capture whose result it has dropped."""
     yield from held
-    for each in with_gaps(job.results(analysis)):
-        if not isinstance(each, Result):
+    for item in with_gaps(job.results(analysis)):
+        if not isinstance(item, Result):
             yield from job.captures()[analysis]
-        elif each.value is not None:
-            yield each.value
+        elif item.value is not None:
+            yield item.value
 
 
 def _entries(folder: Path) -> Iterator[Path]:
     """The folders in a folder that may not exist."""
     if storage.exists(folder):
-        yield from (Path(each) for each in list(os.scandir(folder)) if each.is_dir())
+        yield from (Path(entry) for entry in list(os.scandir(folder)) if entry.is_dir())
 
 
 def _size_bytes(folder: Path) -> int:

@@ -14,6 +14,7 @@ from threading import Event, Thread
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net import loops
+from tailrace.net.calls import ClusterStopped
 from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state_machine import SCHEDULER, Message
 from tailrace.protocol.wire.campaign_messages import Follow, Recorded
@@ -60,7 +61,7 @@ class Confirmer:
 
     async def _tell_workers(self, message: Message) -> None:
         members = self._directory.placement.members
-        await asyncio.gather(*(self._tell(each.address, message) for each in members))
+        await asyncio.gather(*(self._tell(member.address, message) for member in members))
 
     def _run(self) -> None:
         while not self._is_stopped:
@@ -71,7 +72,7 @@ class Confirmer:
     async def _tell_all(self, positions: dict[int, tuple[int, int]]) -> None:
         placement = self._directory.placement
         by_address: dict[str, dict[int, tuple[int, int]]] = defaultdict(dict)
-        for pipeline in (each for each in placement.pipelines().values() if each.id in positions):
+        for pipeline in (pipeline for pipeline in placement.pipelines().values() if pipeline.id in positions):
             for worker in pipeline.coordinators:
                 by_address[placement.members[worker].address][pipeline.id] = positions[pipeline.id]
         messages: dict[str, Message] = {address: Recorded(own) for address, own in by_address.items()}
@@ -81,7 +82,7 @@ class Confirmer:
 
     async def _tell(self, address: str, message: Message) -> bool:
         """Returns whether it was answered."""
-        with suppress(ClusterError):
+        with suppress(ClusterError, ClusterStopped):
             await self._directory.caller.ask(address, message, Answer)
             return True
         return False

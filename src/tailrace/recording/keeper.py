@@ -20,6 +20,7 @@ from tailrace.client.recipes.job import RecipeJob
 from tailrace.client.recipes.runs import POLL_S
 from tailrace.errors import ClusterError
 from tailrace.net import loops
+from tailrace.net.calls import ClusterStopped
 from tailrace.protocol import paths
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
@@ -126,6 +127,9 @@ class Keeper:
         """Its later checkpoints."""
         self._lacking: dict[tuple[str, int | None], list[str]] = {}
         """By run and checkpoint: the analyses whose states had gone when those were first saved."""
+        self._latest_whole: dict[tuple[str, int], int | None] = {}
+        """By run and checkpoint: the latest one up to there that was then saved for every analysis."""
+        self._announced: tuple[str, int] | None = None
         self._refused_at: dict[Attempt, float] = {}
         self._aborted: dict[str, str] = {}
         """The reason of each run that was seen to end without being closed."""
@@ -133,6 +137,7 @@ class Keeper:
 
     def run(self) -> None:
         """Returns once the command is to end. If it fails instead, the cluster waits for the next one."""
+        self._directory.caller.ends_with_cluster = True
         try:
             self._confirmer.begin(self._campaign.id, list(self._recipes))
             logger.info(
@@ -141,6 +146,8 @@ class Keeper:
                 self._recorder.directory,
             )
             error = self._keep()
+        except ClusterStopped:
+            error = self._after_stop()
         except KeyboardInterrupt:
             self._confirmer.end(self._campaign.id)
             raise
@@ -165,13 +172,30 @@ class Keeper:
                 return error
             time.sleep(POLL_S)
 
+    def _after_stop(self) -> ClusterError | None:
+        """Writes what has been read. Returns an error if the command has not done all that it was to."""
+        deadline = time.monotonic() + self._directory.timeout_s
+        for task in filter(None, [*self._tasks(), self._saver.task]):
+            task.join(max(0.0, deadline - time.monotonic()))
+        name = self._campaign.name
+        if not (all(map(self._is_written, self._followers)) and self._saver.has_saved(self._occasion())):
+            return ClusterError(f"the cluster was stopped before job {name!r} was all recorded and saved")
+        is_ending, error = self._outcome()
+        if not is_ending and self._until != "cancelled":
+            return ClusterError(f"the cluster was stopped before a run of job {name!r} had {self._until}")
+        logger.info("The cluster was stopped.")
+        return error
+
+    def _tasks(self) -> list[_Task | None]:
+        return [self._noting, *self._capturing.values(), *(follower.task for follower in self._followers)]
+
     def _positions(self) -> dict[int, tuple[int, int]]:
         """As in `Recorded`. Analyses that share a pipeline have come as far as the slowest of them."""
         positions: dict[int, tuple[int, int]] = {}
-        for each in self._followers:
-            rows, _ = positions.get(each.pipeline.id, (FOREVER, 0))
-            captures = self._captures.next_steps.get((each.job.id, each.pipeline.name), 0)
-            positions[each.pipeline.id] = (min(rows, each.reading.next_step), captures)
+        for follower in self._followers:
+            rows, _ = positions.get(follower.pipeline.id, (FOREVER, 0))
+            captures = self._captures.next_steps.get((follower.job.id, follower.pipeline.name), 0)
+            positions[follower.pipeline.id] = (min(rows, follower.reading.next_step), captures)
         return positions
 
     def _newly_written(self) -> list[int]:
@@ -220,7 +244,7 @@ class Keeper:
 
     def _find_recipes(self, placement: Placement) -> None:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
-        listed = {each.id: each for each in placement.campaigns}
+        listed = {campaign.id: campaign for campaign in placement.campaigns}
         for campaign in placement.campaigns:
             is_heir = (campaign.cluster, campaign.saved) == (
                 self._campaign.cluster,
@@ -229,30 +253,34 @@ class Keeper:
             if is_heir and campaign.id not in self._recipes and campaign.revision >= self._campaign.revision:
                 logger.info("Job %r was replaced, and the recording goes on with the new one.", campaign.name)
                 self._recipes[campaign.id] = RecipeJob(self._directory, campaign)
-        active = next((each for each in self._campaigns() if each.is_active), None)
+        active = next((campaign for campaign in self._campaigns() if campaign.is_active), None)
         if (latest := active or listed.get(next(reversed(self._recipes)))) is None:
             raise ClusterError(f"the cluster no longer retains job {self._campaign.name!r}")
         self._campaign = latest
 
     def _campaigns(self) -> list[Campaign]:
-        return [each for each in self._placement.campaigns if each.id in self._recipes]
+        return [campaign for campaign in self._placement.campaigns if campaign.id in self._recipes]
 
     def _jobs(self, run: str) -> list[JobEntry]:
         """The run's jobs that the cluster retains, oldest first."""
         listed = {job.id: job for job in self._placement.jobs}
-        attempts = [attempt for each in self._campaigns() for attempt in each.attempts if attempt.run == run]
+        attempts = [
+            attempt for campaign in self._campaigns() for attempt in campaign.attempts if attempt.run == run
+        ]
         return [listed[attempt.job] for attempt in attempts if attempt.job in listed]
 
     def _follow(self) -> None:
         listed = {job.id: job for job in self._placement.jobs}
-        for task in [self._noting, *self._capturing.values(), *(each.task for each in self._followers)]:
+        for task in self._tasks():
             if task and task.error:
                 raise task.error
         # A job that the cluster has dropped has nothing more to read. The next job's reader marks its steps.
         self._followers = [
-            each for each in self._followers if each.job.id in listed or (each.task and not each.is_done)
+            follower
+            for follower in self._followers
+            if follower.job.id in listed or (follower.task and not follower.is_done)
         ]
-        followed = {each.job.id for each in self._followers}
+        followed = {follower.job.id for follower in self._followers}
         self._capturing = {n: task for n, task in self._capturing.items() if n in followed or task.is_alive()}
         for campaign in self._campaigns():
             for attempt in campaign.attempts:
@@ -271,7 +299,7 @@ class Keeper:
 
     def _add(self, job: Job, entry: JobEntry) -> None:
         wake, pipelines = self._confirmer.wake, entry.by_name().values()
-        self._followers += [_Follower(job, each, Reading(on_progress=wake)) for each in pipelines]
+        self._followers += [_Follower(job, pipeline, Reading(on_progress=wake)) for pipeline in pipelines]
         self._capturing[job.id] = _Task(lambda: self._persist(job, lambda: self._captures.follow(job)))
 
     def _start(self, follower: _Follower) -> None:
@@ -294,7 +322,7 @@ class Keeper:
                 work()
                 return
             except ClusterError as error:
-                if all(each.id != job.id for each in self._placement.jobs):
+                if self._placement.job(job.id) is None:
                     self._say(f"Run {job.run} of job {job.name!r} is not recorded to its end: {error}")
                     return
                 if self._stopped.wait(POLL_S):
@@ -316,11 +344,15 @@ class Keeper:
 
     def _pass_checkpoints(self, latest: int | None) -> None:
         run_state, jobs = self._run_state, self._jobs(self._placement.run)
-        cursors = [run_state.cursors.get(each.id) for job in jobs for each in job.pipelines if each.past]
-        open_steps = [step for each in cursors if each and not each.suspended for step in each.uncommitted()]
+        cursors = [
+            run_state.cursors.get(pipeline.id) for job in jobs for pipeline in job.pipelines if pipeline.past
+        ]
+        open_steps = [
+            step for cursor in cursors if cursor and not cursor.suspended for step in cursor.uncommitted()
+        ]
         settled = min([run_state.schedule.decided, *open_steps])
         # The root knows only the latest, and several may have come since the last look.
-        known = {mark.step - 1 for each in cursors if each for mark in each.watermark.checkpoints}
+        known = {mark.step - 1 for cursor in cursors if cursor for mark in cursor.watermark.checkpoints}
         known |= set() if latest is None else {latest}
         self._awaited |= {step for step in known if self._checkpoint is None or step > self._checkpoint}
         if passed := {step for step in self._awaited if step < settled}:
@@ -331,17 +363,19 @@ class Keeper:
         latest = campaign.history.segments[-1] if campaign.history.segments else Segment("", 0, 0)
         passed = -1 if self._checkpoint is None else self._checkpoint
         ahead, finished = set(), set()
-        for job in (each for each in self._placement.jobs if each.campaign in self._recipes):
+        for job in (job for job in self._placement.jobs if job.campaign in self._recipes):
             for pipeline in job.pipelines:
                 watermark, cursor = run_state.watermark_of(pipeline), run_state.cursors.get(pipeline.id)
                 if job.is_over or (pipeline.past and watermark.step >= run_state.end_of(pipeline)):
                     finished.add(pipeline.id)
                 elif job.run == present and not (cursor and cursor.suspended):
                     ahead |= {
-                        (job.run, each.step) for each in watermark.checkpoints[:1] if each.step > passed + 1
+                        (job.run, checkpoint.step)
+                        for checkpoint in watermark.checkpoints[:1]
+                        if checkpoint.step > passed + 1
                     }
                 else:
-                    ahead |= {(job.run, each.step) for each in watermark.checkpoints}
+                    ahead |= {(job.run, checkpoint.step) for checkpoint in watermark.checkpoints}
         checkpoint = self._checkpoint if latest.run == present else None
         first_steps = min(2, run_state.accepted) if latest.run == present else 0
         is_served = not latest.unserved
@@ -353,10 +387,15 @@ class Keeper:
         campaign, room_bytes = self._campaign, self._states_bytes
         loops.call(saving.save(self._directory, campaign.id, campaign.name, self._states, room_bytes, True))
         if occasion.checkpoint is not None and (occasion.run, occasion.checkpoint) not in self._lacking:
-            lacking = without_state_for(
-                files.read_history(self._states), occasion.run, occasion.checkpoint + 1
-            )
-            self._lacking[occasion.run, occasion.checkpoint] = lacking
+            self._note_saved(occasion.run, occasion.checkpoint)
+
+    def _note_saved(self, run: str, checkpoint: int) -> None:
+        saved = files.read_history(self._states)
+        marked = {state.step - 1 for state in saved.snapshots if state.run == run and state.is_checkpoint}
+        steps = [checkpoint, *sorted((step for step in marked if step < checkpoint), reverse=True)]
+        whole = (step for step in steps if not without_state_for(saved, run, step + 1))
+        self._latest_whole[run, checkpoint] = next(whole, None)
+        self._lacking[run, checkpoint] = without_state_for(saved, run, checkpoint + 1)
 
     def _announce(self) -> None:
         """A checkpoint counts as saved once the rows up to it are on disk too."""
@@ -366,21 +405,23 @@ class Keeper:
             if lacking := self._lacking.get((run, checkpoint)):
                 names = ", ".join(map(repr, lacking))
                 logger.warning("The directory has no state of %s after step %d.", names, checkpoint)
-            else:
-                logger.info("Saved the states after step %d.", checkpoint)
+            whole = self._latest_whole[run, checkpoint]
+            if whole is not None and (run, whole) != self._announced:
+                self._announced = (run, whole)
+                logger.info("Saved the states after step %d.", whole)
 
     def _has_rows(self, run: str, checkpoint: int) -> bool:
         listed = self._placement.pipelines()
-        for each in (each for each in self._followers if each.job.run == run):
+        for follower in (follower for follower in self._followers if follower.job.run == run):
             first = (
-                self._run_state.first_of(listed.get(each.pipeline.id, each.pipeline))
+                self._run_state.first_of(listed.get(follower.pipeline.id, follower.pipeline))
                 if run == self._placement.run
                 else 0
             )
-            owed = first is not None and each.pipeline.steps.between(
-                max(first, each.reading.next_step), checkpoint + 1
+            owed = first is not None and follower.pipeline.steps.between(
+                max(first, follower.reading.next_step), checkpoint + 1
             )
-            if owed and not (each.is_done or each.is_stalled):
+            if owed and not (follower.is_done or follower.is_stalled):
                 return False
         return True
 
@@ -389,9 +430,9 @@ class Keeper:
         campaign, until = self._campaign, self._until
         attempts = {  # Of a run's legs, only the latest can end the command.
             legs.whole_run(a.run): a
-            for each in self._campaigns()
-            if each.id not in self._earlier
-            for a in each.attempts
+            for campaign in self._campaigns()
+            if campaign.id not in self._earlier
+            for a in campaign.attempts
         }
         for attempt in attempts.values():
             jobs = self._jobs(run := attempt.run)
@@ -433,20 +474,20 @@ class Keeper:
 
     def _is_recorded(self, last_run: str | None) -> bool:
         """Whether all results and captures are on disk, up to the end of that run."""
-        runs = [attempt.run for each in self._campaigns() for attempt in each.attempts]
+        runs = [attempt.run for campaign in self._campaigns() for attempt in campaign.attempts]
         later = set(runs[runs.index(last_run) :]) - {last_run} if last_run else set()
-        own = [each for each in self._followers if each.job.run not in later]
-        for run in {each.job.run for each in own}:
+        own = [follower for follower in self._followers if follower.job.run not in later]
+        for run in {follower.job.run for follower in own}:
             self._name_stalled(run)
         return all(map(self._is_written, own))
 
     def _name_stalled(self, run: str) -> None:
         if self._has_ended(run):
-            for each in self._followers:
-                if each.job.run == run and each.is_stalled and not each.is_done:
+            for follower in self._followers:
+                if follower.job.run == run and follower.is_stalled and not follower.is_done:
                     self._say(
-                        f"Run {run} has ended, but {each.pipeline.name!r} has not. The command waits for its "
-                        "results, until the job is cancelled."
+                        f"Run {run} has ended, but {follower.pipeline.name!r} has not. The command waits "
+                        "for its results, until the job is cancelled."
                     )
 
     def _say(self, text: str, level: int = logging.WARNING) -> None:
@@ -461,7 +502,7 @@ class _Saver:
     def __init__(self) -> None:
         self.unannounced: list[tuple[str, int]] = []
         """The runs and checkpoints whose states are saved."""
-        self._task: _Task | None = None
+        self.task: _Task | None = None
         self._begun: _Occasion | None = None
         self._saved: _Occasion | None = None
         self._error: Exception | None = None
@@ -470,19 +511,24 @@ class _Saver:
 
     def advance(self, occasion: _Occasion, save: Callable[[], None] | None) -> None:
         """Without `save`, the job has let go of its states."""
-        if self._task and self._task.is_alive():
+        if self.task and self.task.is_alive():
             return
-        if self._task and self._begun:
-            self._finish(self._begun, self._task.error)
-            self._task = None
+        if self.task and self._begun:
+            self._finish(self._begun, self.task.error)
+            self.task = None
         if save is None:
             self._saved = occasion
         elif occasion != self._saved and time.monotonic() >= self._retry_at:
-            self._begun, self._task = occasion, _Task(save)
+            self._begun, self.task = occasion, _Task(save)
+
+    def has_saved(self, occasion: _Occasion) -> bool:
+        if self.task is None:
+            return self._saved == occasion
+        return self._begun == occasion and not (self.task.is_alive() or self.task.error)
 
     def has_finished(self, occasion: _Occasion) -> bool:
         """For the command's end. A save that fails for a minute raises, unless the disk is at fault."""
-        if self._task is None and self._saved == occasion:
+        if self.task is None and self._saved == occasion:
             return True
         error = self._error
         if error and (isinstance(error, saving.DiskError) or storage.is_passing_fault(error)):
@@ -492,7 +538,7 @@ class _Saver:
             storage.RETRY_S,
             min(self._retry_at, time.monotonic() + storage.RETRY_S),
         )
-        if self._task is None and error and time.monotonic() >= self._give_up_at:
+        if self.task is None and error and time.monotonic() >= self._give_up_at:
             raise error
         return False
 

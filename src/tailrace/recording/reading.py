@@ -34,7 +34,9 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
         data = datasets[analysis] = stored if superseded else _surviving(stored)
         data.update(gaps.flags_with_gaps(data))
         # xarray cannot mask NumPy's own strings, so one text would make `where` fail for the whole dataset.
-        data.update({name: each.astype(object) for name, each in data.items() if each.dtype.kind == "T"})
+        data.update(
+            {name: variable.astype(object) for name, variable in data.items() if variable.dtype.kind == "T"}
+        )
         known = (data[DEFINITION].values != "") & (data["status"].values == "ok")
         definitions, steps = data[DEFINITION].values[known], data["step"].values[known]
         if changes := steps[1:][definitions[1:] != definitions[:-1]].tolist():
@@ -51,17 +53,17 @@ def _exact_values(data: "xr.Dataset", path: Path) -> dict[str, "xr.Variable"]:
     import zarr
 
     exact, keys = {}, stores.read_commit(path).keys_by_name()
-    for name, each in data.items():
-        each.attrs.pop(BLANK_ROWS, None)
-        is_large = each.attrs.pop(LARGE, False)
-        if is_large or (each.ndim == 1 and np.dtype(each.encoding.get("dtype", float)).kind in "iu"):
+    for name, variable in data.items():
+        variable.attrs.pop(BLANK_ROWS, None)
+        is_large = variable.attrs.pop(LARGE, False)
+        if is_large or (variable.ndim == 1 and np.dtype(variable.encoding.get("dtype", float)).kind in "iu"):
             array = zarr.open_array(
                 zarr.storage.LocalStore(path, read_only=True), path=keys[str(name)], mode="r"
             )
             if has_large_integers(stored := np.asarray(array[: data.sizes[ROW]])):
                 is_missing = stored == missing(stored.dtype)
                 cells = np.where(is_missing, np.nan, stored.astype(object)) if is_missing.any() else stored
-                exact[str(name)] = each.variable.copy(data=cells)
+                exact[str(name)] = variable.variable.copy(data=cells)
     return exact
 
 

@@ -110,7 +110,7 @@ class Recorder:
         return manifest.with_segments(runs, segments) == runs
 
     def has_runs(self, runs: Iterable[str]) -> bool:
-        return {each.id for each in self.manifest.runs}.issuperset(runs)
+        return {run.id for run in self.manifest.runs}.issuperset(runs)
 
     def definitions(self) -> dict[str, Named]:
         """By analysis: the definition of its latest rows. Earlier releases have left no marks with it."""
@@ -154,7 +154,7 @@ class Recorder:
             archive = self._archive(lock, analysis)
             if archive.is_open_for(run):
                 last = archive.last_step(run)
-                new = [each for each in batch if last is None or each.step > last]
+                new = [result for result in batch if last is None or result.step > last]
                 archive.note_schema(schema)
                 if rows := self._gap(archive, run, asked, new[0].step if new else None) + new:
                     archive.append(rows, labels, definition)
@@ -263,11 +263,11 @@ class Recorder:
     def _gap(self, archive: Archive, run: str, asked: Steps, next_step: int | None) -> list[Result]:
         """A row for each step that lacks one, in the runs that this one follows and then up to its next."""
         runs, rows = self.manifest.runs, list[Result]()
-        first_steps = {each.id: each.first_step for each in runs}
+        first_steps = {run.id: run.first_step for run in runs}
         if (last := archive.last_step(run)) is None:
             _, *stops = manifest.surviving(runs[: list(first_steps).index(run) + 1]).items()
             last_steps = [archive.last_step(earlier) for earlier, _ in stops]
-            count = next((n + 1 for n, each in enumerate(last_steps) if each is not None), 0)
+            count = next((n + 1 for n, step in enumerate(last_steps) if step is not None), 0)
             for (earlier, stop), recorded in zip(stops[:count][::-1], last_steps[:count][::-1], strict=True):
                 start = first_steps[earlier] if recorded is None else recorded + 1
                 rows += _missed(asked.between(start, stop)[: MOST_GAP_ROWS - len(rows)], UNRECORDED, earlier)
@@ -287,14 +287,14 @@ def _batches(results: Results, run: str) -> Iterator[list[Result]]:
     for first in with_gaps(results):
         batch: list[Result] = []
         size_bytes = 0
-        for each in chain([first], _so_far(results)):
-            if isinstance(each, ResultsMissed):
-                batch += _missed(each.steps, "no longer retained", run)
+        for item in chain([first], _so_far(results)):
+            if isinstance(item, ResultsMissed):
+                batch += _missed(item.steps, "no longer retained", run)
             else:
-                batch.append(each)
+                batch.append(item)
                 with suppress(Exception):  # The archive says what is wrong with such a value.
                     size_bytes += sum(
-                        getattr(field.value, "nbytes", 0) for field in fields_of(each.value, {})
+                        getattr(field.value, "nbytes", 0) for field in fields_of(item.value, {})
                     )
             if len(batch) >= BATCH_ROWS or size_bytes >= BATCH_BYTES:
                 break

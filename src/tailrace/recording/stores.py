@@ -28,7 +28,7 @@ class Commit(NamedTuple):
     """Zarr's metadata of each array, by its key, which is its path in the store."""
 
     def keys_by_name(self) -> dict[str, str]:
-        arrays = {key: each for key, each in self.members.items() if each["node_type"] == "array"}
+        arrays = {key: member for key, member in self.members.items() if member["node_type"] == "array"}
         return {_name(key, metadata): key for key, metadata in arrays.items()}
 
 

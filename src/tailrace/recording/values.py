@@ -16,7 +16,7 @@ def storable(value: Any) -> NDArray[Any]:
     if isinstance(value, bytes | bytearray):
         return as_text(value)
     if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "SVO":
-        cells = [_text(each) for each in value.ravel().tolist()]  # A masked element becomes None.
+        cells = [_text(item) for item in value.ravel().tolist()]  # A masked element becomes None.
         return np.array(cells, TEXT).reshape(value.shape)
     try:
         array = np.asarray(value)

@@ -44,6 +44,6 @@ def _field(name: str) -> str:
 
 
 def _is_wider(wide: xr.Variable, narrow: xr.Variable) -> bool:
-    a, b = (np.dtype(each.encoding.get("dtype", object)) for each in (wide, narrow))
+    a, b = (np.dtype(variable.encoding.get("dtype", object)) for variable in (wide, narrow))
     is_alike = wide.attrs.get("tailrace_form") == narrow.attrs.get("tailrace_form")
     return is_alike and a.kind == b.kind and a.kind in "fc" and a.itemsize > b.itemsize

@@ -65,7 +65,7 @@ class AuditLog:
             case Propose():
                 return f"start job {command.name!r}"
             case m.Cancel():
-                names = {each.id: each.name for each in self._scheduler.placement.listed()}
+                names = {job.id: job.name for job in self._scheduler.placement.listed()}
                 return f"cancel job {names.get(command.job, command.job)!r}"
             case m.Steer():
                 return f"steer {command.name!r} to {_show(command.numbers)}"

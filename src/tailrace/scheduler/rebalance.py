@@ -124,10 +124,7 @@ class Balance:
         is_settled = ticks - self._balanced_at > SETTLING_TICKS
         wanted = wanted if is_settled else {}
         if self._planned_for != (wanted, placement.revision):
-            self._planned_for, self._change = (
-                (wanted, placement.revision),
-                self._affordable(placement, wanted),
-            )
+            self._planned_for, self._change = (wanted, placement.revision), self._plan(placement, wanted)
         self.wants_move = self._change.moves_work or (is_settled and self._is_uneven)
 
     def apply(self, before: Placement, reports: Iterable[Report], ticks: int) -> Placement:
@@ -182,6 +179,15 @@ class Balance:
         length_ticks = last.length_ticks * (PROBATION_GROWTH if ticks >= last.ends_at else 1)
         length_ticks = min(length_ticks, LONGEST_PROBATION_TICKS)
         self._probations[worker] = _Probation(ticks + length_ticks, length_ticks)
+
+    def _plan(self, placement: Placement, speeds: dict[int, float]) -> _Change:
+        """Work that has hung goes to a worker that hung before only if the others cannot take all of it."""
+        stopping = {worker: speed for worker, speed in speeds.items() if speed == NO_SPEED}
+        if stopping and any(placement.speeds[worker] == NO_SPEED < speeds[worker] for worker in speeds):
+            change = self._affordable(placement, stopping)
+            if change.speeds == stopping:
+                return change
+        return self._affordable(placement, speeds)
 
     def _affordable(self, placement: Placement, speeds: dict[int, float]) -> _Change:
         """Returns as much of the changes as the other workers have memory for.

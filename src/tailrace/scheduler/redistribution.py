@@ -7,15 +7,18 @@ seems to have ended, and a fault or a rank's death meanwhile is handled as at an
 
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
+from tailrace.protocol.arrays import coordinates
 from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.arrays.labels import Coordinates, Labels
 from tailrace.protocol.state import legs
 from tailrace.protocol.wire.documents import EarlierLegs, Run
 from tailrace.protocol.wire.messages import Join, Wait
 from tailrace.scheduler.jobs.registry import JobRegistry
 
-LASTING = ("shape", "dtype", "every", "static", "columns")
+LASTING = ("shape", "dtype", "every", "static", "columns", "moving")
 """The attributes of an array that must be the same in every leg."""
 
 
@@ -62,4 +65,24 @@ def _changed_array(old: Run, new: Run) -> str:
             before, now = getattr(layout, attribute), getattr(new.layouts[name], attribute)
             if before != now:
                 return f"the {attribute} of {name!r} was {before}, and is now {now}"
+        if change := _changed_label(layout.labels or Labels(()), new.layouts[name].labels or Labels(())):
+            return f"the {change} of {name!r} have changed"
     return ""
+
+
+def _changed_label(old: Labels, new: Labels) -> str:
+    """Each rank may work out its own share of the coordinates, so those may differ by rounding."""
+    if old.dims != new.dims:
+        return "dims"
+    if (old.units, old.coord_units) != (new.units, new.coord_units):
+        return "units"
+    is_same_grid = old.coords.keys() == new.coords.keys() and all(
+        _are_close(axis, new.coords[dim]) for dim, axis in old.coords.items()
+    )
+    return "" if is_same_grid else "coords"
+
+
+def _are_close(old: Coordinates, new: Coordinates) -> bool:
+    if old == new or isinstance(old[0], str) or isinstance(new[0], str):
+        return old == new
+    return bool(np.allclose(old, new, rtol=0, atol=coordinates.slack(old)))

@@ -29,7 +29,7 @@ from tailrace.protocol.state_machine import (
     Payload,
 )
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Answer, Counted, Stop
+from tailrace.protocol.wire.messages import Answer, Counted, Describe, Stop
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Entry
@@ -135,6 +135,8 @@ class SchedulerShell(_LogShell[Scheduler]):
         )
         self._audit = AuditLog(machine)
         self._said = ""
+        self._clients: set[Link] = set()
+        """The links that have asked for the cluster's jobs. They are told if it is stopped."""
         # Those who have no contact file cannot know its name.
         self.names = [own.name, own.address, SCHEDULER]
 
@@ -194,6 +196,10 @@ class SchedulerShell(_LogShell[Scheduler]):
         if isinstance(message, Stop):
             self.machine.send(link, Answer())
             self.machine.is_stopping = True
+            for client in self._clients - {link}:
+                self.machine.send(client, Stop())
+        elif isinstance(message, Describe):
+            self._clients.add(link)
         self._audit.received(link, message, payload)
         super().received(link, message, payload)
 
@@ -212,6 +218,7 @@ class SchedulerShell(_LogShell[Scheduler]):
         if link in self.machine.applicants.probes and reason != self.trouble:
             self.trouble = reason
             logger.warning("a new worker cannot be called back: %s", reason)
+        self._clients.discard(link)
         self._audit.lost(link)
         super().lost(link, reason, ending)
 

@@ -243,7 +243,9 @@ class Scheduler(Machine):
                 is_firm
                 or not self.membership.allowance_ticks([self.placement.members[primary].id], self.ticks)
             ):
-                witness = next((i for i, each in enumerate(self.placement.members) if each.id == name), None)
+                witness = next(
+                    (i for i, member in enumerate(self.placement.members) if member.id == name), None
+                )
                 for machine in machines:
                     self.membership.detours.add(self.placement, machine, primary, witness, self.ticks)
             case m.Drained() as drained, _:
@@ -251,7 +253,7 @@ class Scheduler(Machine):
                 self.send(worker.link, drained)
             case m.Stalled(self._epoch), Running() as running:
                 running.stalled.add(worker.link)
-                if any(each.id == name for each in self._awaited()):  # A new epoch dials the links again.
+                if any(worker.id == name for worker in self._awaited()):  # A new epoch dials the links again.
                     self.seal()
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:

@@ -126,7 +126,9 @@ class Pipelines:
         if self._executors[link].error:
             return
         if self._view.is_sealed:
-            self.drivers = {pipeline: each for pipeline, each in self.drivers.items() if each.link != link}
+            self.drivers = {
+                pipeline: driver for pipeline, driver in self.drivers.items() if driver.link != link
+            }
         else:
             self._executors[link].restart()
         self._executors = {driver.link: driver for driver in self.drivers.values()}
@@ -164,15 +166,19 @@ class Pipelines:
             driver.on_timestamp(timestamp)
 
     def added(self, item: Item) -> None:
-        for driver in self.drivers.values():
-            driver.added(item)
+        """Tells the drivers that may need the item. A static piece, with a negative step, names none."""
+        key = item.copy.key
+        for pipeline, driver in self.drivers.items():
+            if pipeline in key.readers or driver.state_pipeline == key.pipeline or key.step < 0:
+                driver.added(item)
 
     def replicated(self, key: m.Key) -> None:
         """A state or a shard is now on two workers."""
         if key.pipeline in self._trees:
             self._trees[key.pipeline].note_replicated(key)
         for driver in self.drivers.values():
-            driver.replicated()
+            if driver.state_pipeline == key.pipeline:
+                driver.replicated()
 
     def bytes_by_rank(self) -> Counter[int]:
         """What each of this worker's ranks has lately sent for a step."""
@@ -198,14 +204,22 @@ class Pipelines:
         stuck = {pipeline for pipeline, driver in drivers if driver.stuck}
         lacking = {pipeline for pipeline, driver in drivers if driver.lacks_data or driver.fetching}
         return PipelineSummary(
-            watermarks={pipeline: each.committed for pipeline, each in coordinators if each.committed},
+            watermarks={
+                pipeline: coordinator.committed
+                for pipeline, coordinator in coordinators
+                if coordinator.committed
+            },
             loading=frozenset(loading | uploading),
             load_errors={pipeline: driver.error for pipeline, driver in drivers if driver.error},
-            stuck=frozenset(stuck | {pipeline for pipeline, each in coordinators if each.is_stuck}),
+            stuck=frozenset(
+                stuck | {pipeline for pipeline, coordinator in coordinators if coordinator.is_stuck}
+            ),
             # A pipeline whose former coordinators are silent has no driver.
             lacking=frozenset(lacking | (self.coordinators.keys() - self.drivers.keys())),
-            stopped=frozenset(pipeline for pipeline, each in coordinators if each.has_stopped),
-            settings={pipeline: each.setting for pipeline, each in coordinators if each.setting},
-            held_up=frozenset(pipeline for pipeline, each in coordinators if each.is_held_up),
+            stopped=frozenset(pipeline for pipeline, coordinator in coordinators if coordinator.has_stopped),
+            settings={
+                pipeline: coordinator.setting for pipeline, coordinator in coordinators if coordinator.setting
+            },
+            held_up=frozenset(pipeline for pipeline, coordinator in coordinators if coordinator.is_held_up),
             result_bytes=self._results.needed_bytes(),
         )

@@ -24,8 +24,11 @@ from tailrace.net.frames import INLINE
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
+from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.placement import ONE_THREAD, Member
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.placement import Member
+from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, STAND_IN, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -39,12 +42,16 @@ from tailrace.protocol.wire.messages import (
     Copy,
     Died,
     Dismissed,
+    Got,
     Join,
     Kind,
     Padding,
+    Poll,
     Probe,
     RankStatus,
+    Records,
     Register,
+    Routed,
     ShardCopy,
     StateCopy,
     Stop,
@@ -65,7 +72,7 @@ from tailrace.worker.ingest.turns import Turns
 from tailrace.worker.meter import Meter
 from tailrace.worker.state_machine import Store
 from tailrace.worker.step_timer import StepTimer
-from tailrace.worker.storage.arena import Arena, fault_in
+from tailrace.worker.storage.arena import Arena
 
 logger = logging.getLogger("tailrace")
 
@@ -79,6 +86,9 @@ MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
 MAPPED_BYTES = 8 << 20
 """A result or an intermediate value of this size gets its own mapping, since `malloc` keeps what is freed."""
+_COMMONEST_SENDS = frozenset([Got, Timestamp, ProgressReport, Routed, Records, tasks.Value, tasks.Retain])
+_COMMONEST_ARRIVALS = frozenset([*_COMMONEST_SENDS, RankStatus, Poll, tasks.Outcome, tasks.Finished])
+"""The shell only passes these on, so they skip the checks for all the other kinds."""
 _MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Table
 """An executor reads the payloads of these in the shared memory, if they lie there."""
 
@@ -249,17 +259,19 @@ class _StoreShell(Shell[Store]):
             if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
                 return memoryview(bytearray(size_bytes))
             uncommitted = self.machine.view.run_state.schedule.uncommitted
-            if not uncommitted or message.key.step <= uncommitted[0]:
-                self._reading_turns.begin(self.connections[link], size_bytes)
+            is_behind = bool(uncommitted) and message.key.step > uncommitted[0]
+            self._reading_turns.begin(self.connections[link], size_bytes, is_behind=is_behind)
             return self._take_buffer(link, size_bytes)
         if isinstance(message, Blob):
             self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
+        if size_bytes < REUSED_STATE_BYTES:
+            return super().allocate(link, message, size_bytes)
         is_state = isinstance(message, tasks.Carried | tasks.ShardMade | StateCopy | ShardCopy)
         may_be_table = isinstance(message, Upload | Fragment) or (
             isinstance(message, Copy) and message.key.kind is Kind.PROGRAM
         )
-        if size_bytes >= REUSED_STATE_BYTES and (is_state or may_be_table):
+        if is_state or may_be_table:
             self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
         if size_bytes >= MAPPED_BYTES:
@@ -269,8 +281,10 @@ class _StoreShell(Shell[Store]):
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat:  # Whatever comes of it can wait for the next flush, or else the tick's.
             self.machine.deliver(link, message, payload)
-        elif type(message) in (TileCopy, RankStatus):
+        elif type(message) is TileCopy:
             self._intake.end(link)
+            super().received(link, message, payload)
+        elif type(message) in _COMMONEST_ARRIVALS:
             super().received(link, message, payload)
         else:
             self._receive_other(link, message, payload)
@@ -280,8 +294,7 @@ class _StoreShell(Shell[Store]):
             self._hear_of_scratch(link, message)
             return
         if isinstance(message, tasks.Allocate) and link in self._executors:
-            self.connections[link].send(self._deposits.allocate(self._executors[link], message))
-            self.connections[link].drain()
+            self.spawn(self._answer_allocate(self.connections[link], self._executors[link], message))
             return
         if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
@@ -320,6 +333,10 @@ class _StoreShell(Shell[Store]):
             self._intake.expect(sizes := view.piece_sizes())
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
 
+    async def _answer_allocate(self, to: Connection, executor: Executor, request: tasks.Allocate) -> None:
+        to.send(await self._deposits.allocate(executor, request))
+        to.drain()
+
     def opened(self, link: Link) -> None:
         if link == self._scheduler_link:
             self._close_links_of_old_tokens()
@@ -333,7 +350,7 @@ class _StoreShell(Shell[Store]):
         elif address != EXECUTOR:
             super().dial(link, address, use)
         elif driver := next(
-            (each for each in self.machine.pipelines.drivers.values() if each.link == link), None
+            (driver for driver in self.machine.pipelines.drivers.values() if driver.link == link), None
         ):
             self._fork(link, driver.analysis.deadline_s, executors.MODULE)
 
@@ -363,6 +380,8 @@ class _StoreShell(Shell[Store]):
             and isinstance(payload, memoryview)
         ):
             to.send(message, payload, self._arena.offset(payload))
+        elif type(message) in _COMMONEST_SENDS:
+            to.send(message, payload)
         elif isinstance(message, Schedule):
             to.send_latest(message)
         elif isinstance(message, Beat):
@@ -446,9 +465,9 @@ class _StoreShell(Shell[Store]):
 
     def _close_links_of_old_tokens(self) -> None:
         """Whoever dialled in with a replaced token must prove the new one. Ranks stay, to lose no step."""
-        for link, each in list(self.connections.items()):
-            if link > 0 and each.token != self.token and not self.machine.leads_to_rank(link):
-                each.fail("the token has been replaced")
+        for link, connection in list(self.connections.items()):
+            if link > 0 and connection.token != self.token and not self.machine.leads_to_rank(link):
+                connection.fail("the token has been replaced")
 
     def _check_memory(self) -> None:
         """Kills some executors if the worker is over its limit, and they take more than their share."""
@@ -514,7 +533,7 @@ class _StoreShell(Shell[Store]):
         needs_pages = size_bytes >= LARGE_BYTES and not self._arena.has_idle(size_bytes)
         buffer = self._make_room_and_take(size_bytes)
         if needs_pages:
-            self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
+            self._intake.hold_until(link, asyncio.ensure_future(self._arena.fault_in(buffer)))
         return buffer
 
     def _may_lend(self, payload: Payload) -> bool:

@@ -54,6 +54,8 @@ _FROM_OTHERS = (
     | m.Poll
     | m.Take
     | m.Leading
+    | campaign_messages.AskState
+    | campaign_messages.GiveState
 )
 _ROUTINE = frozenset(get_args(_FROM_RANKS | _FROM_EXECUTORS | _FROM_OTHERS))
 """These messages come often, and do not by themselves call for a review."""
@@ -161,12 +163,12 @@ class Store(Machine):
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) not in _ROUTINE:
             self._needs_review = True
-        if isinstance(message, m.Ping) and self._ranks.owns(link):
+        if type(message) is m.Ping and self._ranks.owns(link):
             self._scheduler_link.tell_once(message)
+        elif self._ranks.owns(link):
+            self._ranks.receive(link, message, payload, type(message) is m.Complaint and self._stale)
         elif link in self._reachability.probes:
             self._reachability.answered(link)
-        elif self._ranks.owns(link):
-            self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
         elif link in self._lobby.links:
             self._lobby.receive(link, message)
         elif self.pipelines.owns(link):
@@ -190,7 +192,7 @@ class Store(Machine):
             self._scheduler_link.closed()
             self._downloads.abandon()
         elif link == self._scheduler_link.reach_link:
-            self._scheduler_link.reach_link = None
+            self._scheduler_link.reach_link_closed()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
         elif link in self._lobby.links:
@@ -379,7 +381,7 @@ class Store(Machine):
                 self._needs_review |= not self._replicas.settled
                 self._replicas.confirm(worker, message.keys)
             case m.Have():
-                self.send(link, m.Got(self._replicas.consider(link, message, shared=not message.is_spare)))
+                self.send(link, m.Got(self._replicas.consider(link, message, shared=not message.is_leftover)))
             case m.Want():
                 self._replicas.supply(link, message.keys)
             case m.Lack():

@@ -1,11 +1,15 @@
 """The page on time, on real processes."""
 
+import time
+from itertools import groupby
+
 import numpy as np
 from numpy.testing import assert_allclose
 
 import tailrace
 from tests.cluster.manual.test_docs import example
 from tests.cluster.playing import published, run, values
+from tests.system import PATIENCE_S
 
 
 def test_lags_windows_and_averages_outlive_a_worker():
@@ -20,7 +24,7 @@ def test_lags_windows_and_averages_outlive_a_worker():
             ranks.put(6, times)
             cluster.workers[0].kill()
             ranks.put(6, times)
-        results = {name: values(each) for name, each in published(job).items()}
+        results = {name: values(results) for name, results in published(job).items()}
     spectra = [abs(np.fft.rfft(phi[n - 8 : n, 3, 0, 0])) for n in (8, 10, 12)]
     assert_allclose(results["spectrum"], spectra, rtol=1e-5)
     peaks = abs(phi).max(axis=(1, 2, 3))
@@ -62,3 +66,27 @@ def test_a_large_average_keeps_every_bit_through_a_crash_at_each_length_of_its_l
         means = values(published(job)["mean"])
     undisturbed = tailrace.evaluate(lambda x: {"mean": tailrace.time_average(x["phi"])}, {"phi": phi}, times)
     np.testing.assert_array_equal(means, values(undisturbed["mean"]))
+
+
+PERIOD_S, LENGTH, STEPS = 0.03, 6, 200
+
+
+def test_a_window_fills_again_and_again_beside_a_slow_analysis_of_its_job(cluster, client):
+    def slow(block):
+        time.sleep(2 * PERIOD_S * (block.size > 1))
+        return block
+
+    block = tailrace.Block((8,), (0,), (8,), "int64")
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}, buffer_bytes=256) as bridge:
+        x = client.array("x")
+        window, dawdler = x[:, 0].window(LENGTH), x.map_blocks(slow, dtype="int64").sum(axis=1)
+        job = client.submit({"window": window, "slow": dawdler})
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        for step in range(STEPS):
+            bridge.put({"x": np.full(8, step)}, wait=False)
+            time.sleep(PERIOD_S)
+    results = published(job)["window"]
+    for result in (result for result in results if result.status == "ok"):
+        assert list(result.value) == list(range(result.step + 1 - LENGTH, result.step + 1))
+    stretches = [status for status, _ in groupby(result.status for result in results)]
+    assert stretches[stretches.index("skipped") :].count("ok") >= 3

@@ -61,7 +61,7 @@ def test_an_analysis_in_physical_terms(cluster, client):
             for receipt in receipts:
                 receipt.wait(60)
     assert [receipt.distinct_bytes // 8 for receipt in receipts] == [1 + 1, 3, 2, 6]
-    results, edge = {name: values(each) for name, each in published(job).items()}, PHI[:, 8:]
+    results, edge = {name: values(results) for name, results in published(job).items()}, PHI[:, 8:]
     assert_allclose(results["slope"], np.gradient(edge, R[8:], axis=1) * 0.25 * R[8:, None])
     assert results["blobs"] == [count_blobs(step) for step in edge]
     assert_allclose(results["counts"], [np.histogram(step, 5, (-2, 2))[0] for step in edge])

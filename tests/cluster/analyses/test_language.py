@@ -54,7 +54,10 @@ def test_densities_near_1e19_keep_their_fluctuations(cluster, client):
             }
         )
         ranks.put(8, times=1e-6 * np.arange(8))
-    results, wide = {name: values(each) for name, each in published(job).items()}, density[:8].astype(float)
+    results, wide = (
+        {name: values(results) for name, results in published(job).items()},
+        density[:8].astype(float),
+    )
     assert_allclose(results["std"], wide.std(axis=SPACE), rtol=1e-9)
     assert_allclose(results["square"], (wide * wide).mean(axis=SPACE), rtol=1e-12)
     assert_allclose(results["rate"], np.diff(wide, axis=0) / 1e-6, rtol=1e-6)
@@ -71,9 +74,11 @@ def test_time_slices_choose_steps_and_only_those_send(cluster, client):
         sent = ranks.put(12)
     results, series = published(job), PHI[:, 4, 5, 6]
     assert np.flatnonzero(sent).tolist() == [2, 3, 4, 6, 7, 9]
-    assert [(each.step, each.value) for each in results["window"]] == [(n, series[n]) for n in (3, 6, 9)]
-    assert [(each.step, each.value) for each in results["one"]] == [(7, series[7])]
-    assert [each.step for each in results["twice"]] == [2, 4, 6]
+    assert [(result.step, result.value) for result in results["window"]] == [
+        (n, series[n]) for n in (3, 6, 9)
+    ]
+    assert [(result.step, result.value) for result in results["one"]] == [(7, series[7])]
+    assert [result.step for result in results["twice"]] == [2, 4, 6]
     assert values(results["twice"]) == [series[4] - series[2], series[6] - series[4]]
 
 
@@ -100,7 +105,7 @@ def test_a_later_job_reads_a_static_mesh_and_a_sparse_array(cluster, client):
         job = client.submit({"particles": (n * volume).sum(axis=SPACE), "both": (x + n.lag(1))[:, 0]})
         ranks.put(12)
     results = published(job)
-    assert [each.step for each in results["particles"]] == [6, 9, 12, 15]
+    assert [result.step for result in results["particles"]] == [6, 9, 12, 15]
     assert_allclose(values(results["particles"]), -(phi[6:16:3] * mesh).sum(axis=SPACE))
     assert_array_equal(values(results["both"]), np.diff(phi[6:16:3, 0], axis=0))
 
@@ -115,9 +120,9 @@ def test_an_alert_names_the_global_place_through_reversals_and_transposes(cluste
         )
         ranks.put(4)
     levels, rates = map(values, published(job).values())
-    assert [each.count for each in levels] == [0, 1, 1, 1]
-    assert [each.index for each in levels[1:]] == [(6, 2, 5), (0, 8, 1), (8, 4, 7)]
-    assert [each.index for each in rates if each.fired] == [(0, 8, 1), (8, 4, 7)]
+    assert [level.count for level in levels] == [0, 1, 1, 1]
+    assert [level.index for level in levels[1:]] == [(6, 2, 5), (0, 8, 1), (8, 4, 7)]
+    assert [rate.index for rate in rates if rate.fired] == [(0, 8, 1), (8, 4, 7)]
 
 
 def test_a_failed_step_counts_for_a_lag_and_not_for_a_scan(cluster, client):
@@ -129,14 +134,22 @@ def test_a_failed_step_counts_for_a_lag_and_not_for_a_scan(cluster, client):
     def add(total, step):
         return total + step, total + step
 
-    with run(cluster, {"count": np.arange(5)}, {"count": ()}) as ranks:
-        count = client.array("count")
-        checked = count.map(fragile, elementwise=True)
-        job = client.submit({"lag": 10 * checked + count.lag(1), "scan": tailrace.scan(add, 0, checked)})
+    arrays = {"count": np.arange(5), "large": np.arange(5)[:, None].repeat(1 << 18, axis=1)}
+    with run(cluster, arrays, {"count": (), "large": (1,)}) as ranks:
+        checked = client.array("count").map(fragile, elementwise=True)
+        job = client.submit(
+            {
+                "leased": (10 * checked[:, None] + client.array("large").lag(1)).max(axis=1),
+                "carried": 10 * checked + client.array("count").lag(1),
+                "scan": tailrace.scan(add, 0, checked),
+            }
+        )
         ranks.put(5)
     results = published(job)
-    assert [each.value for each in results["lag"]] == [None, 10, None, 32, 43]
-    assert [each.value for each in results["scan"]] == [0, 1, None, 4, 8]
+    assert [result.value for result in results["leased"]] == [None, 10, None, 32, 43]
+    assert [result.value for result in results["carried"]] == [None, 10, None, None, 43]
+    assert [result.status for result in results["carried"]] == ["warmup", "ok", "failed", "warmup", "ok"]
+    assert [result.value for result in results["scan"]] == [0, 1, None, 4, 8]
     assert results["scan"][2].reason.startswith("ArithmeticError: two (")
 
 
@@ -204,9 +217,69 @@ def test_ten_jobs_come_and_go_without_a_skip(cluster, client):
             job.cancel()
             ranks.put(2)
     results = [published(job)["x"] for job in jobs]
-    assert [each.step for each in results[0]] == list(range(78))
+    assert [result.step for result in results[0]] == list(range(78))
     for n, own in enumerate(results):
         assert_array_equal(values(own), phi[own[0].step : own[-1].step + 1, n % 9, n])
+
+
+def test_analyses_of_one_transform_publish_apart_and_outlive_a_worker():
+    phi = np.random.default_rng(0).standard_normal((6, 12, 8, 8), np.float32)
+    phi[2, 0, 0, 0] = 1e4
+
+    def checked(peak):
+        if peak > 1e6:
+            raise ValueError("too high")
+        return peak
+
+    def power(x):
+        return abs(np.fft.rfft(x, axis=1)) ** 2
+
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": phi}, {"phi": ([2, 7], 2)}) as ranks:
+            x = client.array("phi")
+            analyses = {
+                "spectrum": power(x).mean(axis=(2, 3)),
+                "fussy": power(x).max(axis=SPACE).apply(checked, shape=(), dtype=float),
+                "plain": x.max(axis=SPACE),
+                "alert": tailrace.alert(power(x), above=1e6),
+                "calm": power(x).min(axis=SPACE).apply(lambda least: least, shape=(), dtype=float),
+                "growth": tailrace.derivative(power(x).sum(axis=SPACE)),
+            }
+            job = client.submit(analyses)
+            ranks.put(3)
+            cluster.workers[0].kill()
+            ranks.put(3)
+        results = published(job)
+        assert (
+            [analysis.name for analysis in client.status().jobs[0].analyses] == job.analyses == list(analyses)
+        )
+        assert len(job.spec.analyses) == 4  # The lag of "growth" is state, so that runs apart.
+    exact = power(phi.astype(float))
+    assert all([result.step for result in series] == list(range(6)) for series in results.values())
+    assert_allclose(values(results["spectrum"]), exact.mean(axis=(2, 3)), rtol=1e-4)
+    assert_allclose(values(results["growth"]), np.diff(exact.sum(axis=SPACE)), rtol=1e-2)
+    assert_allclose(values(results["calm"]), exact.min(axis=SPACE), atol=1e-3)
+    assert [alert.fired for alert in values(results["alert"])] == [step == 2 for step in range(6)]
+    assert [result.status for result in results["fussy"]] == ["ok", "ok", "failed", "ok", "ok", "ok"]
+    assert "too high" in results["fussy"][2].reason
+
+
+def test_a_large_lag_shares_its_transform_and_outlives_a_worker():
+    phi = np.random.default_rng(0).standard_normal((6, 12, 160, 160))
+
+    def power(x):
+        return abs(np.fft.rfft(x, axis=1)) ** 2
+
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": phi}, {"phi": ([2, 7], 2)}) as ranks:
+            x = client.array("phi")
+            growth = tailrace.derivative(power(x)).max(axis=SPACE)
+            job = client.submit({"spectrum": power(x).mean(axis=(2, 3)), "growth": growth})
+            ranks.put(3)
+            cluster.workers[0].kill()
+            ranks.put(3)
+        assert len(job.spec.analyses) == 1
+        assert_allclose(values(published(job)["growth"]), np.diff(power(phi), axis=0).max(axis=SPACE))
 
 
 def test_results_become_tables(cluster, client):

@@ -88,7 +88,9 @@ def test_a_plan_shows_the_columns_and_rows_that_would_be_sent(tmp_path):
     (file := tmp_path / "beam.py").write_text(RECIPE)
     declared = "e=particles:id=u8,x=f8,u=f4,w=f8:every=5"
     _, output, _ = commands.run("plan", file, "--array", declared, "--ranks", 40, "--workers", 2, "--json")
-    (reading,) = (each["arrays"]["e"] for each in json.loads(output)["analyses"] if each["name"] == "modes")
+    (reading,) = (
+        analysis["arrays"]["e"] for analysis in json.loads(output)["analyses"] if analysis["name"] == "modes"
+    )
     assert [reading[key] for key in ("region", "sent", "row_bytes", "ranks")] == [
         "u > 0.0",
         "u, w, x",
@@ -113,6 +115,27 @@ def test_an_alert_on_particles_captures_their_spectrum_and_a_peek_borrows_its_av
         assert peeks[1].result()["id"].tolist() == sorted(STEPS[2]["id"].tolist())
     (captured,) = (row.value for row in job.results("event", timeout=PATIENCE_S) if row.value)
     assert_array_equal(captured.read(), [np.histogram(step["u"], 5, (-4, 4))[0] for step in STEPS[1:4]])
+
+
+@pytest.mark.parametrize("padded", [False, True])
+def test_a_capture_keeps_a_whole_table(cluster, client, tmp_path, padded):
+    with simulation(cluster.address, 2, unread=["time"]) as put:
+        e = client.array("e")
+        leaders = e[["id", "u", "time"]].top(10, by="u", padded=padded)
+        job = client.submit({"event": tailrace.capture(leaders, when=e.count() > 1000, before=2, after=1)})
+        for step in range(6):
+            put(step)
+    (captured,) = (row.value for row in job.results("event", timeout=PATIENCE_S) if row.value)
+    captured.save(tmp_path / "event.zarr")
+    saved, columns = tailrace.open_capture(tmp_path / "event.zarr"), captured.read()
+    assert captured.nbytes == sum(column.nbytes for column in columns.values())
+    for place, step in enumerate(STEPS[1:5]):
+        rows, found = np.argsort(-step["u"])[:10], columns["found"][place]
+        for name, source in ("id", "id"), ("u", "u"), ("time", "x"):
+            assert_array_equal(columns[name][place, found], step[source][rows], strict=True)
+    for name, variable in ("id", "id"), ("u", "u"), ("time", "value.time"), ("found", "found"):
+        assert_array_equal(saved[variable].values, columns[name], strict=True)
+    assert (saved.u.dims, saved.u.units, list(saved.step)) == (("step", "particle"), "mc", [1, 2, 3, 4])
 
 
 def write_series(path):

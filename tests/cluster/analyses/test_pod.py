@@ -121,7 +121,7 @@ def test_a_sketch_outlives_a_worker_and_lends_only_the_points_that_it_keeps():
                     client.peek(tailrace.incremental_pca(phi, 3, **others)["components"][:, 0])
             with ThreadPoolExecutor(1) as threads:
                 peek = threads.submit(client.peek, sketch)
-                eventually(lambda: [each.state for each in client.status().jobs] == ["running"] * 2)
+                eventually(lambda: [job.state for job in client.status().jobs] == ["running"] * 2)
                 for _ in range(STEPS - 18):
                     wait([peek], timeout=0.7)
                     ranks.put(1)

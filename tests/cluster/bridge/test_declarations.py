@@ -105,4 +105,6 @@ def test_a_wrong_put_names_the_cause_and_uses_up_no_step(cluster, client):
             with pytest.raises(error, match=message):
                 ranks.bridges[0].put(arrays)
         ranks.put()
-    assert [(each.step, each.value.tolist()) for each in published(job)["x"]] == list(enumerate(x.tolist()))
+    assert [(result.step, result.value.tolist()) for result in published(job)["x"]] == list(
+        enumerate(x.tolist())
+    )

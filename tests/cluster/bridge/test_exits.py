@@ -173,7 +173,9 @@ bridge.put({{"x": np.ones(size)}}).wait()
             arrays = {"y": tailrace.Block((1,), (0,), (1,), "f8")}
             with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as second:
                 eventually(lambda: "run before it" in second.statistics().waiting_for, "the second to wait")
-                eventually(lambda: any(each.seconds > 5 for each in client.status().silent), "a long silence")
+                eventually(
+                    lambda: any(silence.seconds > 5 for silence in client.status().silent), "a long silence"
+                )
             rank.stdin.close()
             assert [result.value for result in results] == [5]
 

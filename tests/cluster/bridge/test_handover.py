@@ -81,16 +81,19 @@ def test_put_copies_nothing_of_lent_blocks_whoever_else_reads_a_part(
     for name, results in published(job).items():
         assert_array_equal(values(results), [field(step, name) for step in range(4)])
     if priority is not None:
-        parts = [each for each in published(part)["part"] if each.status == "ok"]
+        parts = [result for result in published(part)["part"] if result.status == "ok"]
         assert parts
-        assert_array_equal(values(parts), [field(each.step)[2:9, 1::2] for each in parts])
+        assert_array_equal(values(parts), [field(part.step)[2:9, 1::2] for part in parts])
 
 
 def test_only_the_contracted_part_of_a_lent_block_is_sent_and_the_rest_is_not_wanted(cluster, client):
     with two_ranks(cluster) as bridges:
         job = client.submit({"x": client.array("x")[:, 1:4, ::2]})
         admit(bridges)
-        assert [[each.wants(name) for name in "xy"] for each in bridges] == [[True, False], [False, False]]
+        assert [[bridge.wants(name) for name in "xy"] for bridge in bridges] == [
+            [True, False],
+            [False, False],
+        ]
         assert [put_lent(bridge, 0).nbytes for bridge in bridges] == [9 * 8, 0]
     assert_array_equal(values(published(job)["x"]), [field(0)[1:4, ::2]])
 
@@ -116,7 +119,7 @@ def test_the_analyst_gets_what_was_passed_whatever_became_of_the_lent_arrays(clu
             bridge.put(passed(x, y))
     expected = [passed(own(bridge, 0), own(bridge, 0, "y")) for bridge in bridges]
     for name, results in published(job).items():
-        assert_array_equal(values(results), [np.concatenate([each[name] for each in expected])])
+        assert_array_equal(values(results), [np.concatenate([step[name] for step in expected])])
 
 
 def test_a_lent_array_can_be_read_but_not_written_after_its_put_on_skipped_steps_too(cluster, client):
@@ -146,7 +149,7 @@ def test_a_wider_job_starts_though_the_next_step_is_always_promised_and_costs_no
         admit(bridges)
         wider, step, wanted_steps = None, 0, 0
         while wanted_steps < 3:
-            lent = [{name: each.buffer(name) for name in "xy" if each.wants(name)} for each in bridges]
+            lent = [{name: bridge.buffer(name) for name in "xy" if bridge.wants(name)} for bridge in bridges]
             wanted_steps += all("y" in arrays for arrays in lent)
             if step == 2:
                 wider = client.submit({"y": client.array("y")}, name="wider")
@@ -159,9 +162,9 @@ def test_a_wider_job_starts_though_the_next_step_is_always_promised_and_costs_no
             step += 1
             assert step < 20 * PATIENCE_S
     assert_array_equal(values(published(first)["x"]), [field(n) for n in range(step)])
-    results = [each for each in published(wider)["y"] if each.status == "ok"]
+    results = [result for result in published(wider)["y"] if result.status == "ok"]
     assert results[-1].step == step - 1
-    assert_array_equal(values(results), [field(each.step, "y") for each in results])
+    assert_array_equal(values(results), [field(result.step, "y") for result in results])
 
 
 @pytest.mark.parametrize(("cells", "waits"), [(100, True), (3_000_000, False)])
@@ -201,4 +204,6 @@ def test_a_run_counts_from_its_first_step_which_carries_the_static_arrays(cluste
                 array[:] = step
             assert bridge.put(lent).step == step
     results = published(job)["sum"]
-    assert [(each.step, each.time, each.value) for each in results] == [(n, n, 3 * 41 * n) for n in (42, 44)]
+    assert [(result.step, result.time, result.value) for result in results] == [
+        (n, n, 3 * 41 * n) for n in (42, 44)
+    ]

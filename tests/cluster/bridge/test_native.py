@@ -122,7 +122,7 @@ def test_a_restarted_run_fills_labelled_buffers_is_steered_and_fails(
 def test_exit_closes_the_bridge_and_a_forked_child_leaves_it_alone(cluster, client, tmp_path):
     with running(build(HERE / "careless.c", tmp_path, *STRICT), cluster.address, env=BARE) as host:
         job = client.submit({"sum": client.array("phi", timeout=PATIENCE_S).sum(axis=1)})
-        results = [(each.status, each.value) for each in job.results("sum", timeout=PATIENCE_S)]
+        results = [(result.status, result.value) for result in job.results("sum", timeout=PATIENCE_S)]
         seen = facts(host.communicate(timeout=PATIENCE_S)[0])
     assert (host.returncode, results, client.status().run.state) == (0, [("ok", 7)], "ended")
     assert seen["child"].startswith("-1 ") and "forked" in seen["child"]
@@ -141,7 +141,7 @@ def test_a_staged_array_is_copied_at_once_and_outlives_a_failed_put(tmp_path):
         running(program, cluster.address, env=BARE) as host,
     ):
         job = watch(client, "a", "b")
-        got = [[each.value.tolist() for each in job.results(name, timeout=PATIENCE_S)] for name in "ab"]
+        got = [[result.value.tolist() for result in job.results(name, timeout=PATIENCE_S)] for name in "ab"]
         assert host.wait(PATIENCE_S) == 0
     assert got == [[[1], [4], [7]], [[2, 3], [5, 6], [8, 9]]]
 

@@ -56,7 +56,7 @@ def test_blocks_are_captured_through_a_fault_and_resume_under_another_decomposit
         with ranks(program, cluster.address, 0, 2, [(4, 0, 1), (5, 2), (3,), ()]) as put:
             put(4)
             busiest = max(client.status().workers, key=lambda worker: worker.ranks)
-            next(each for each in cluster.workers if each.address == busiest.address).kill()
+            next(worker for worker in cluster.workers if worker.address == busiest.address).kill()
             put(5)
         (capture,) = job.captures()["event"]
         assert_array_equal(capture.read(), PHI[2:7])

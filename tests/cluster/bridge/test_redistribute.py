@@ -1,6 +1,6 @@
 """Ranks that change their blocks in the middle of a run."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 
 import numpy as np
@@ -12,7 +12,7 @@ import tailrace
 from tailrace import Block
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.views.sheets import Viewpoint
-from tailrace.net import loops
+from tailrace.scheduler.flow.newcomers import PREPARING_S
 from tailrace.scheduler.jobs.registry import RETAINED_JOBS
 from tests.cluster.commands import Command
 from tests.cluster.playing import published, values
@@ -32,6 +32,7 @@ def analyses(arrays):
         "mean": tailrace.time_average(phi),
         "rate": tailrace.derivative(phi),
         "mean change": tailrace.time_average(phi - phi.lag(3)),
+        "mean peak": tailrace.time_average(phi.window(4).max(axis=1)),
         "charge": tailrace.time_average(arrays["e"]["w"].sum()),
     }
 
@@ -46,6 +47,7 @@ EXPECTED = {
     "mean": running_mean(PHI),
     "rate": np.diff(PHI, axis=0),
     "mean change": running_mean(PHI[3:] - PHI[:-3]),
+    "mean peak": running_mean([PHI[n : n + 4].max(axis=0) for n in range(len(PHI) - 3)]),
     "charge": running_mean(PHI.sum(axis=(1, 2))),
 }
 
@@ -84,8 +86,8 @@ class Simulation:
         for bridge, parts in zip(self.bridges, self.held, strict=True):
             bridge.redistribute(declaration(parts))
 
-    def put_all(self):
-        for seed, steps in enumerate([2, 5, 1, 4]):
+    def put_all(self, legs=(2, 5, 1, 4)):
+        for seed, steps in enumerate(legs):
             if seed:
                 self.redistribute(seed)
             self.put(steps)
@@ -163,18 +165,34 @@ def test_a_dict_goes_on_as_it_was_written_without_its_analyst(cluster, client):
             analyst.submit(analyses(analyst.arrays()) | own, name="dict")
         job = client.job("dict")
         ranks.put_all()
-    for name in "whole", "mean", "charge":
+    for name in EXPECTED:
         check_table(job.results(name, timeout=60).to_xarray(), name)
     results = published(job)
     assert_allclose(values(results["scaled"]), 4 * PHI)
     assert_allclose(values(results["total"]), (PHI.sum(axis=(1, 2)) + np.arange(len(PHI))).cumsum())
     assert_allclose(values(results["corner"]), np.array(EXPECTED["mean"])[:, :3, :2])
-    assert [result.step for result in results["rate"] if result.status == "warmup"] == [0, 2]
-    assert_allclose(values(results["rate"]), np.delete(EXPECTED["rate"], 1, axis=0))
-    assert "leaves out this step" in results["mean change"][2].reason
     assert [result.step for result in job.results("mean", start=-5)] == [*range(7, 12)]
     assert job.ending == "closed"
     assert [status.state for status in client.status().jobs if status.name == "dict"] == ["finished"]
+
+
+@pytest.mark.parametrize("peeked_leg", [0, 1])
+def test_a_dicts_window_of_float32_products_goes_on_and_serves_a_peek(cluster, client, peeked_leg):
+    with simulation(cluster) as ranks, ThreadPoolExecutor() as pool:
+        phi = client.array("phi").astype("f4")
+        mean = tailrace.time_average((phi * phi).window(3).mean(axis=(1, 2)))
+        job = client.submit({"mean": mean.max(axis=1)})
+        ranks.put(3)
+        if peeked_leg:
+            ranks.redistribute(1)
+        ranks.put(1)
+        peek = pool.submit(client.peek, mean)
+        eventually(lambda: peek.done() or sum(job.state == "running" for job in client.status().jobs) == 2)
+        ranks.put(8)
+        peeked = peek.result(60)
+    exact = running_mean([(PHI[n : n + 3] ** 2).mean(axis=(0, 1)) for n in range(len(PHI) - 2)])
+    assert any(np.allclose(peeked, step, rtol=1e-6) for step in exact[2:])
+    assert_allclose(values(published(job)["mean"]), np.max(exact, axis=1), rtol=1e-6)
 
 
 def test_an_analyst_need_not_know_of_a_redistribution(cluster, client):
@@ -202,12 +220,17 @@ def test_an_analyst_need_not_know_of_a_redistribution(cluster, client):
     assert_array_equal(values(published(late)["phi"]), PHI[4:])
 
 
-def test_a_stream_goes_on(cluster, client):
+def test_a_stream_goes_on_with_its_states_and_lags_beside_a_quicker_job(cluster, client):
     with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
-        stream = client.stream({"phi": client.array("phi")[:, ::2]}, timeout=60)
-        steps = pool.submit(lambda: [result.value["phi"].copy() for result in stream])
-        ranks.put_all()
-    assert_array_equal(steps.result(), PHI[:, ::2])
+        client.submit({"peak": client.array("phi").max(axis=(1, 2))})
+        written, names = analyses(client.arrays()), ["whole", "mean", "rate", "mean change"]
+        results = pool.submit(list, client.stream({name: written[name] for name in names}, "all", timeout=60))
+        # In a longer burst, the lowest priority may lack a buffer on the ranks, as in any run.
+        ranks.put_all(legs=(2, 3, 1, 3, 3))
+    assert [result.status for result in results.result()] == ["warmup"] * 3 + ["ok"] * 9
+    for name in names:
+        assert_allclose([result.value[name] for result in results.result()[3:]], EXPECTED[name][-9:])
+    assert "all" not in [job.name for job in client.jobs()]
 
 
 def halves(client):
@@ -215,33 +238,71 @@ def halves(client):
     return (client.stream({"phi": phi}, "halves", shard=(i, 2), timeout=30) for i in range(2))
 
 
-def lacks_reader(client):
-    return loops.call(client.directory.describe()).missing_readers
+def await_leg(client, number):
+    eventually(lambda: client.status().run.id.endswith(f"+{number}"))
 
 
-def test_the_readers_of_a_stream_meet_again_although_they_rejoin_in_different_legs(cluster, client):
+def test_ranks_wait_for_a_reader_that_is_still_in_the_leg_before(cluster, client):
     with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        other = client.submit({"peak": client.array("phi").max(axis=(1, 2))})
         quick, slow = halves(client)
         upper = pool.submit(list, quick)
         ranks.put(2)
         ranks.redistribute(1)
-        eventually(lambda: lacks_reader(client))
-        ranks.redistribute(2)
-        eventually(lambda: client.status().run.id.endswith("+2"))
+        eventually(lambda: len(other.runs()) == 2)
+        putting = pool.submit(ranks.put, 2)
+        assert wait([putting], PREPARING_S + 1).not_done
         lower = pool.submit(list, slow)
-        ranks.put(2)
+        putting.result()
     parts = [[result.value["phi"] for result in half.result()] for half in (upper, lower)]
     assert_array_equal(np.concatenate(parts, axis=1), PHI[:4])
 
 
-def test_a_stream_ends_with_its_run_while_one_reader_waits_for_another_to_rejoin(cluster, client):
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_reader_that_stays_away_for_whole_legs_is_told_of_each_step(cluster, client, comes_back):
+    def pass_leg(number):
+        ranks.redistribute(number)
+        await_leg(client, number)
+        ranks.put(2, waits=False)
+
     with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        client.submit({"peak": client.array("phi").max(axis=(1, 2))})
         quick, slow = halves(client)
         upper = pool.submit(list, quick)
         ranks.put(2)
+        pass_leg(1)
+        pass_leg(2)
+        if comes_back:
+            lower = pool.submit(list, slow)
+            eventually(lambda: len(client.job("halves").runs()) == 2)
+            ranks.redistribute(3)
+            ranks.put(2)
+    for results, rows in (
+        (lower.result() if comes_back else list(slow), np.s_[4:]),
+        (upper.result(), np.s_[:4]),
+    ):
+        statuses = ["ok"] * 2 + ["skipped"] * 4 + ["ok"] * 2 * comes_back
+        assert [(result.step, result.status) for result in results] == list(enumerate(statuses))
+        assert [result.run[-2:] for result in results[2:6]] == ["+1", "+1", "+2", "+2"]
+        for result in results[:2] + results[6:]:
+            assert_array_equal(result.value["phi"], PHI[result.step, rows])
+
+
+def test_readers_meet_although_they_come_in_different_legs_and_one_that_leaves_ends_it_all(cluster, client):
+    with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        readers = halves(client)
+        first = pool.submit(next, early := next(readers))
         ranks.redistribute(1)
-        eventually(lambda: lacks_reader(client))
-    assert [result.step for result in upper.result()] == [result.step for result in slow] == [0, 1]
+        await_leg(client, 1)
+        late = next(readers)
+        ranks.put(1)
+        assert_array_equal(np.concatenate([first.result().value["phi"], next(late).value["phi"]]), PHI[0])
+        ranks.redistribute(2)
+        await_leg(client, 2)
+        late.close()
+        with early, pytest.raises(tailrace.ClusterError, match="ended early"):
+            next(early)
+        assert "halves" not in [job.name for job in client.jobs()]
 
 
 def test_the_legs_of_finished_dicts_do_not_push_each_other_out(cluster, client):
@@ -316,6 +377,28 @@ def test_a_recording_ends_with_the_whole_run(cluster, client, tmp_path):
         assert command.wait() == 0
     client.job("edge").cancel()
     check_table(tailrace.open_results(tmp_path / "kept")["mean"], "mean")
+
+
+def test_other_labels_are_refused_but_coordinates_may_round_differently(cluster, client):
+    radius = np.linspace(1, 2, 4)
+
+    def arrays(**changes):
+        labels = {"dims": ("r",), "coords": {"r": radius}, "units": {"r": "m"}} | changes
+        return {"x": Block((4,), (0,), (4,), float, **labels)}
+
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays()) as bridge:
+        x = client.array("x")
+        job = client.submit({"moment": x * x.coords["r"]})
+        assert bridge.wait_for_analysis(60)
+        bridge.put({"x": np.ones(4)})
+        for name, value in {"coords": {"r": 2 * radius}, "units": {"r": "cm"}, "moving": "r"}.items():
+            bridge.redistribute(arrays(**{name: value}))
+            with pytest.raises(ValueError, match=f"only the blocks, but the {name} of 'x'"):
+                bridge.wait_for_analysis(60)
+        bridge.redistribute(arrays(coords={"r": radius + 1e-15}))
+        assert bridge.wait_for_analysis(60)
+        bridge.put({"x": np.ones(4)})
+    assert_allclose(values(published(job)["moment"]), [radius, radius])
 
 
 @pytest.mark.parametrize(

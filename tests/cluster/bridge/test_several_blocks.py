@@ -26,7 +26,7 @@ LONG_LIST = [7, 0, 1, 3, 4, 5] * 600
 
 
 def block(index, **options):
-    return Block(SHAPE, [each.start for each in index], WALL[index].shape, float, **options)
+    return Block(SHAPE, [span.start for span in index], WALL[index].shape, float, **options)
 
 
 @contextmanager

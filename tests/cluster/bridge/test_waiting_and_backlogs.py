@@ -55,8 +55,8 @@ def test_a_static_array_waits_for_the_room_that_a_backlog_of_its_own_run_takes(t
     limit_bytes, gate = 336_000_000, tmp_path / "gate"  # The two jobs' reservations need 334.9 MB.
     arrays = {"x": np.ones(3_000_000), "mesh": np.ones(14_000_000)}
     blocks = {
-        name: tailrace.Block(each.shape, [0], each.shape, "float64", static=name == "mesh")
-        for name, each in arrays.items()
+        name: tailrace.Block(array.shape, [0], array.shape, "float64", static=name == "mesh")
+        for name, array in arrays.items()
     }
     with (
         tailrace.LocalCluster(1, limit_bytes) as cluster,

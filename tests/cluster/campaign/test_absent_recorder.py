@@ -40,7 +40,7 @@ def test_every_accepted_step_is_recorded_although_the_recorder_was_killed(
         if loses_coordinator:
             placement = client.job("edge").directory.placement
             address = placement.members[placement.jobs[-1].by_name()["high"].coordinators[0]].address
-            next(each for each in cluster.workers if each.address == address).kill()
+            next(worker for worker in cluster.workers if worker.address == address).kill()
         with recorder(cluster, tmp_path) as second:
             bridge.close()
             assert second.wait() == 0
@@ -101,7 +101,7 @@ def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(
 
 def test_a_recorder_waits_for_its_workers_and_no_other_job_takes_their_place(cluster, tmp_path):
     with recorder(cluster, tmp_path) as command, ExitStack() as stack:
-        with paused([each.pids[0] for each in cluster.workers]):
+        with paused([worker.pids[0] for worker in cluster.workers]):
             cluster.restart_scheduler()
             cluster._start_worker(None)
             with tailrace.Client(cluster.address) as client:

@@ -1,4 +1,4 @@
-"""`adopt` has an analysis go on from a state that it would not take up by itself."""
+"""A state that an analysis would not take up by itself: it says why, and `adopt` has it go on."""
 
 import re
 from functools import partial
@@ -9,7 +9,7 @@ import pytest
 
 import tailrace
 from tailrace.campaign import files
-from tests.cluster.batch_jobs import bridge_at, simulate
+from tests.cluster.batch_jobs import bridge_at, put, simulate
 
 
 @pytest.fixture(autouse=True)
@@ -106,6 +106,36 @@ def test_a_state_that_does_not_exist_or_fit_is_refused(cluster, client, tmp_path
             submit(partial(sums, 1, width=2), adopt={"sum": state})
         with pytest.raises(tailrace.JobRefused, match="adopt names 'sun'"):
             submit(partial(sums, 1), adopt={"sun": state})
+
+
+def recipe_of(*names):
+    """Only the analysis `c` has no state."""
+    return lambda arrays: {
+        name: arrays["u"][:, 0] if name == "c" else tailrace.time_average(arrays["u"][:, 0]) for name in names
+    }
+
+
+@pytest.mark.parametrize("between", "ac")
+def test_an_analysis_that_was_removed_and_added_again_says_why_it_starts_afresh(cluster, client, between):
+    firsts, steps = [], iter(range(10_000))
+    with bridge_at(cluster.address, 0) as bridge:
+        for names in ("ab", between, "ab"):
+            job = client.submit(recipe_of(*names), name="edge", replace=True)
+            results = job.results(names[-1], timeout=0.05)
+            while True:  # The job before it still takes the steps that were promised to it.
+                put(bridge, [next(steps) for _ in range(10)])
+                try:
+                    firsts.append(next(results))
+                    break
+                except TimeoutError:
+                    continue
+    job.cancel()
+    assert [result.since for result in firsts] == [0, None if between == "c" else 0, firsts[2].step]
+    assert [result.reason for result in firsts] == [
+        "",
+        "",
+        f"the analysis starts afresh, since it has no state from before step {firsts[2].step}",
+    ]
 
 
 def test_a_sketch_of_another_shape_goes_on_neither_by_adopt_nor_by_its_version(cluster, client, tmp_path):

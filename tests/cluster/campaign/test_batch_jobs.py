@@ -84,7 +84,7 @@ def test_the_recording_goes_on_through_replacements_even_a_refused_one(cluster, 
         assert command.wait() == 0
     assert values(tmp_path / "kept") == sums(stop)
     assert values(tmp_path / "kept", "high")[stop - 1]
-    assert max(each.step for each in files.read_history(tmp_path / "kept/states").snapshots) == stop
+    assert max(state.step for state in files.read_history(tmp_path / "kept/states").snapshots) == stop
 
 
 def test_a_hung_analysis_stops_no_recording_and_its_late_results_are_filled_in(cluster, keeping, tmp_path):
@@ -216,7 +216,7 @@ def test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_plac
             assert values(tmp_path / "kept") == sums(stop)  # The rows are there once it says so.
     shutil.rmtree(next(tmp_path.glob("kept/states/step-3-*")))
     client.job("edge").save(tmp_path / "backup")
-    assert {each.step for each in files.read_history(tmp_path / "backup").snapshots} == {2, 6, 8, 10}
+    assert {state.step for state in files.read_history(tmp_path / "backup").snapshots} == {2, 6, 8, 10}
     shutil.rmtree(tmp_path / "backup")
     simulate(cluster.address, range(2, 3))
     assert next(client.job("edge").latest().results("sum")).value == 3
@@ -291,7 +291,7 @@ def held_back(state, x):
     def is_saved(analysis, step):
         states = files.read_history(tmp_path / "kept/states").snapshots
         return any(
-            (each.analysis, each.step, each.is_checkpoint) == (analysis, step, True) for each in states
+            (state.analysis, state.step, state.is_checkpoint) == (analysis, step, True) for state in states
         )
 
     with (
@@ -383,7 +383,7 @@ def test_a_replacement_that_the_run_never_reaches_claims_no_later_step(cluster, 
 
 def test_a_mistaken_run_that_is_killed_before_a_checkpoint_has_left_its_times(cluster, keeping, tmp_path):
     def times():
-        return [each.clock.times for each in files.read_history(tmp_path / "kept" / "states").segments]
+        return [segment.clock.times for segment in files.read_history(tmp_path / "kept" / "states").segments]
 
     with keeping(), bridge_at(cluster.address, 5) as bridge:
         eventually(times, "the run to be noted")
@@ -486,7 +486,9 @@ def slow(x):
         put(bridge, range(1))
         with paused([command.process.pid]):
             put(bridge, range(1, 6))
-            eventually(lambda: [each.committed for each in client.status().jobs[-1].analyses] == [6, 2])
+            eventually(
+                lambda: [analysis.committed for analysis in client.status().jobs[-1].analyses] == [6, 2]
+            )
         line = command.line("after step")
         saved = {
             s.state_version

@@ -42,7 +42,7 @@ def status_of(client, name):
 
 
 def notes(client, name):
-    return {each.name: each.resumed for each in status_of(client, name).analyses}
+    return {analysis.name: analysis.resumed for analysis in status_of(client, name).analyses}
 
 
 def test_a_recipe_follows_a_simulation_through_kills_rollbacks_and_faults():
@@ -70,10 +70,14 @@ def test_a_recipe_follows_a_simulation_through_kills_rollbacks_and_faults():
             assert list(change.index[change.status == "warmup"]) == [0, 1]
             check("change", range(2, 22), change.value[2:])
             assert {result.since for result in job.results("pod").so_far()} == {0}
-            runs = [each.run for each in job.runs()]
+            runs = [run.run for run in job.runs()]
             assert list(change.run) == [runs[0]] * 5 + [runs[1]] * 10 + [runs[2]] * 7
             job.cancel()
-            assert [each.step for each in job.results("high")] == [*range(13), *range(5, 18), *range(15, 22)]
+            assert [result.step for result in job.results("high")] == [
+                *range(13),
+                *range(5, 18),
+                *range(15, 22),
+            ]
 
 
 @pytest.fixture(scope="module")
@@ -86,7 +90,9 @@ def saved(tmp_path_factory):
             simulation.put_until(7)
             job.save(path)
             simulation.put_until(12)
-            assert eventually(lambda: {each.committed for each in status_of(client, "edge").analyses} == {12})
+            assert eventually(
+                lambda: {analysis.committed for analysis in status_of(client, "edge").analyses} == {12}
+            )
             job.save(path)
     return path
 
@@ -140,7 +146,7 @@ def test_a_changed_analysis_starts_afresh_alone_and_deletes_nothing(
         first, second = job.latest().results(name, timeout=20)
         assert first.since == second.since == (10 if name in afresh else 0)
         assert (cause in first.reason, second.reason) == (name in afresh, "")
-    assert [(each.since, each.reason) for each in job.latest().results("high")] == [(None, "")] * 2
+    assert [(result.since, result.reason) for result in job.latest().results("high")] == [(None, "")] * 2
     job.save(path)
     assert {folder.name for folder in saved.iterdir()} <= {folder.name for folder in path.iterdir()}
 
@@ -173,7 +179,7 @@ def test_a_damaged_file_starts_its_analysis_afresh_alone_and_deletes_nothing(
         first, second = of_run.results(name, timeout=20)
         assert first.since == second.since == (10 if name in damaged else 0)
         assert ("cannot be read from" in first.reason, second.reason) == (name in damaged, "")
-    assert [each.status for each in job.latest().results("high")] == ["ok"] * 2
+    assert [result.status for result in job.latest().results("high")] == ["ok"] * 2
     job.save(path)
     assert {folder.name for folder in saved.iterdir()} <= {folder.name for folder in path.iterdir()}
 
@@ -283,7 +289,9 @@ def test_a_save_that_fails_leaves_the_one_before_and_one_that_loses_a_worker_goe
             job.save(tmp_path)
             before = contents()
             simulation.put_until(11)
-            eventually(lambda: {each.committed for each in status_of(client, "edge").analyses} == {11})
+            eventually(
+                lambda: {analysis.committed for analysis in status_of(client, "edge").analyses} == {11}
+            )
             writers = cluster.workers[0].pids[1:]
             for pid in writers:  # For a writer, a limit on the size of files is a full disk.
                 resource.prlimit(pid, resource.RLIMIT_FSIZE, (1000, resource.RLIM_INFINITY))
@@ -319,7 +327,7 @@ def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_
         with tailrace.Client(cluster.address) as client:
             job = client.submit(recipe(), "edge")
             simulation.put_until(7)
-            eventually(lambda: {each.committed for each in status_of(client, "edge").analyses} == {7})
+            eventually(lambda: {analysis.committed for analysis in status_of(client, "edge").analyses} == {7})
             job.save(tmp_path)
         cluster.workers[0].kill()
         cluster.restart_scheduler()
@@ -361,7 +369,7 @@ def test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_not
         with tailrace.Client(cluster.address) as client:
             job = client.submit(mean, "edge", resume=tmp_path)
             put(bridge, 1.0)
-            result = next(each for each in job.results("mean", timeout=60) if each.status == "ok")
+            result = next(result for result in job.results("mean", timeout=60) if result.status == "ok")
     assert (result.value, result.since) == (1, 0) and "left out" in result.reason
 
 
@@ -383,11 +391,13 @@ def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
                     cluster.workers[0].kill()
             bridge.close()
             results += job.latest().results("mean", timeout=60)
-    assert [each.step for each in results if each.status != "ok"] == [2]
-    good = [each for each in results if each.status == "ok"]
-    assert [each.since for each in good] == [0] * 3 + [4] * 7
-    np.testing.assert_allclose([each.value for each in good], [(each.since + each.step) / 2 for each in good])
-    assert [each.step for each in good if "time does not go on" in each.reason] == [4]
+    assert [result.step for result in results if result.status != "ok"] == [2]
+    good = [result for result in results if result.status == "ok"]
+    assert [result.since for result in good] == [0] * 3 + [4] * 7
+    np.testing.assert_allclose(
+        [result.value for result in good], [(result.since + result.step) / 2 for result in good]
+    )
+    assert [result.step for result in good if "time does not go on" in result.reason] == [4]
 
 
 @pytest.mark.parametrize(("clock", "since"), [(13, 0), (1, 3)])

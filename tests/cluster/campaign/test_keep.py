@@ -121,7 +121,7 @@ def test_the_states_of_older_checkpoints_are_kept_within_their_room(cluster, edg
                 bridge.put({"phi": np.ones((200, 200))}, checkpoint=True).wait(60)
                 command.line(f"Saved the states after step {step}")
         assert command.wait() == 0
-    state_versions = {each.state_version for each in files.read_history(kept / "states").snapshots}
+    state_versions = {state.state_version for state in files.read_history(kept / "states").snapshots}
     assert state_versions >= {4, 5} and len(state_versions) <= 3  # Each takes 0.32 MB or more.
 
 

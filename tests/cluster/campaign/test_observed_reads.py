@@ -379,13 +379,14 @@ FUNCTIONS = {
     "same_date": lambda x: os.path.getmtime("eq/1"),
     "presence": lambda x: Path("marker").is_file(),
     "by_a_library": lambda x: filecmp.cmp("marker", "marker"),
+    "opened_by_a_library": lambda x: filecmp.cmp("marker", "marker", shallow=False),
     "own_log": logged,
 }
 """
 
 
 @pytest.mark.slow
-def test_a_size_or_a_date_counts_only_if_the_analysts_code_has_used_it(tmp_path):
+def test_a_size_or_a_date_counts_only_if_a_step_has_used_it(tmp_path):
     def write(name, text, date):
         (path := tmp_path / name).parent.mkdir(exist_ok=True)
         path.write_text(text)
@@ -400,7 +401,8 @@ def test_a_size_or_a_date_counts_only_if_the_analysts_code_has_used_it(tmp_path)
         write(f"plugins/model_{number}.py", "", 1)
         found = next(jobs)
     afresh = dict.fromkeys(["size", "newest", "date", "plugins"], ([2, 2], 2))
-    assert len(found) == 9 and found == dict.fromkeys(found, ([1, 1], 0)) | afresh
+    afresh["by_a_library"] = [1, 1], 2
+    assert len(found) == 10 and found == dict.fromkeys(found, ([1, 1], 0)) | afresh
 
 
 FOR_UPDATING = """

@@ -24,7 +24,7 @@ from tests.cluster.saved_states import (
     sketch_recipe,
     sliced_recipe,
 )
-from tests.system import ROOT
+from tests.system import PATIENCE_S, ROOT
 
 STEPS = range(RESTART, RESTART + 3)
 
@@ -42,7 +42,7 @@ def assert_close(value, expected):
 def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, tmp_path, number):
     """Format 1 is what Tailrace 0.4.0 wrote. It has no lags or windows, so those warm up."""
     path = shutil.copytree(ROOT / "tests/unit/samples" / f"built-in-states-{number}", tmp_path / "states")
-    before = {each.folder for each in files.read_history(path).snapshots}
+    before = {state.folder for state in files.read_history(path).snapshots}
     unbroken = tailrace.evaluate(recipe, {"phi": np.array([*map(field, range(STEPS.stop))])})
     job = client.submit(recipe, name="sample", resume=path)
     results = simulate(cluster.address, job, STEPS, [0, 5, 17, 24])
@@ -57,7 +57,7 @@ def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, 
         assert [result.since for result in own] == [None if name == "window" else 0] * len(STEPS)
         assert [bool(result.reason) for result in own] == [number == 1, False, False]
         assert number > 1 or "format 1" in own[0].reason
-    assert before < {each.folder for each in files.read_history(path).snapshots}
+    assert before < {state.folder for state in files.read_history(path).snapshots}
 
 
 def test_an_average_of_format_1_gives_way_to_a_new_clock(cluster, client):
@@ -194,6 +194,30 @@ def test_a_peek_borrows_a_recipes_lags_and_never_more_than_a_partial_state_has(c
     job.cancel()
 
 
+def test_a_resumed_scan_needs_nothing_of_its_initial_function(cluster, client):
+    def equilibrium(first):
+        if first.max() > 1:
+            raise RuntimeError("the fit does not converge")
+        return first * 0
+
+    def analyses(arrays):
+        total = tailrace.scan(
+            lambda total, now: (total + now,) * 2,
+            lambda first: first.map_blocks(equilibrium, dtype=float),
+            arrays["u"],
+        )
+        return {"sum": total[:, 0]}
+
+    results = client.submit(analyses).results("sum", timeout=PATIENCE_S)
+    arrays = {"u": tailrace.Block((4,), (0,), (4,), float)}
+    for first in 0, 2:
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=first) as bridge:
+            for step in first, first + 1:
+                bridge.wait_for_analysis(PATIENCE_S)
+                bridge.put({"u": np.full(4, step + 1.0)}).wait(PATIENCE_S)
+    assert [next(results).value for _ in range(4)] == [1, 3, 6, 10]
+
+
 def test_saves_go_on_after_a_rollback_has_thinned_out_the_state_that_a_run_resumed(cluster, client, tmp_path):
     def analyses(arrays):
         return {"count": tailrace.scan(lambda n, _: (n + 1,) * 2, 0, arrays["phi"][:, 0, 0])}
@@ -211,4 +235,4 @@ def test_saves_go_on_after_a_rollback_has_thinned_out_the_state_that_a_run_resum
     run(job := client.submit(analyses, name="count", resume=tmp_path), 25, 26)
     run(job, 5, 6, 7, 11, keep_bytes=1)
     job.cancel()
-    assert {each.step for each in files.read_history(tmp_path).snapshots if each.is_checkpoint} == {5, 10}
+    assert {state.step for state in files.read_history(tmp_path).snapshots if state.is_checkpoint} == {5, 10}

@@ -243,7 +243,7 @@ def test_a_worker_starts_with_a_temporary_folder_too_long_for_a_socket(path, tmp
 
 
 def serving(client):
-    return sum(each.state == "serving" for each in client.status().workers)
+    return sum(worker.state == "serving" for worker in client.status().workers)
 
 
 def test_a_group_of_workers_ignores_the_batch_systems_warnings(path):

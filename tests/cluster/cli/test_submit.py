@@ -7,6 +7,9 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace import Result
+from tailrace.analyses.values import Alert
+from tailrace.cli.on_alert import AlertCommand
 from tailrace.cli.recipe_file import load_recipe
 from tests.cluster.campaigns import Simulation, check, killed_at, unbroken
 from tests.cluster.commands import Command, one_rank, run
@@ -72,8 +75,8 @@ def test_a_command_runs_once_for_each_new_alert_until_the_job_is_cancelled(clust
             next(client.job("guard").results("$(high)", start=steps[-1]))
             assert run("cancel", cluster.address, "guard")[0] == 0
             assert watch.wait() == 0
-    details = sorted(map(json.loads, log.read_text().splitlines()), key=lambda each: each["step"])
-    assert [(each["step"], each["value"]["peak"]) for each in details] == [(steps[0], 6), (steps[3], 8)]
+    details = sorted(map(json.loads, log.read_text().splitlines()), key=lambda line: line["step"])
+    assert [(line["step"], line["value"]["peak"]) for line in details] == [(steps[0], 6), (steps[3], 8)]
     assert all(json.loads(line)["job"] == "guard" for line in watch.out)
     code, _, err = run("watch", cluster.address, "guard", "--start", 0, "--on-alert", "exit 3")
     assert (code, err.count("exit code 3")) == (1, 3)
@@ -105,6 +108,25 @@ def test_a_recipe_may_use_its_neighbours_and_one_that_fails_on_the_run_says_wher
     assert code == 1
     assert "no array 'psi'; it has ['phi']" in err
     assert "choices.py, line 2" in err
+
+
+OLD, NEW = 1, 2
+
+
+@pytest.mark.parametrize(
+    ("results", "commands"),
+    [
+        ([(OLD, 0, True), (NEW, 1, True)], [0]),
+        ([(OLD, 0, True), (NEW, 2, True), (OLD, 1, False), (NEW, 3, True)], [0, 2]),
+    ],
+    ids=["it fires throughout", "the old job is behind"],
+)
+def test_a_replacement_neither_repeats_nor_hides_an_alert(tmp_path, results, commands):
+    command = AlertCommand(f"cat >> {tmp_path}/steps", ["hot"], {})
+    for job, step, fired in results:
+        command.see(job, "hot", Result(step, None, "ok", Alert(fired, int(fired), 1.0, ())), step)
+    assert command.finish() == 0
+    assert sorted(map(int, (tmp_path / "steps").read_text().split())) == commands
 
 
 def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, client, recipe):

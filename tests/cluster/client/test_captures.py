@@ -48,13 +48,13 @@ def test_a_capture_has_the_steps_around_each_rise_also_at_the_ends_of_the_run(cl
             first.read(timeout=0.1)
         ranks.put(10, times=np.arange(12) / 4)
     captures = handles(job)
-    assert [(each.step, each.steps) for each in captures] == [
+    assert [(capture.step, capture.steps) for capture in captures] == [
         (1, [0, 1, 2]),
         (5, [3, 4, 5, 6]),
         (11, [9, 10, 11]),
     ]
-    for each in (first, *captures, *job.captures()["event"]):
-        np.testing.assert_array_equal(each.read(), phi[each.steps])
+    for capture in (first, *captures, *job.captures()["event"]):
+        np.testing.assert_array_equal(capture.read(), phi[capture.steps])
     np.testing.assert_array_equal(
         handles(derived)[1].read(), (phi[5:8] - phi[4:7])[:, ::-2].transpose(0, 2, 1)
     )
@@ -232,7 +232,7 @@ def test_a_recipe_captures_steers_and_lends_its_state_in_each_run(cluster, clien
             assert steps.min() > 3
             np.testing.assert_allclose(steps, steps[0, 0].round(), rtol=1e-5)
     job.cancel()
-    np.testing.assert_array_equal([each.read() for each in job.captures()["event"]], [phi[:2]] * 2)
+    np.testing.assert_array_equal([capture.read() for capture in job.captures()["event"]], [phi[:2]] * 2)
 
 
 def test_a_peek_finds_its_state_in_a_program_that_is_too_large_for_its_jobs_document(cluster, client):
@@ -282,7 +282,8 @@ def test_a_capture_has_the_steps_on_which_its_condition_has_no_value(cluster, cl
         x = client.array("phi")
         conditions = x[:, 1, 1].window(4, hop=4).max(axis=1) > 5, x[:, 1, 1].lag(4) > 5
         hopping, lagged = (
-            client.submit({"event": tailrace.capture(x, when=each, before=7, after=2)}) for each in conditions
+            client.submit({"event": tailrace.capture(x, when=condition, before=7, after=2)})
+            for condition in conditions
         )
         ranks.put(16)
     for job, steps in (hopping, range(10)), (lagged, range(2, 12)):

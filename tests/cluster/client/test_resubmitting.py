@@ -124,7 +124,7 @@ def test_a_peek_borrows_from_a_replaced_job_for_its_last_steps_and_then_from_the
     def peek():
         """Returns the pipeline that it asks first, once its value has been checked."""
         value = thread.submit(client.peek, np.stack([phi.time, count_of(phi)], axis=1), 60)
-        (job,) = eventually(lambda: [each for each in client._placement().running() if each.is_peek])
+        (job,) = eventually(lambda: [job for job in client._placement().running() if job.is_peek])
         eventually(lambda: steps.append(put(1)) or value.done())
         step, count = value.result()
         assert count == steps.index(step) + 1
@@ -134,7 +134,7 @@ def test_a_peek_borrows_from_a_replaced_job_for_its_last_steps_and_then_from_the
     with one_rank(cluster.address) as put, ThreadPoolExecutor(1) as thread:
         client.submit(partial(counting, gate), name="count")
         phi, steps = client.array("phi"), [put(1)]
-        (old,) = (each.by_name()["count"].id for each in client._placement().fed() if each.name == "count")
+        (old,) = (job.by_name()["count"].id for job in client._placement().fed() if job.name == "count")
         new = client.submit(lambda arrays: {"count": count_of(arrays["phi"])}, name="count", replace=True)
         try:
             assert peek() == old

@@ -1,3 +1,4 @@
+import asyncio
 import pickle
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from numpy.testing import assert_array_equal
 import tailrace
 from tailrace.net.calls import Caller
 from tailrace.protocol.wire.messages import Poll
+from tests.cluster import playing
 from tests.cluster.commands import one_rank, run
 
 CRASHES = """import os, sys, tailrace
@@ -54,13 +56,13 @@ def test_a_value_that_comes_in_slices_is_whole(cluster, client):
         for step, field in zip(steps, [fields[0], fields[0] + 1, fields[1]], strict=True)
         if step % 2 == 0
     ]
-    assert_array_equal([each.value for each in job.results("all") if each.status == "ok"], expected)
+    assert_array_equal([result.value for result in job.results("all") if result.status == "ok"], expected)
 
 
 def test_a_reader_that_cannot_reach_the_coordinator_reads_from_the_second(cluster, client, monkeypatch):
     with one_rank(cluster.address) as put:
         job = client.submit({"top": client.array("phi").max(axis=(1, 2))})
-        results = (each.value for each in job.results("top", timeout=60) if each.status == "ok")
+        results = (result.value for result in job.results("top", timeout=60) if result.status == "ok")
         ask, asked = Caller.ask, []
 
         async def cut_off_from_the_first(caller, address, question, *rest, **options):
@@ -104,7 +106,7 @@ def test_the_analyst_hears_once_that_the_simulation_crashed(caplog):
     ):
         x = client.array("x")
         job = client.submit({"low": x.min(axis=1), "high": x.max(axis=1)}, name="doomed")
-        assert [[each.value for each in job.results(name)] for name in job.analyses] == [[1], [2]]
+        assert [[result.value for result in job.results(name)] for name in job.analyses] == [[1], [2]]
         code, out, err = run("watch", cluster.address, "doomed")
     assert (code, len(out.splitlines())) == (1, 2)
     assert "rank 0 vanished" in err and job.ending == "aborted"
@@ -133,6 +135,31 @@ def test_a_name_may_be_one_of_numpys_strings(cluster, client):
         client.steer(name, 1.0)
         step = put(3.0)
         assert [next(job.results(name, start=step, timeout=60)).value for job in jobs] == [3, 3]
+
+
+PHI = np.arange(4.0)[:, None] + np.zeros(6)
+
+
+@pytest.mark.parametrize("is_recipe", [False, True])
+def test_async_for_leaves_the_loop_free_and_a_cancellation_loses_no_result(cluster, client, is_recipe):
+    def analyses(simulation):
+        return {"peak": simulation["phi"].max(axis=1)}
+
+    async def rest():
+        return [result.value async for result in results]
+
+    with playing.run(cluster, {"phi": PHI}, {"phi": (2,)}) as ranks:
+        job = client.submit(analyses if is_recipe else analyses({"phi": client.array("phi")}))
+        results = job.results("peak")
+        with pytest.raises(TimeoutError):
+            asyncio.run(asyncio.wait_for(anext(results), 0.2))
+        with pytest.raises(TimeoutError):
+            asyncio.run(anext(job.results("peak", timeout=0.1)))
+        ranks.put(4)
+        assert next(results).value == 0
+    assert next(job.results("peak", start=3)).value == 3
+    job.cancel()
+    assert asyncio.run(rest()) == [1, 2, 3]
 
 
 def test_a_rolled_axis_is_not_described_as_a_range_of_the_simulations_indices(cluster, client):

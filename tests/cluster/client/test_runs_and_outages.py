@@ -79,12 +79,15 @@ def test_a_recipes_table_keeps_each_runs_labels_and_a_negative_start_reaches_ear
             put(*steps)
     table = job.results("u").to_xarray()
     found = {
-        each.attrs["units"]: (each[each.dims[1]].values.tolist(), each.dropna("step").step.values.tolist())
-        for each in table.data_vars.values()
+        variable.attrs["units"]: (
+            variable[variable.dims[1]].values.tolist(),
+            variable.dropna("step").step.values.tolist(),
+        )
+        for variable in table.data_vars.values()
     }
     assert found == {"V": ([0, 1], [0, 1, 2, 5]), "kV": ([10, 20], [3, 4])}
     for count in range(1, 8):
-        assert [each.step for each in job.results("u", start=-count).so_far()] == [*range(6)][-count:]
+        assert [result.step for result in job.results("u", start=-count).so_far()] == [*range(6)][-count:]
 
 
 def test_a_table_so_far_goes_past_a_run_that_hangs_and_gets_its_rows_later(cluster, client, tmp_path):
@@ -155,7 +158,9 @@ def test_a_captures_timeout_holds_and_the_status_keeps_its_counts_while_the_work
                 complete.save(tmp_path / "capture.zarr", timeout=0.1)
             with tailrace.Client(cluster.address) as newcomer:
                 statuses = [client.status(), newcomer.status()]
-    assert {(each.state, each.run.step, each.run.accepted) for each in statuses} == {("recovering", 4, 4)}
+    assert {(status.state, status.run.step, status.run.accepted) for status in statuses} == {
+        ("recovering", 4, 4)
+    }
 
 
 @pytest.mark.parametrize("is_recipe", [False, True])
@@ -177,7 +182,7 @@ def test_watch_follows_a_replacement_at_once_though_the_old_job_hangs(cluster, c
             put(0)
             submit(lambda u: u, replace=True)
             # The steps that were already on offer still go to the old job.
-            eventually(lambda: put(0) or any(each.state == "running" for each in client.status().jobs[1:]))
+            eventually(lambda: put(0) or any(job.state == "running" for job in client.status().jobs[1:]))
             first_step = client.status().jobs[-1].first_step
             put(*[0] * max(0, first_step - client.status().run.step), 5)
             watch.line("FIRED")

@@ -206,7 +206,7 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
             "hot": tailrace.alert(phi, above=2),
         }
         job = live.client.submit(analyses | {"numbers": phi[:, :1, :1].map(numbers)})
-        steps = [put(each) for each in data[:-1]]
+        steps = [put(values) for values in data[:-1]]
         for name in job.analyses:
             expect(card(page, name).locator(".when")).to_contain_text(f"step {steps[-1]}")
         picture, when = card(page, "field").locator("figure"), card(page, "field").locator(".when")
@@ -215,10 +215,12 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
         density, heat = card(page, "numbers").locator("figure").all()
         expect(hover(density, 0.999)).to_contain_text("1.00000000008")
         headings, rows = saved_table(density)
-        published = [each for each in islice(job.results("numbers"), steps[-1] + 1) if each.status == "ok"]
+        published = [
+            result for result in islice(job.results("numbers"), steps[-1] + 1) if result.status == "ok"
+        ]
         assert headings == ["step", "time", "'=density"]
         assert [(row[0], row[2]) for row in rows] == [
-            (each.step, each.value["=density"]) for each in published
+            (result.step, result.value["=density"]) for result in published
         ]
 
         # The alert's row leads to the picture of its peak, which stays while the run goes on.
@@ -266,7 +268,7 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
         expect(heat.get_by_role("button", name="log")).to_have_attribute("aria-pressed", "true")
 
         page.set_viewport_size({"width": 360, "height": 700})
-        assert all(each.bounding_box()["width"] > 280 for each in page.locator("figure").all())
+        assert all(figure.bounding_box()["width"] > 280 for figure in page.locator("figure").all())
         eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 360)
 
 
@@ -305,7 +307,7 @@ def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page, tm
         expect(rows("captures").locator("td")).to_have_text(
             ["edge / kept", "7", f"5{DASH}8", "4.1 kB", "edge / kept", "3", f"1{DASH}4", "4.1 kB"]
         )
-        held = [(each.step, each.steps, each.nbytes) for each in job.captures()["kept"]]
+        held = [(capture.step, capture.steps, capture.nbytes) for capture in job.captures()["kept"]]
         assert held == [(3, [1, 2, 3, 4], 4096), (7, [5, 6, 7, 8], 4096)]
         rows("captures").last.click()
         expect(card(page, "kept").locator(".summary")).to_have_text("a capture was triggered")
@@ -333,8 +335,8 @@ def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page, tm
             expect(page.locator("#alerts-total")).to_have_text("fired on 2 steps")
             expect(page.locator("#panels .problem")).to_have_text([""] * 3)
             true = [
-                (each.Index, each.time, each.peak)
-                for each in job.results("hot").to_pandas(wait=False).itertuples()
+                (row.Index, row.time, row.peak)
+                for row in job.results("hot").to_pandas(wait=False).itertuples()
             ]
             assert [tuple(row) for row in saved_table(series)[1]] == true and len(true) == 11
             for axis, share in ("#by-time", 2.5 / 10), ("#by-step", 5 / 10):
@@ -359,8 +361,8 @@ def test_a_paused_page_drops_the_values_that_a_restart_supersedes(live, page):
     live.client.submit(lambda arrays: {"field": arrays["phi"], "mean": tailrace.time_average(arrays["phi"])})
     field, mean = card(page, "field"), card(page, "mean")
     simulate(range(6), 1.0)
-    for each in field, mean:
-        expect(each.locator(".when")).to_contain_text("step 5")
+    for panel in field, mean:
+        expect(panel.locator(".when")).to_contain_text("step 5")
     expect(mean.locator(".when")).to_contain_text("since step 0")
     page.click("#pause")
     simulate(range(3, 8), 2.0)
@@ -507,8 +509,8 @@ def test_a_saved_file_says_if_it_is_thinned(live, page):
         expect(card(page, "row").locator("figure")).to_have_count(2)
         expect(card(page, "picture").locator("figure")).to_have_count(1)
         headings = [
-            next(name for name in saved_table(each)[0] if "value" in name)
-            for each in page.locator("#panels figure").all()
+            next(name for name in saved_table(figure)[0] if "value" in name)
+            for figure in page.locator("#panels figure").all()
         ]
     assert headings[0] == "value (thinned: the extreme of up to 1 x 3 cells)"
     assert re.fullmatch(r"value \(thinned: \d+ of 3000 points\)", headings[1])

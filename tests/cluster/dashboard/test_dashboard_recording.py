@@ -47,7 +47,7 @@ def analyses(arrays):
 def record(directory, run, data, first_step):
     results = tailrace.evaluate(analyses, {"phi": data})
     moved = {
-        name: [replace(each, step=first_step + each.step, time=first_step + each.time) for each in rows]
+        name: [replace(row, step=first_step + row.step, time=first_step + row.time) for row in rows]
         for name, rows in results.items()
     }
     record_job(directory, Job(run, moved, {"": PLANE}), first_step)
@@ -127,7 +127,7 @@ def test_a_recorded_campaign_is_drawn_as_the_live_one_was(cluster, client, tmp_p
         eventually(lambda: {panel.step for panel in live.snapshot().panels} == {9})
         recording = Recording(tmp_path)
         shown, recorded = drawn(live), drawn(recording)
-        rows = [{replace_job(row) for row in each.snapshot().alerts} for each in (live, recording)]
+        rows = [{replace_job(row) for row in source.snapshot().alerts} for source in (live, recording)]
     assert shown.keys() == recorded.keys() and rows[0] == rows[1] and len(rows[0]) == 6
     for analysis in shown:
         assert recorded[analysis] == shown[analysis], analysis
@@ -302,13 +302,13 @@ def test_a_recording_keeps_each_steps_own_unit_slice_and_shape(tmp_path):
     forms = [("V", (0, 3), (2, 3), 1.0), ("kV", (0, 3), (3, 4), np.nan), ("kV", (5, 8), (2, 3), np.nan)]
     for first, (units, span, shape, value) in zip(range(0, 6, 2), forms, strict=True):
         values = {"number": np.float64(first), "curve": np.ones(3), "picture": np.full(shape, value)}
-        for name, each in values.items():
-            labels = {"": Labels((None,) * each.ndim, units=units)}
-            job = Job(f"from {first}", {name: ok([each] * 2, first)}, labels, origin=((0, *span, 1),))
+        for name, cell in values.items():
+            labels = {"": Labels((None,) * cell.ndim, units=units)}
+            job = Job(f"from {first}", {name: ok([cell] * 2, first)}, labels, origin=((0, *span, 1),))
             record_job(tmp_path, job, first)
     recording = Recording(tmp_path)
     series = recording.sheet("recorded number", Viewpoint()).plots
-    steps = {each.title: each.x.values[np.isfinite(each.lines[0].values)].tolist() for each in series}
+    steps = {plot.title: plot.x.values[np.isfinite(plot.lines[0].values)].tolist() for plot in series}
     assert steps == {"in V": [0, 1], "in kV": [2, 3, 4, 5]}
     for first, (units, span, shape, _) in zip(range(0, 6, 2), forms, strict=True):
         assert recording.sheet("recorded picture", Viewpoint(first)).plots[0].values.shape == shape
@@ -323,7 +323,9 @@ def drawn_shapes(directory, steps):
     recording = Recording(directory)
     sheets = [recording.sheet("recorded picture", Viewpoint(step)) for step in range(steps)]
     return [
-        plot.text if isinstance(plot, Words) else plot.values.shape for each in sheets for plot in each.plots
+        plot.text if isinstance(plot, Words) else plot.values.shape
+        for sheet in sheets
+        for plot in sheet.plots
     ]
 
 
@@ -350,7 +352,7 @@ def test_recorded_alerts_in_a_dict_are_listed_as_the_live_ones_are(tmp_path):
     ]
     record_job(tmp_path, Job("first", {"limits": ok(values)}))
     recording = Recording(tmp_path)
-    assert [(each.first_step, each.worst.peak) for each in recording.snapshot().alerts] == [(1, "2")]
+    assert [(stretch.first_step, stretch.worst.peak) for stretch in recording.snapshot().alerts] == [(1, "2")]
     assert recording.sheet("recorded limits", Viewpoint(1)).summary == summary(values[1])
 
 

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import dask.array as da
 import numpy as np
@@ -11,7 +12,9 @@ import pytest
 
 import tailrace
 from tailrace.protocol import pythons
+from tests.cluster.batch_jobs import bridge_at, put
 from tests.cluster.playing import published, run, values
+from tests.system import eventually
 
 LIMIT_BYTES = 400_000_000
 
@@ -130,6 +133,79 @@ def test_only_a_job_with_bytecode_needs_the_workers_python(cluster, client, monk
         job = client.submit({"sum": (2 * x + 1).sum(axis=1), "alert": tailrace.alert(x, above=5)})
         ranks.put(1)
     assert values(published(job)["sum"]) == [12]
+
+
+LAG_LIMIT_BYTES = 1_000_000_000
+LENGTH = 2_200_000
+
+
+def memory_bytes(worker):
+    """Leaves out the pages of files, which the system can take back."""
+    total_kb = 0
+    for pid in worker.pids:
+        with suppress(OSError):
+            lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+            total_kb += sum(int(line.split()[1]) for line in lines if line.startswith(("Pss_A", "Pss_Sh")))
+    return 1024 * total_kb
+
+
+def submit_longest_lag(client, x):
+    for lag in range(45, 0, -1):
+        with suppress(tailrace.JobRefused):
+            return lag, client.submit({"change": (x - x.lag(lag)).sum(axis=1)})
+    raise AssertionError("no lag fits")
+
+
+def test_a_worker_stays_within_its_limit_as_many_analyses_follow_a_long_lag():
+    arrays, values = {"x": tailrace.Block((LENGTH,), (0,), (LENGTH,), "float64")}, {"x": np.ones(LENGTH)}
+    with (
+        tailrace.LocalCluster(2, memory_limit=LAG_LIMIT_BYTES) as cluster,
+        tailrace.Client(cluster.address) as client,
+        tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as bridge,
+    ):
+        x = client.array("x")
+        lag, job = submit_longest_lag(client, x)
+        for _ in range(lag + 2):
+            assert bridge.wait_for_analysis()
+            bridge.put(values)
+        job.cancel()
+        client.submit(
+            {f"s{n}": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, x[:, n]) for n in range(40)}
+        )
+        peak_bytes, end = 0, time.monotonic() + 3
+        while time.monotonic() < end:
+            bridge.put(values)
+            peak_bytes = max(peak_bytes, *map(memory_bytes, cluster.workers))
+    assert peak_bytes <= LAG_LIMIT_BYTES
+
+
+SHARED_LIMIT_BYTES = 600_000_000
+
+
+def hungry(step):
+    held = np.ones(100_000_000 // 8)
+    time.sleep(1.3)
+    return step.sum() * held[0]
+
+
+def test_eight_analyses_that_each_fit_do_not_take_a_worker_past_its_limit():
+    with (
+        tailrace.LocalCluster(1, memory_limit=SHARED_LIMIT_BYTES) as cluster,
+        tailrace.Client(cluster.address) as client,
+        bridge_at(cluster.address, 0) as bridge,
+    ):
+        u = client.array("u")
+        job = client.submit({f"h{n}": (u + n).apply(hungry, shape=(), dtype=float) for n in range(8)})
+        put(bridge, [0, 1])  # The peaks are unknown on the first step, and known on the second.
+
+        def is_done():
+            assert client.status().workers[0].memory_bytes <= SHARED_LIMIT_BYTES
+            return all(
+                [result.status for result in job.results(name).so_far()] == ["ok"] * 2
+                for name in job.analyses
+            )
+
+        eventually(is_done)
 
 
 def test_a_costly_analysis_stands_behind_a_cheap_one_only_while_that_runs(cluster, client):

@@ -10,8 +10,9 @@ import psutil
 import pytest
 
 import tailrace
+from tests.cluster.commands import without_scheduler
 from tests.cluster.playing import run
-from tests.system import eventually
+from tests.system import PATIENCE_S, eventually
 
 LIMIT_BYTES = 500_000_000
 RESULT_BYTES = 8 * 1500**2
@@ -46,7 +47,7 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
         executors = [child for child in children if "tailrace.scheduler" not in child.cmdline()]
         assert executors
         eventually(
-            lambda: all(each.memory_full_info().uss < 2 * RESULT_BYTES for each in executors),
+            lambda: all(executor.memory_full_info().uss < 2 * RESULT_BYTES for executor in executors),
             "the executors to give their memory back",
         )
         eventually(lambda: max(map(memory_bytes, cluster.workers)) <= LIMIT_BYTES, "the store to do so")
@@ -135,6 +136,34 @@ def test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refu
         peak_bytes(300_000_000)
     least_bytes = int(1e6 * float(re.search(r"limit of ([\d.]+) MB", str(refusal.value))[1]))
     assert peak_bytes(least_bytes) <= least_bytes
+
+
+LENGTH = 1_000_000
+
+
+def test_old_results_give_way_while_the_scheduler_is_away_and_the_job_goes_on_when_it_is_back(tmp_path):
+    gate = tmp_path / "gate"
+
+    def large(x):
+        eventually(gate.exists)
+        return np.full(LENGTH, x[0])
+
+    with (
+        tailrace.LocalCluster(workers=2, memory_limit="400MB") as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.arange(9.0)[:, None]}, {"x": (1,)}) as ranks,
+    ):
+        job = client.submit({"large": client.array("x").apply(large, shape=(LENGTH,), dtype=float)})
+        first, last = (job.results("large", start=start, timeout=PATIENCE_S) for start in (0, 7))
+        ranks.put(8)
+        with without_scheduler(cluster):
+            gate.touch()
+            assert next(last).value[0] == 7
+            with pytest.raises(tailrace.ResultsMissed):
+                next(first)
+        cluster.restart_scheduler()
+        ranks.put()
+        assert next(last).value[0] == 8
 
 
 def test_no_accepted_step_fails_because_a_worker_holds_several_such_results():

@@ -30,7 +30,9 @@ def cluster(tmp_path):
         assert run("submit", contact, recipe)[0] == 0
         simulate(contact, range(3))
         eventually(lambda: client.job("edge").directory.placement.jobs[-1].is_over)
-        yield SimpleNamespace(scheduler=scheduler, workers=workers, job=client.job("edge"), contact=contact)
+        yield SimpleNamespace(
+            scheduler=scheduler, workers=workers, job=client.job("edge"), contact=contact, client=client
+        )
 
 
 def assert_state_goes_on(cluster):
@@ -97,6 +99,28 @@ def test_stop_ends_the_whole_cluster_in_the_middle_of_a_run(cluster, are_retirin
             worker.process.terminate()
         assert run("stop", cluster.contact)[0] == 0
         assert [command.wait() for command in (cluster.scheduler, *cluster.workers)] == [0, 0, 0]
+
+
+@pytest.mark.parametrize("is_mid_run", [False, True])
+def test_stop_ends_watchers_and_recorders(cluster, tmp_path, is_mid_run):
+    (recipe := tmp_path / "kept.py").write_text(RECIPE)
+    patient, keep = ("--timeout", 3600), ("--keep", tmp_path / "kept", "--until", "cancelled")
+    with (
+        Command("submit", cluster.contact, recipe, *keep, *patient) as recorder,
+        Command("watch", cluster.contact, "edge", *patient) as watcher,
+        Command("watch", cluster.contact, "unknown", *patient) as waiter,
+    ):
+        recorder.line("Recording job")
+        watcher.line("Waiting for results")
+        waiter.line("Waiting for a job")
+        eventually(lambda: cluster.client.job("kept").campaign().is_kept)
+        with ExitStack() as stack:
+            if is_mid_run:
+                put(stack.enter_context(bridge_at(cluster.contact, 3)), [3])
+                eventually(lambda: "sum" in tailrace.open_results(tmp_path / "kept"))
+            assert run("stop", cluster.contact)[0] == 0
+            assert [command.wait() for command in (recorder, watcher, waiter)] == [is_mid_run, 0, 0]
+    assert all("cluster was stopped" in "".join(command.err) for command in (recorder, watcher, waiter))
 
 
 def test_a_silent_machine_is_given_up_by_its_name():

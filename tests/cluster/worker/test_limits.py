@@ -74,5 +74,5 @@ def test_a_process_that_has_leaked_nothing_is_kept():
             raise MemoryError(f"in process {os.getpid()}.") from None
 
     with tailrace.LocalCluster(workers=1, memory_limit="500MB") as cluster:
-        reasons = {each.reason for each in results_of(cluster, too_large)}
+        reasons = {result.reason for result in results_of(cluster, too_large)}
     assert len(reasons) == 1 and "in process" in reasons.pop()

@@ -17,6 +17,7 @@ import psutil
 import pytest
 
 import tailrace
+from tests.cluster.commands import one_rank
 from tests.cluster.playing import published, run, values
 from tests.system import PATIENCE_S, eventually
 
@@ -104,7 +105,7 @@ def test_a_process_that_a_leak_has_filled_is_replaced(cluster, leak):
             builtins.kept.append(leak())
         return step
 
-    assert [each.status for each in results_of(cluster, leaks_once)] == ["ok", "failed", "ok"]
+    assert [result.status for result in results_of(cluster, leaks_once)] == ["ok", "failed", "ok"]
 
 
 def test_the_memory_of_children_counts(cluster):
@@ -153,7 +154,7 @@ def test_an_executors_limit_grows_with_its_workers_share():
         busy = max(cluster.workers, key=lambda worker: has_limit(worker, before))
         next(worker for worker in cluster.workers if worker is not busy).kill()
         with tailrace.Client(cluster.address) as client:
-            eventually(lambda: [each.state for each in client.status().workers] == ["serving"])
+            eventually(lambda: [worker.state for worker in client.status().workers] == ["serving"])
         ranks.put()
         assert next(job.results("f", start=1, timeout=PATIENCE_S)).value > before
 
@@ -204,7 +205,7 @@ def test_executors_start_after_a_folder_was_removed(tmp_path, monkeypatch, remov
         shutil.rmtree(folder)
         if "fork server" in removed:
             children = map(psutil.Process, cluster.workers[0].pids)
-            (server,) = (each for each in children if "forkserver" in each.cmdline()[-1])
+            (server,) = (child for child in children if "forkserver" in child.cmdline()[-1])
             server.kill()
             eventually(lambda: has_ended(server))
         assert values(results_of(cluster, abs)) == [0, 1, 2]
@@ -273,6 +274,15 @@ def test_the_memory_of_children_that_have_lost_their_parent_counts(cluster):
 
     (result,) = results_of(cluster, spreads, steps=1)
     assert "ran out of memory" in result.reason
+
+
+def test_strings_hash_alike_in_every_executor(cluster, client):
+    fixed = os.environ | {"PYTHONHASHSEED": "0"}
+    expected = int(subprocess.check_output([sys.executable, "-c", "print(hash('phi'))"], env=fixed))
+    with one_rank(cluster.address) as put:
+        job = client.submit({"hash": client.array("phi").apply(lambda _: hash("phi"), shape=(), dtype=int)})
+        put(0)
+        assert next(job.results("hash", timeout=60)).value == expected
 
 
 def test_a_cancelled_job_leaves_no_files_open():

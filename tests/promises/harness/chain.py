@@ -92,7 +92,10 @@ class Segment:
         lines = (
             line for path in self.directory.glob("ranks-*") for line in path.read_bytes().split(b"\n")[:-1]
         )
-        return {(each.rank, each.step): each for each in (json.decode(line, type=Told) for line in lines)}
+        return {
+            (receipt.rank, receipt.step): receipt
+            for receipt in (json.decode(line, type=Told) for line in lines)
+        }
 
     def positions(self) -> list[int]:
         """By rank, the step that it has yet to put."""
@@ -126,13 +129,13 @@ def history(segments: list[Segment], analysis: str, last_step: int) -> list[tupl
 
 
 def mean_of(steps: list[tuple[int, int]]) -> np.ndarray:
-    samples, times = np.array([weights(*each) for each in steps]), [time_of(step) for _, step in steps]
+    samples, times = np.array([weights(*step) for step in steps]), [time_of(step) for _, step in steps]
     mixed = np.trapezoid(samples, times, axis=0) / (times[-1] - times[0]) if steps[1:] else samples[0]
     return np.tensordot(mixed, patterns(), 1)
 
 
 def is_right(analysis: str, value, steps: list[tuple[int, int]]) -> bool:
-    samples, thinned = np.array([weights(*each) for each in steps]), patterns()[:, ::THIN, ::THIN]
+    samples, thinned = np.array([weights(*step) for step in steps]), patterns()[:, ::THIN, ::THIN]
     match analysis:
         case "sum":
             total = np.tensordot(samples.sum(axis=0), thinned, 1)
@@ -174,14 +177,14 @@ def _is_unbroken(steps: list[tuple[int, int]]) -> bool:
 
 def _verdicts(segment: Segment) -> Iterator[str]:
     told = defaultdict(Counter)
-    for each in segment.told().values():
-        told[each.step][each.status] += 1
-        boxes = segment.plan.boxes(each.rank)
+    for receipt in segment.told().values():
+        told[receipt.step][receipt.status] += 1
+        boxes = segment.plan.boxes(receipt.rank)
         elements = sum(patterns()[0][box].size for box in boxes)
-        if each.nbytes > elements * (8 + 4) + len(boxes) * SUMMARY_BYTES:
-            yield f"rank {each.rank} gave {each.nbytes} bytes for {elements} cells at step {each.step}"
-        if each.stall_s > PUT_TIMEOUT_S:
-            yield f"rank {each.rank} spent {each.stall_s:.2f} s in the put of step {each.step}"
+        if receipt.nbytes > elements * (8 + 4) + len(boxes) * SUMMARY_BYTES:
+            yield f"rank {receipt.rank} gave {receipt.nbytes} B for {elements} cells at step {receipt.step}"
+        if receipt.stall_s > PUT_TIMEOUT_S:
+            yield f"rank {receipt.rank} spent {receipt.stall_s:.2f} s in the put of step {receipt.step}"
     for analysis, results in segment.results.items():
         statuses = {result.step: result.status for result in results}
         is_top = segment.priority(analysis) == max(0, segment.guard_priority)
@@ -207,7 +210,9 @@ def _verdicts(segment: Segment) -> Iterator[str]:
 def _steering(segment: Segment) -> Iterator[str]:
     """Rank 0 sees only published values of its own run, and never an older one again."""
     published = {result.value for result in segment.results["mark"] if result.status == "ok"}
-    seen = [each.steering.get("mark", -1) for (rank, _), each in sorted(segment.told().items()) if rank == 0]
+    seen = [
+        receipt.steering.get("mark", -1) for (rank, _), receipt in sorted(segment.told().items()) if rank == 0
+    ]
     if seen != sorted(seen) or {*seen} - {-1, *published}:
         yield f"rank 0 was steered by {seen}"
 

@@ -1,6 +1,9 @@
 """Saved: every accepted chunk is used exactly once, whatever one node does."""
 
+import os
 import signal
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -8,11 +11,12 @@ import psutil
 import pytest
 
 import tailrace
+from tests.checker import logs
 from tests.checker.field import Field
 from tests.promises.harness.company import Company
 from tests.promises.harness.faults import CUTS, SIGNALS
-from tests.promises.harness.processes import paused, send
-from tests.promises.harness.run import Run
+from tests.promises.harness.processes import Python, paused, send
+from tests.promises.harness.run import Run, is_whole
 from tests.promises.harness.site import Site
 from tests.system import eventually
 
@@ -130,6 +134,85 @@ def test_the_scheduler_is_paused_then_restarted(running):
     cluster.restart_scheduler()
     run.repaired(3)
     run.finish()
+
+
+@pytest.mark.parametrize("options", [(), ("--hold-gil", "--lend")], ids=["plain", "GIL held, buffers lent"])
+def test_flipped_bits_cost_no_step_and_no_worker(network, stack, tmp_path, options):
+    ready = tmp_path / "ready"
+    stack.enter_context(Python("-m", "tests.promises.harness.flipping", ready, prefix=network.on("site")))
+    eventually(ready.exists, "the proxy")
+    cluster = Site(tmp_path, ["site"] * 3, network)
+    cluster.scheduler_host = "site"
+    stack.enter_context(cluster)
+    run = stack.enter_context(Run(cluster.address, tmp_path / "run", lambda role: network.on("site")))
+    run.start(3, *options, field=Field(size=6, chunk_bytes=128 << 10), period_s=0.1)
+    before = run.shows(lambda status: is_whole(status, 3), "a whole cluster")
+    counts = {worker.name: worker.damaged_frames for worker in before.workers}
+    after = run.shows(
+        lambda status: all(worker.damaged_frames > counts[worker.name] + 50 for worker in status.workers),
+        "damage at every worker",
+    )
+    assert after.epoch == before.epoch
+    run.flows()
+    run.finish()
+
+
+RANK = """
+import ctypes, sys
+import numpy as np
+import tailrace
+from tailrace.bridge import api
+from tailrace.protocol.timeouts import TIMEOUTS
+
+object.__setattr__(TIMEOUTS, "retry", 25)  # On a busy machine, one round trip may take this long.
+api.CATCH_UP_S = api.FIRST_CATCH_UP_S = 5  # And the thread may wait this long for a core.
+block = tailrace.Block((4,), (0,), (4,), "int64")
+bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"u": block}, put_timeout=10)
+assert bridge.wait_for_analysis()
+type(bridge._machine).is_connecting = False  # As on a slow link, the ordinary turn ends amid the handshake.
+libc = ctypes.PyDLL(None)  # Its calls hold the GIL.
+for step in range(100):
+    libc.write(1, b"ready\\n", 6)
+    libc.usleep(700_000)
+    libc.getchar()
+    bridge.put({"u": np.full(4, step)}, wait=False)
+"""
+
+
+def test_one_put_reaches_the_new_primary_and_sends_it_what_the_old_one_lost(stack):
+    cluster = stack.enter_context(tailrace.LocalCluster(workers=3))
+    client = stack.enter_context(tailrace.Client(cluster.address))
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    rank = stack.enter_context(subprocess.Popen([sys.executable, "-c", RANK, cluster.address], **pipes))
+    stack.callback(rank.kill)
+    results = client.submit({"sum": client.array("u").sum(axis=1)}).results("sum", timeout=30)
+    rank.stdout.readline()
+
+    def put():
+        rank.stdin.write(b"x")
+        rank.stdin.flush()
+        rank.stdout.readline()
+
+    for step in range(2):
+        put()
+        assert next(results).value == 4 * step
+    (address,) = (worker.address for worker in client.status().workers if worker.ranks)
+    primary = next(worker for worker in cluster.workers if worker.address == address)
+    os.kill(primary.pids[0], signal.SIGSTOP)  # So the next step's piece dies with it.
+    put()
+    primary.kill()
+    eventually(lambda: [worker.state for worker in client.status().workers] == ["serving"] * 2, "a failover")
+    put()
+    assert [next(results).value for _ in range(2)] == [8, 12]
+
+
+def test_jobs_come_and_go_through_a_kill_and_a_restart(tmp_path):
+    load = ("--ranks", 4, "--chunk-bytes", 4096, "--period", 0.1)
+    faults = ("--seconds", 1, "--faults", "kill", "scheduler-restarted")
+    with Python("-m", "tests.promises.soak", tmp_path / "run", *load, *faults, "--allow-queueing") as soak:
+        assert soak.process.wait() == 0
+    _, record = logs.load([tmp_path])
+    assert any(visit.cancelled for visit in record.visits)
 
 
 def test_the_scheduler_is_restarted_amid_a_recovery(running):

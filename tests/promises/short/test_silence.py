@@ -23,7 +23,7 @@ from tests.system import PATIENCE_S, eventually
 
 
 def silent(status, role: str) -> set[str]:
-    return {each.name for each in status.silent if each.role == role and each.seconds > 1}
+    return {silence.name for silence in status.silent if silence.role == role and silence.seconds > 1}
 
 
 def test_ranks_that_hold_the_gil_and_then_stand_still_outlive_their_workers(running):

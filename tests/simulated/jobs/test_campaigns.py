@@ -2,16 +2,19 @@
 
 import math
 from functools import partialmethod
+from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import tailrace
 from tailrace.campaign import files, helper_tasks, retention
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.state import snapshots
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.worker.results.coordinator import Coordinator
-from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, Run, expected
+from tests.simulated.campaign import LENGTH, PLACES, Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.seeds import mostly_slow
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
@@ -179,7 +182,7 @@ def chunked_values(campaign):
     ]
     for reader in readers:
         campaign.world.start(f"reader{reader.pipeline}", reader)
-    assert campaign.world.run(60, lambda: all(each.done for each in readers))
+    assert campaign.world.run(60, lambda: all(reader.done for reader in readers))
     results = [got for reader in readers for got in reader.reading.results if got.status != "skipped"]
     assert {got.status for got in results} == {"ok"}
     return {got.step: got.value for got in results}
@@ -304,6 +307,41 @@ def put_and_end(campaign, name, steps, clock, fault=None):
     return list(run.weights.values())
 
 
+def _every_sixtieth_step(edition, arrays):
+    totals = edition.gain * (arrays["x"] * PLACES).sum(axis=1)
+    return {"chunked": tailrace.scan(lambda state, total: (state + total,) * 2, np.int64(0), totals[::60])}
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_replacement_says_which_steps_its_origin_lacks_where_it_really_begins(
+    tmp_path, monkeypatch, is_late
+):
+    """An edit is undone. The state from before it serves up to step 60, which a slow load lets pass."""
+    monkeypatch.setattr("tests.simulated.campaign.recipe", _every_sixtieth_step)
+    campaign = Campaign(0)
+    campaign.path, world, campaign.world.task_s = tmp_path, campaign.world, 0.001
+    campaign.propose(Edition(gain=1))
+    first = put_and_end(campaign, "first", range(4), 0)
+    campaign.propose(Edition(gain=2))
+    run = Run(world, "second", 4, 0.2)
+    assert world.run(20, run.is_admitted)
+    run.stop = 121
+    run.put()
+    world.run(1)
+    world.pipeline_load_s = mock.Mock(get=lambda pipeline: 8 * is_late)
+    campaign.propose(Edition(gain=1))
+    assert world.run(60, lambda: run.position == run.stop)
+    run.end(killed=False)
+    assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    (job,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
+    world.start("reader", reader := HeadReader(world, job.pipelines[0].id, "chunked"))
+    assert world.run(60, lambda: reader.done)
+    got = reader.reading.results[0]
+    assert (got.step, got.status) == (120 if is_late else 60, "ok")
+    assert got.value == expected("chunked", [first[0], run.weights[got.step]], Edition())
+    assert ("the steps between are left out" in got.reason) == is_late
+
+
 @pytest.mark.parametrize("fault", [None, "scheduler", "replacement"])
 @pytest.mark.parametrize("is_followed", [False, True])
 @pytest.mark.parametrize("is_mistake", [False, True])
@@ -393,3 +431,22 @@ def test_a_restart_serves_its_recipe_while_two_holders_are_silent_and_resets_no_
     assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
     weights = [*first.weights.values(), *second.weights.values()]
     assert chunked_values(campaign)[7] == expected("chunked", weights, Edition())
+
+
+def test_a_restart_on_the_same_blocks_takes_one_epoch_and_moves_no_rank():
+    campaign = Campaign(0)
+    world, scheduler, seen = campaign.world, campaign.cluster.scheduler.machine, []
+    world.task_s = 0.001
+    campaign.propose()
+    for first_step in 0, 4:
+        run = Run(world, f"from{first_step}", first_step, 0.2, edges=[0, 6, 7, 8, 9, 10, 11, LENGTH])
+        assert world.run(20, run.is_admitted)
+        seen.append((scheduler.epochs, campaign.placement.primaries))
+        run.stop = first_step + 4
+        run.put()
+        world.run(5)
+        run.end(killed=False)
+        assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    (epochs, primaries), restarted = seen
+    assert primaries.count(primaries[0]) == 1  # The large block has a worker to itself.
+    assert restarted == (epochs + 1, primaries)

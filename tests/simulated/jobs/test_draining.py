@@ -138,7 +138,7 @@ def test_a_failover_does_not_end_a_suspension():
     story.world.hung.add(200)
     story.submit(200, "total")
     assert story.world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
-    for executor in [each for node in story.cluster.workers for each in node.executors]:
+    for executor in [executor for node in story.cluster.workers for executor in node.executors]:
         if executor.machine.pipeline == 200:
             story.world.kill_executor(executor)
     story.world.kill(story.primary(1))

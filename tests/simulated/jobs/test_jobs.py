@@ -152,7 +152,7 @@ def test_ten_jobs_on_three_levels_cost_the_scheduler_16_messages_a_step_at_most(
     size, world = 64, World(random.Random(0), delay_s=0.0005, task_s=0.01)
     cluster, simulation = Cluster(world, 20), Simulation(world, size, period_s=1.0, spread=0.05)
     submitters = [cluster.submit(100 + 10 * n, size, ("total",), priority=n % 3) for n in range(10)]
-    assert world.run(20, lambda: all(each.done for each in submitters))
+    assert world.run(20, lambda: all(submitter.done for submitter in submitters))
     simulation.start()
     world.run(5)
     cluster.scheduler.messages = 0
@@ -165,7 +165,7 @@ def test_no_process_keeps_the_programs_of_a_job_that_is_over():
     def most_bytes():
         held = [node.machine._documents for node in story.cluster.workers]
         held.append(story.cluster.scheduler.machine.registry.documents)
-        return max(sum(map(len, each.values())) for each in held)
+        return max(sum(map(len, holding.values())) for holding in held)
 
     story, table = Story(), np.random.default_rng(0).random(100_000)
     x = source("", assemble(users.declarations(SIZE))["x"])
@@ -180,4 +180,4 @@ def test_no_process_keeps_the_programs_of_a_job_that_is_over():
     story.cluster.restart_scheduler()
     assert story.finish() == []
     outline = story.cluster.scheduler.machine.registry.documents["200"]
-    assert [each.name for each in documents.unpack(outline, JobSpec).analyses] == ["entry"]
+    assert [analysis.name for analysis in documents.unpack(outline, JobSpec).analyses] == ["entry"]

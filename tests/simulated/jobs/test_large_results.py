@@ -77,7 +77,7 @@ def test_results_that_leave_no_room_cost_no_priority_a_step_while_it_keeps_up(st
     submit_pictures(story, 30)
     since = story.simulation.position
     story.world.run(10)
-    assert [statuses(each, since) for each in (story.reader, *lower)] == [{"ok"}] * 3
+    assert [statuses(reader, since) for reader in (story.reader, *lower)] == [{"ok"}] * 3
 
 
 def test_the_steps_that_a_hung_analysis_had_before_the_results_came_starve_no_other(story):
@@ -102,7 +102,7 @@ def test_a_lower_backlog_that_has_to_shrink_costs_no_higher_priority_a_step(stor
     since = story.simulation.position
     submit_pictures(story, 40)
     story.world.run(10)
-    assert [statuses(each, since) for each in (story.reader, middle)] == [{"ok"}] * 2
+    assert [statuses(reader, since) for reader in (story.reader, middle)] == [{"ok"}] * 2
 
 
 @pytest.mark.parametrize("story", [4 * STEP_BYTES // SIZE + 100], indirect=True)

@@ -2,17 +2,21 @@
 
 import random
 from functools import partial
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import recipes
+from tailrace.client.recipes.runs import _attempts_after
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
+from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.scheduler.flow.newcomers import PREPARING_S
 from tailrace.scheduler.flow.rate import FIRST_AHEAD
 from tailrace.scheduler.jobs.recipes import COMPILE_WAIT_TICKS, Campaigns
-from tests.simulated.campaign import LENGTH, PLACES, Run, WorldWithHelpers
+from tests.simulated.campaign import LENGTH, PLACES, Campaign, Run, WorldWithHelpers
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.scenario import Cluster
 from tests.simulated.users import Submitter
@@ -96,8 +100,8 @@ class Late:
             (job for job in placement.jobs if job.run == placement.run), key=lambda job: job.campaign
         )
         readers = [self.cluster.read(job.id, ("value",))[0] for job in jobs]
-        assert self.world.run(60, lambda: all(each.done for each in readers))
-        return [each.reading.results for each in readers]
+        assert self.world.run(60, lambda: all(reader.done for reader in readers))
+        return [reader.reading.results for reader in readers]
 
 
 @pytest.mark.parametrize("slots", [4, 64])
@@ -188,6 +192,27 @@ def test_no_step_that_it_asks_for_is_accepted_for_nobody(monkeypatch):
     late.compile()
     used = {got.step for results in late.finish() for got in results if got.status == "ok"}
     assert {step for step, (receipt,) in late.run.receipts.items() if receipt.status == "accepted"} <= used
+
+
+def test_a_job_whose_compiler_went_silent_comes_again_under_another_id_which_readers_find():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    earlier = Run(world, "earlier", 0, 1.0)
+    assert world.run(20, earlier.is_admitted)
+    earlier.end(killed=False)
+    with mock.patch.object(fragments, "INLINE_BYTES", 0):
+        run = Run(world, "run", 0, 1.0)
+        while len(campaign.placement.campaigns[0].attempts) < 2:
+            world.run(0.0001)
+        withdrawn = campaign.placement.campaigns[0].attempts[-1]
+        world.nodes[withdrawn.compiler].paused = True
+        assert world.run(60, run.is_admitted)
+    recipe = campaign.placement.campaigns[0]
+    first, again = recipe.attempts
+    assert again.run == withdrawn.run and again.job != withdrawn.job
+    assert _attempts_after(recipe, withdrawn) == _attempts_after(recipe, first) == [again]
+    assert _attempts_after(replace(recipe, attempts=[first]), withdrawn) == []
 
 
 def test_it_is_tried_again_once_the_job_that_had_its_room_has_ended(monkeypatch):

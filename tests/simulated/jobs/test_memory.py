@@ -10,6 +10,7 @@ import pytest
 from tailrace.bridge.outbox import Outbox
 from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.control.placement import Member, Placement
+from tailrace.scheduler.flow.books import Books
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, STEPS_BESIDE_A_HANG
 from tailrace.scheduler.placement.loads import Loads
 from tests.checker.judge import judge
@@ -470,6 +471,23 @@ def test_no_worker_overfills_if_ranks_move_beside_an_uneven_backlog_of_the_run_b
         story.world.resume(worker)
         assert_all_are_analysed(story, held)
         assert following.reading.results[-1].status == "ok"
+
+
+@pytest.mark.parametrize(("steps", "is_ample"), [(2 * JOB + 2, False), (400, True)])
+def test_an_old_backlog_is_priced_for_each_offer_only_if_memory_is_short(steps, is_ample, monkeypatch):
+    answers, lend = set(), Books.lend
+
+    def compared(books, step, pipelines, extra_steps=0):
+        if books._halted_load.any() and books.holders.keys() >= {*pipelines}:
+            trial = books._with([step], pipelines)
+            answers.add((trial._is_ample(), trial._allows(pipelines, books)))
+        return lend(books, step, pipelines, extra_steps)
+
+    monkeypatch.setattr(Books, "lend", compared)
+    with tight_story(steps, 3, analysis="tail") as story:
+        close_beside_a_hang(story)
+        start_next_run(story, "climb")
+    assert (is_ample, True) in answers and (True, False) not in answers
 
 
 def join_beside_a_backlog(workers, share):

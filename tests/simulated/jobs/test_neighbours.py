@@ -123,7 +123,7 @@ def test_looking_for_losses_goes_through_a_backlog_once():
         Simulation(world, size, period_s=0.5, spread=0.05, buffer_bytes=300),
     )
     submitters = [cluster.submit(100, size, ("corner",)), cluster.submit(200, size, ("total",), priority=-1)]
-    assert world.run(20, lambda: all(each.done for each in submitters))
+    assert world.run(20, lambda: all(submitter.done for submitter in submitters))
     world.hung.add(200)
     simulation.start()
     world.run(10)

@@ -1,14 +1,16 @@
-"""Random jobs below an alert. Replay a seed with `python -m tests.simulated SEED`."""
+"""Random jobs below an alert. Replay a seed with `python -m tests.simulated priorities SEED`."""
 
 import pytest
 
 from tests.simulated import priorities, users
 from tests.simulated.story import Story
 
+SEEDS = [3_000_000 + n for n in (*range(6), 10, 36, 73, 104, 114, 250, 326, 477, 587, 703)]
 
-@pytest.mark.parametrize("number", [*range(6), 10, 36, 73, 104, 114, 250, 326, 477, 587, 703])
-def test_the_top_alert_gets_every_step_and_no_job_loses_one(number):
-    assert priorities.run(priorities.FIRST_SEED + number) == []
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_top_alert_gets_every_step_and_no_job_loses_one(seed):
+    assert priorities.run(seed) == []
 
 
 def test_a_job_with_large_pieces_costs_the_alert_no_step_beside_a_backlog_of_small_ones():

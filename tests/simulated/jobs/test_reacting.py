@@ -85,7 +85,7 @@ def test_rank_0_is_steered_by_published_values_alone_in_their_order(seed):
 
     def note(node):
         if node in run.simulation.nodes and node.machine.session:
-            values = {name: each.decode() for name, each in node.machine.session.schedule.steering.items()}
+            values = {name: value.decode() for name, value in node.machine.session.schedule.steering.items()}
             assert node.machine.join.rank == 0 or not values
             if values and seen[-1:] != [values]:
                 seen.append(values)
@@ -158,7 +158,8 @@ def test_the_workers_end_up_with_two_copies_of_each_capture_and_nothing_else(see
     for which in (0, 1):
         values = np.zeros((len(steps), X.shape[1]), np.int64)
         for (step, _), copies in held.items():
-            place(values, steps, Timestamp(step, step / 2), copies[which].copy.parts, copies[which].payload)
+            parts, payload = copies[which].copy.parts, copies[which].payload
+            place({parts[0].array: values}, steps, Timestamp(step, step / 2), parts, payload)
         np.testing.assert_array_equal(values, [whole_step(step) + 1 for step in steps])
 
 

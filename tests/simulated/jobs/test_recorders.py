@@ -6,9 +6,9 @@ import pytest
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.wire.campaign_messages import Follow, Recorded
+from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded
 from tailrace.scheduler.jobs import recipes, registry
-from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
+from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.users import Operator
 
 
@@ -28,7 +28,7 @@ def tell(campaign, teller):
 
 def confirm(campaign, pipelines, before=FOREVER):
     for member in campaign.placement.members:
-        request = Recorded({each.id: (before, 0) for each in pipelines})
+        request = Recorded({pipeline.id: (before, 0) for pipeline in pipelines})
         tell(campaign, Recorder(campaign.world, member.address, request))
 
 
@@ -43,7 +43,7 @@ def await_suspension(monkeypatch, seed=0):
     assert world.run(20, run.is_admitted)
     (job,) = campaign.placement.jobs
     tell(campaign, Operator(world, Follow(job.campaign, [job.campaign])))
-    confirm(campaign, [each for each in job.pipelines if each.name != "chunked"])
+    confirm(campaign, [pipeline for pipeline in job.pipelines if pipeline.name != "chunked"])
     admission = campaign.cluster.scheduler.machine.registry.admission
     run.put()
     assert world.run(120, lambda: "waits for its recorder" in admission.run_state.bottleneck)
@@ -91,7 +91,7 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
             run.put()
         world.run(2)
         (new,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
-        confirm(campaign, [each for each in new.pipelines if each.name != "chunked"])
+        confirm(campaign, [pipeline for pipeline in new.pipelines if pipeline.name != "chunked"])
         reader = HeadReader(world, new.by_name()["chunked"].id, "chunked")
         readers.append(world.start(f"reader{new.id}", reader).machine)
     world.run(5)
@@ -100,7 +100,10 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
         0.5, lambda: jobs.admission.run_state.watermark_of(other).state_version >= run.position - 2
     )
     chunked, reader = new.by_name()["chunked"], readers[-1]
-    confirm(campaign, [each for each in campaign.placement.pipelines().values() if each.id != chunked.id])
+    confirm(
+        campaign,
+        [pipeline for pipeline in campaign.placement.pipelines().values() if pipeline.id != chunked.id],
+    )
     confirmed_at, deadline = run.position, world.now + 20
     # The backlog's results may overflow their room, so a recorder confirms only those that it has read.
     while not any(got.status == "ok" and got.step > confirmed_at for got in reader.reading.results):
@@ -109,8 +112,8 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
         assert world.now < deadline
     confirm(campaign, [chunked])
     run.end(killed=False)
-    assert world.run(20, lambda: all(each.done for each in readers))
-    used = [got for each in readers for got in each.reading.results if got.status == "ok"]
+    assert world.run(20, lambda: all(reader.done for reader in readers))
+    used = [got for reader in readers for got in reader.reading.results if got.status == "ok"]
     weights += [run.weights[got.step] for got in used]
     assert (used[-1].step, used[-1].value) == (run.position - 1, expected("chunked", weights, Edition()))
 
@@ -121,7 +124,7 @@ def test_a_replacement_that_waits_for_the_recorder_does_not_hold_up_the_next_run
     campaign.propose(Edition())
     assert world.run(20, lambda: len(campaign.placement.fed()) == 2)
     (new,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
-    confirm(campaign, [each for each in new.pipelines if each.name != "chunked"])
+    confirm(campaign, [pipeline for pipeline in new.pipelines if pipeline.name != "chunked"])
     waiting = new.by_name()["chunked"].id
     assert world.run(
         20, lambda: (own := admission.run_state.cursors.get(waiting)) and own.first < run.position
@@ -151,3 +154,46 @@ def test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs(monkey
     assert {attempt.job for attempt in campaign.placement.campaigns[0].attempts} == jobs
     tell(campaign, Operator(world, Follow(recipe, [recipe], written=sorted(jobs))))
     assert world.run(10, lambda: len(campaign.placement.jobs) < len(jobs))
+
+
+def test_saves_in_quick_succession_let_go_of_the_earlier_ones_states():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose(Edition())
+    run = Run(world, "first", 0, 0.2)
+    assert world.run(20, run.is_admitted)
+    (job,), admission = campaign.placement.jobs, campaign.cluster.scheduler.machine.registry.admission
+    run.put()
+    held = []
+    for _ in range(8):
+        world.run(1)
+        tell(campaign, Operator(world, Pin(job.campaign)))
+        held.append(set(admission.run_state.cursors[job.by_name()["chunked"].id].held))
+    assert set() < held[0] < held[1]
+    assert held[0].isdisjoint(held[-1])
+
+
+def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_path):
+    campaign = Campaign(0)
+    campaign.path, world, campaign.world.task_s = tmp_path, campaign.world, 0.001
+    campaign.propose(Edition())
+    run = Run(world, "first", 0, 0.2, edges=[0, LENGTH], slots=64)
+    assert world.run(20, run.is_admitted)
+    (job,), admission = campaign.placement.jobs, campaign.cluster.scheduler.machine.registry.admission
+    tell(campaign, Operator(world, Follow(job.campaign, [job.campaign])))
+    slow = job.by_name()["total"].id
+    world.hung.add(slow)
+    run.put()
+
+    def stay_far_behind():
+        lag = run.position - admission.run_state.cursors[slow].watermark.step
+        world.hung = {slow} if lag < 20 else set()
+
+    world.pipeline_task_s[slow] = 0.02
+    for _ in range(3):
+        world.run(8, stay_far_behind)
+        campaign.save()
+    assert len(campaign.saved) >= 2
+    tell(campaign, Operator(world, Follow(job.campaign, [])))
+    world.run(8, stay_far_behind)
+    assert not admission.run_state.cursors[slow].held

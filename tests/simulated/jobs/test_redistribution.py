@@ -66,6 +66,27 @@ def test_blocks_that_clash_can_be_mended_by_another_call(story):
     story.check(run, last_step=3)
 
 
+@pytest.mark.parametrize("priorities", [[0], [-1, -1]])
+def test_jobs_of_one_priority_skip_the_same_steps_if_the_ranks_do_not_wait(story, priorities):
+    """The last dict is later than the other jobs, because it has to catch up in the old leg."""
+    run, registry = story.run, story.cluster.scheduler.machine.registry
+    for number, priority in enumerate(priorities, 1):
+        story.submit_dict(late := 100_000 * number, priority)
+    for _ in range(12):
+        run.step(waits=True)
+    story.world.hung.add(late)
+    run.step(waits=True)
+    run.redistribute()
+    story.world.after(4, story.world.hung.clear)
+    for _ in range(80):
+        run.step(waits=False)
+    equals = [job for job in registry.own_jobs() if job.priority == priorities[0]]
+    run.end(killed=False)
+    assert story.world.run(30, lambda: not registry.unfinished())
+    first, second = ([result.status for result in story.results("total", [job])] for job in equals)
+    assert first == second and {*first} == {"skipped", "ok"}
+
+
 def test_a_checkpoint_at_the_end_of_a_leg_serves_a_restart_after_any_number_of_legs(story, monkeypatch):
     """The analysis of every third step hears of the checkpoint only two legs later."""
     monkeypatch.setattr(lineage, "RECENT_SEGMENTS", 3)
@@ -97,3 +118,26 @@ def test_the_other_states_keep_every_step_while_an_analysis_hangs_through_severa
     (job,) = story.placement.fed()
     past = job.by_name()["total"].past
     assert (past.note, past.is_whole) == ("goes on from its state after step 5", True)
+
+
+def test_a_worker_that_was_cut_off_through_a_redistribution_costs_no_step_when_it_returns(story):
+    """It still has the rank's link of the old leg, since TCP is slow to resend the rank's `Detach`."""
+    run, world, cluster = story.run, story.world, story.cluster
+    primary = world.nodes[run.nodes[0].machine.session.links.holders[0]]
+    others = [node for node in world.nodes.values() if node is not primary and not node.host]
+    cuts = {(primary, other)[::way] for other in others for way in (1, -1)}
+    world.cuts |= cuts
+    assert world.run(30, lambda: run.nodes[0].machine.session.links.holders[0] != primary.name)
+    run.step(waits=True)
+    run.redistribute()
+    run.step(waits=True)
+    world.heal(cuts - (late := {(run.nodes[0], primary)}))
+    while primary.machine.view.placement.run != story.placement.run:
+        run.step(waits=True)
+    run.step(waits=True)
+    world.heal(late)
+    assert world.run(60, cluster.is_repaired)
+    run.step(waits=True)
+    run.end(killed=False)
+    assert world.run(60, lambda: all(job.is_over for job in story.placement.jobs))
+    story.check(run, last_step=run.position - 1)

@@ -111,4 +111,4 @@ def test_a_worker_whose_source_is_cut_off_asks_the_scheduler():
 def test_the_promises_hold_in_the_deepest_tree(seed):
     """The seeded faults again, with the workers in a chain."""
     with mock.patch.object(broadcast, "FAN_OUT", 1):
-        assert scenario.run(seed) == []
+        assert scenario.BASIC.run(seed) == []

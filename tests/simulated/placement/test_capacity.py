@@ -337,4 +337,4 @@ def test_the_promises_hold_while_ranks_move(seed):
         mock.patch.object(scenario.Cluster, "__init__", _restless),
         mock.patch.multiple(rebalance, FIRST_PROBATION_TICKS=20, LONGEST_PROBATION_TICKS=100),
     ):
-        assert scenario.run(seed) == []
+        assert scenario.BASIC.run(seed) == []

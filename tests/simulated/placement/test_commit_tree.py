@@ -70,7 +70,10 @@ def test_a_result_that_has_a_part_from_every_worker_comes_up_the_tree(monkeypatc
     assert most_senders(sent[m.Routed]) == 6
 
 
-@pytest.mark.parametrize("seed", [*range(6), *range(scenario.EXTENDED, scenario.EXTENDED + 6)])
-def test_the_promises_hold_in_the_deepest_tree(monkeypatch, seed):
+@pytest.mark.parametrize("number", range(6))
+@pytest.mark.parametrize(
+    ("kind", "first_seed"), [(scenario.BASIC, 0), (scenario.EXTENDED, 1_000_000)], ids=["basic", "extended"]
+)
+def test_the_promises_hold_in_the_deepest_tree(monkeypatch, kind, first_seed, number):
     monkeypatch.setattr(commit_tree, "BASE", 2)
-    assert scenario.run(seed) == []
+    assert kind.run(first_seed + number) == []

@@ -31,7 +31,7 @@ def test_ranks_with_nothing_pending_close_while_a_new_scheduler_waits_for_a_lost
         world.lose_power(node)
     cluster.restart_scheduler()
     links = [node.machine.session.links for node in story.simulation.nodes]
-    assert world.run(60, lambda: all(each.epoch > story.scheduler.placement.epoch for each in links))
+    assert world.run(60, lambda: all(link.epoch > story.scheduler.placement.epoch for link in links))
     world.run(delay_s)
     close_and_exit(story)
     story.scheduler = cluster.scheduler.machine

@@ -38,7 +38,7 @@ def close_with_the_next_put(story, **options):
     """Closes each rank straight after its put, and returns how long the slowest took."""
     world, simulation = story.world, story.simulation
     step = simulation.position
-    assert world.run(2 * PERIOD_S, lambda: all(len(each) > step for each in simulation.receipts))
+    assert world.run(2 * PERIOD_S, lambda: all(len(receipt) > step for receipt in simulation.receipts))
     simulation.halted, began = set(range(SIZE)), world.now
     ranks = [node.machine for node in simulation.nodes if node.alive]
     world.run(0.01)
@@ -93,7 +93,7 @@ def test_a_step_is_made_safe_though_its_primary_fails_during_the_wait(fault):
     copies = copies_between_workers(story)
     world.hung.add(100)
     step = story.simulation.position
-    assert world.run(2 * PERIOD_S, lambda: all(len(each) > step for each in story.simulation.receipts))
+    assert world.run(2 * PERIOD_S, lambda: all(len(receipt) > step for receipt in story.simulation.receipts))
     story.simulation.halted = set(range(SIZE))
     world.run(0.01)
     ranks = [node.machine for node in story.simulation.nodes]

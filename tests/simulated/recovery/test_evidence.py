@@ -26,7 +26,7 @@ def test_a_firewall_that_resets_every_link_of_the_schedulers_machine_costs_no_st
     Simulation(world, 1, 0.2, name="waiting")
     world.run(1)
     coordinators = story.scheduler.placement.pipelines()[100].coordinators
-    (other,) = (each for n, each in enumerate(story.scheduler.placement.members) if n not in coordinators)
+    (other,) = (member for n, member in enumerate(story.scheduler.placement.members) if n not in coordinators)
     walled = [cluster.scheduler, *[world.nodes[other.address]] * beside_a_worker]
     world.wall_off(walled)
     world.run(3 * LONG_S)
@@ -224,7 +224,7 @@ def test_all_ranks_leave_two_workers_that_were_given_up_but_still_answer_them():
     simulation.start()
     assert world.run(20, lambda: all(node.machine.connected for node in simulation.nodes))
     placement = cluster.scheduler.machine.placement
-    pair = [world.nodes[placement.members[each].address] for each in placement.holders(19)]
+    pair = [world.nodes[placement.members[holder].address] for holder in placement.holders(19)]
     world.cuts |= both_ways(pair, [cluster.scheduler, *set(cluster.workers).difference(pair)])
     gone = {node.name for node in pair}
     assert world.run(

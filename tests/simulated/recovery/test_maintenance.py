@@ -1,4 +1,7 @@
-"""Workers come and go amid faults, and nothing is lost. `python -m tests.simulated SEED` replays a seed."""
+"""Workers come and go amid faults, and nothing is lost.
+
+`python -m tests.simulated maintenance SEED` replays a seed.
+"""
 
 from unittest import mock
 
@@ -15,8 +18,10 @@ from tests.simulated import maintenance
 from tests.simulated.invariants import Invariants
 from tests.simulated.story import Story
 
+SEEDS = range(1_800_000, 1_800_400)
 
-@pytest.mark.parametrize("seed", [*maintenance.SEEDS[:8], 1_803_149, 1_850_787])
+
+@pytest.mark.parametrize("seed", [*SEEDS[:8], 1_803_149, 1_850_787])
 def test_the_promises_hold(seed):
     """In the last seed but one, steps are offered too late just after a suspension.
 
@@ -66,7 +71,9 @@ def test_a_worker_that_was_paused_keeps_what_it_is_left_with(victim):
 
 def test_a_worker_that_goes_by_its_own_flag_is_caught_as_it_drops_the_copy():
     with mock.patch.multiple(Replicas, install=_drop_unshared, consider=_ignore_flag_of_held):
-        found = [each for victim in (0, 1) for each in leave_all_to_a_worker_that_was_paused(victim)]
+        found = [
+            violation for victim in (0, 1) for violation in leave_all_to_a_worker_that_was_paused(victim)
+        ]
     assert "dropped the last copy" in found[0].what
 
 
@@ -87,13 +94,13 @@ PLANTED = {
 @pytest.mark.slow
 def test_a_planted_bug_is_caught(bug):
     with PLANTED[bug]:
-        assert any(maintenance.run(seed) for seed in maintenance.SEEDS[:400])
+        assert any(maintenance.run(seed) for seed in SEEDS)
 
 
 @pytest.mark.slow
 def test_a_plan_that_promises_too_much_memory_is_caught():
     """The stores show it, even if the ledger's own check does not. Only small ones fill up in a run."""
-    seeds = (seed for seed in maintenance.SEEDS[:400] if maintenance.has_least_memory(seed))
+    seeds = (seed for seed in SEEDS if maintenance.has_least_memory(seed))
     with (
         mock.patch.object(Books, "_is_ample", lambda books: True),
         mock.patch.object(Ledger, "violations", lambda *_: []),

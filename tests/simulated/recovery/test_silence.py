@@ -66,7 +66,9 @@ def test_the_wait_for_two_silent_holders_ends_on_an_operators_word():
         story.world.kill(story.world.nodes[member.address], silently=True)
     story.world.run(2 * LONG_S)
     seen = len(story.results)
-    assert {each.name for each in story.scheduler.absences.silences()} == {member.name for member in pair}
+    assert {silence.name for silence in story.scheduler.absences.silences()} == {
+        member.name for member in pair
+    }
     assert "lost" not in {got.status for got in story.results}
     for member in pair:
         story.world.start(f"operator for {member.id}", Operator(story.world, m.GiveUp(member.name)))

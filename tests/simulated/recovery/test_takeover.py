@@ -1,13 +1,16 @@
 """A scheduler that is new, or has been out of touch, does not act on the first few reports."""
 
 import random
+from collections import Counter
 from unittest import mock
 
 import pytest
 
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.flow.rate import AHEAD_S
+from tailrace.scheduler.placement import memory_plan
 from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -342,7 +345,7 @@ def test_ranks_return_to_their_run_and_its_state_when_its_workers_come_back(wait
     world.folder.files.clear()  # With its log, the next scheduler would wait for them.
     cluster.restart_scheduler()
     cluster.add_worker()
-    assert world.run(LONG_S, lambda: all(each.machine.session.run != first_run for each in simulation.nodes))
+    assert world.run(LONG_S, lambda: all(node.machine.session.run != first_run for node in simulation.nodes))
     for node in old:
         world.resume(node)
     assert flows(story, LONG_S)
@@ -352,6 +355,42 @@ def test_ranks_return_to_their_run_and_its_state_when_its_workers_come_back(wait
     assert story.results[-1].value == sum(users.total(SIZE, step) for step in used)
     assert {got.status for got in story.results} <= {"ok", "skipped"}
     assert judge(Record(simulation.logs(), [story.reader.reading]), {}) == []
+
+
+def most_versions(story):
+    """The most versions of one partition's state that a worker holds."""
+    counts = Counter(
+        (node, key.partition)
+        for node in story.cluster.workers
+        for key in node.machine._replicas.items
+        if key.kind is Kind.STATE
+    )
+    return max(counts.values())
+
+
+@pytest.mark.parametrize(("loss", "hears_coordinator"), [("crash", True), ("crash", False), ("pause", True)])
+def test_a_backlog_is_analysed_without_a_growing_state(loss, hears_coordinator):
+    with mock.patch.object(memory_plan, "RUN_AHEAD_SHARE", 0):
+        story = Story(workers=3, analysis="chunked", waits=True)
+        world, scheduler = story.world, story.cluster.scheduler
+        assert story.scheduler.placement.pipelines()[100].at_once == 1
+        world.hung.add(100)
+        world.run(2)
+        backlog, versions = story.cursors[100].uncommitted()[:8], []
+        assert len(backlog) == 8
+        if loss == "crash":
+            world.kill(scheduler)
+        scheduler.paused = True
+        for node in () if hears_coordinator else story.cluster.workers:
+            node.machine.pipelines.drivers[100].start_from = lambda watermark: None
+        world.hung.clear()
+        world.check = lambda _: versions.append(most_versions(story))
+        assert world.run(LONG_S, lambda: story.results[-1].step >= backlog[-1])
+        assert max(versions) <= 3
+        world.check = lambda _: None
+        story.cluster.restart_scheduler() if loss == "crash" else world.resume(scheduler)
+        world.run(5)
+        assert story.finish() == []
 
 
 def test_new_workers_start_empty_only_once_the_silent_ones_are_given_up():

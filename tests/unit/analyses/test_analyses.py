@@ -208,7 +208,7 @@ def test_each_axis_that_has_a_global_place_keeps_it_and_the_others_are_named(wat
 
 def test_the_excess_is_measured_from_the_nearer_level():
     sim = Simulation({"x": np.array([[1.0, 2], [0, 7], [-4, 0], [0, np.nan]])})
-    assert [each.excess for each in sim.values(alert(sim["x"], above=3, below=-2))] == [-1, 4, 2, np.inf]
+    assert [value.excess for value in sim.values(alert(sim["x"], above=3, below=-2))] == [-1, 4, 2, np.inf]
 
 
 def test_the_analyses_speak_in_names_and_coordinates():

@@ -111,7 +111,7 @@ def test_the_fold_and_the_tiles_that_saved_states_rest_on_are_unchanged():
     ]
     assert orders == [[None, 0], [1, 0], [0, 3, 2], [1, 0, 2, 3], [0, 2, 1]]
     assert tiles[0] == ((0, 1), (0, 49, 99))
-    assert [[len(axis) - 1 for axis in each] for each in tiles[1:]] == [[2, 2, 1], [4, 2], [4, 4, 4]]
+    assert [[len(axis) - 1 for axis in tile] for tile in tiles[1:]] == [[2, 2, 1], [4, 2], [4, 4, 4]]
 
 
 def assert_near_batch(value, steps, cut=(), weights=1, forget=1):

@@ -99,10 +99,10 @@ def test_a_spectrogram_finds_the_true_frequency_though_steps_are_skipped():
     results = sim.run(spectrogram(sim["probes"], 16, hop=8), skipped={26, 28, 29})
     spectra = {result.step: result.value for result in results if result.status == "ok"}
     assert list(spectra) == [15, 23, 45, 53, 61, 69, 77]
-    for step, each in spectra.items():
-        assert each["frequencies"][each["power"].argmax(axis=0)].tolist() == [0.125, 0.5]
+    for step, spectrum in spectra.items():
+        assert spectrum["frequencies"][spectrum["power"].argmax(axis=0)].tolist() == [0.125, 0.5]
         _, power = periodogram(signals[step - 15 : step + 1], 2, np.hanning(16), scaling="spectrum", axis=0)
-        np.testing.assert_allclose(2 * each["power"][1:-1], power[1:-1], atol=1e-12)
+        np.testing.assert_allclose(2 * spectrum["power"][1:-1], power[1:-1], atol=1e-12)
 
 
 def test_a_growth_rate_is_exact_on_uneven_times(phi):

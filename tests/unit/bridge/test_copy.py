@@ -62,7 +62,7 @@ def test_an_array_whose_rows_would_crowd_each_other_out_of_the_cache_is_packed_i
     whole = np.empty((3, 37, 70, 4096), "uint8").view(dtype)[..., :141]
     whole[:] = np.random.default_rng(0).integers(100, size=whole.shape)
     for axes in permutations(range(4)):
-        for source in (each.transpose(axes) for each in (whole, whole[:, ::-1, 1:, ::-1], whole[..., ::2])):
+        for source in (view.transpose(axes) for view in (whole, whole[:, ::-1, 1:, ::-1], whole[..., ::2])):
             piece = memoryview(bytearray(source.nbytes + 64))
             order = "CF"[gather(source, piece, 0, 0, True)]
             assert piece.tobytes() == source.tobytes(order) + bytes(64)
@@ -112,10 +112,10 @@ def cpu_ratio(first, second, size_bytes, tries=20):
     """
     piece, costs = np.ones(size_bytes, "uint8").data, ([], [])
     for _ in range(tries):
-        for parts, each in zip((first, second), costs, strict=True):
+        for parts, seconds in zip((first, second), costs, strict=True):
             began = time.thread_time()
             _native.gather(piece, parts, True)
-            each.append(time.thread_time() - began)
+            seconds.append(time.thread_time() - began)
     return min(costs[0]) / min(costs[1])
 
 
@@ -141,7 +141,7 @@ def test_a_stack_of_large_fortran_arrays_takes_about_as_long_as_one_of_small_one
     large = np.ones((2, 64, 128, 72, 16), "float32")
     small = large.reshape(32, 64, 8, 72, 16)
     reduction = levels and native_reduction("float32", "", SummarySpec(LEVELS.pack(*levels)))
-    parts = ([(each.transpose(0, 4, 3, 2, 1), 0, 0, reduction)] for each in (large, small))
+    parts = ([(array.transpose(0, 4, 3, 2, 1), 0, 0, reduction)] for array in (large, small))
     assert cpu_ratio(*parts, large.nbytes, tries=8) < 5
 
 

@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.bridge.arrays.arguments import PutArguments
-from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.arrays.buffers import NEAR_STEPS, Buffers, Promise
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.run import run_session
 from tailrace.bridge.shell import RankShell
@@ -28,6 +28,7 @@ from tailrace.protocol.control.run_state import Offer, Schedule
 from tailrace.protocol.state_machine import TICK_S, DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.protocol.wire.tiles import Clause
 
 BLOCKS = {"x": Block((8,), (4,), (4,), "float32"), "mesh": Block((8,), (4,), (4,), "float32", static=True)}
@@ -172,7 +173,25 @@ def test_buffers_that_share_huge_pages_are_apart_and_within_the_budget(slots):
             task()
         np.asarray(buffers.reserved[step].piece).fill(step + 1)
     assert len(buffers.pool) == slots
-    assert all((np.asarray(each.piece) == step + 1).all() for step, each in buffers.reserved.items())
+    assert all((np.asarray(reserved.piece) == step + 1).all() for step, reserved in buffers.reserved.items())
+
+
+def test_distant_promises_take_no_memory_and_a_burst_of_puts_still_finds_its_buffers():
+    steps, stock = range(32), NEAR_STEPS + LEAST_SLOTS
+    driven = Driven(offers=steps)
+    buffers = driven.rank.session.buffers
+    assert all(map(driven.rank.session.voter.has_promised, steps)) and len(buffers.pool) == stock
+    for step in steps[:NEAR_STEPS]:
+        assert buffers.reserved[step + NEAR_STEPS - 1].claims
+        driven.put()
+        driven.hear("old", admitted(*steps[step + 1 :], admitted=[*steps], reached=step + 1))
+        driven.flush()
+    assert len(buffers.pool) == stock
+    burst = [driven.rank.begin()[1].piece for _ in steps[NEAR_STEPS:]]
+    for number, piece in enumerate(burst):
+        np.asarray(piece).fill(number)
+    assert [set(piece) for piece in burst] == [{number} for number in range(len(burst))]
+    assert len(buffers.pool) == len(burst)
 
 
 def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipped_or_not():
@@ -183,7 +202,7 @@ def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipp
         driven.rank.begin(checkpoint)
     for step in (2, 3):
         driven.rank.finish(step, 0.0, [])
-    assert [each.checkpoints for each in driven.sent(m.Copy)] == [(0, 1), (1, 3)]
+    assert [copy.checkpoints for copy in driven.sent(m.Copy)] == [(0, 1), (1, 3)]
 
 
 def test_one_workers_copy_does_not_make_a_step_accepted_and_its_commit_does(driven):
@@ -203,7 +222,7 @@ def test_a_step_that_is_waited_for_is_accepted_only_with_the_earlier_pieces_on_t
     driven.hear("old", admitted(0, 1))
     receipts = [driven.put(), driven.put()]
     driven.rank.outbox.awaited = 1
-    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(0)], [piece(1)]]
+    assert [message.keys for message in driven.sent(m.Replicate)] == [[piece(0)], [piece(1)]]
     for key, expected in ((piece(1), "pending"), (piece(0), "accepted")):
         driven.hear("old", m.Replicated([key]))
         driven.flush()
@@ -246,7 +265,7 @@ def test_a_backlog_is_not_forwarded_but_a_long_lease_is():
     driven.hear("old", admitted(0, 1, reached=2, offers=[2]))
     assert driven.sent(m.Replicate) == []
     driven.hear("old", admitted(0, 1, reached=2, offers=[2], kept=[1]))
-    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(0)]]
+    assert [message.keys for message in driven.sent(m.Replicate)] == [[piece(0)]]
 
 
 def test_a_failover_needs_no_scheduler_and_offers_the_new_primary_what_the_rank_holds(driven):
@@ -268,6 +287,15 @@ def test_a_rank_never_closes_an_open_control_link(driven):
     driven.fail_over()
     assert control_link in [sent.link for sent in driven.flush(m.Detach)]
     assert Hangup(control_link) not in actions + driven.actions
+
+
+def test_a_holder_that_was_let_go_cannot_end_the_ranks_run(driven):
+    """After a cut, it may answer for a leg that the rank has long left."""
+    driven.hear("old", admitted(0))
+    driven.put(), driven.flush()
+    driven.fail_over()
+    driven.hear("old", m.Route(9, None, replaced=True))
+    assert driven.rank.session and list(driven.rank.outbox.pending()) == [0]
 
 
 def test_a_rank_complains_to_its_standby_and_asks_the_scheduler_only_if_that_is_silent_too(driven):
@@ -296,12 +324,14 @@ def test_a_rank_rests_only_while_heartbeats_leave_it_nothing_else_to_do(driven, 
 def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
     driven.hear("standby", m.Route(2, ["old", "standby"]))
     driven.put()
-    assert [each.epoch for each in driven.sent(m.RankStatus)] == [1]
+    assert [status.epoch for status in driven.sent(m.RankStatus)] == [1]
     driven.hear("old", m.Assignment(2, 1, [WHOLE]))
-    assert [each.epoch for each in driven.sent(m.RankStatus)] == [2]
+    assert [status.epoch for status in driven.sent(m.RankStatus)] == [2]
 
 
-def test_a_rank_votes_only_with_a_buffer_in_hand(driven):
+def test_a_rank_votes_for_a_large_step_only_with_a_buffer_in_hand(monkeypatch):
+    monkeypatch.setattr("tailrace.bridge.arrays.buffers.LATE_BYTES", VALUES.nbytes)
+    driven = Driven()
     driven.hear("old", Schedule(offers=list(range(6))))
     assert all(5 not in sent.message.yes for sent in driven.flush(m.RankStatus, deferred_tasks=False))
     assert driven.sent(m.RankStatus)[-1].yes == set(range(6))
@@ -372,7 +402,7 @@ def test_a_step_waits_for_its_static_array_though_the_rank_closes_at_once():
     driven.hear("old", m.Replicated([empty.message.key]))
     assert (driven.flush(), receipt.status) == ([], "pending")
     driven.hear("old", m.Replicated([STATIC]))
-    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
+    assert [copy.key.kind for copy in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
     assert receipt.status == "accepted"
 
 
@@ -396,7 +426,7 @@ def test_a_static_array_is_not_sent_until_the_workers_have_room_for_a_step_of_it
     driven.hear("old", Schedule(offers=[Offer(0, 0, (2,))]))
     assert driven.sent(m.Copy) == []
     driven.hear("old", admitted(0, offers=[1]))
-    assert [each.key for each in driven.sent(m.Copy)] == [STATIC]
+    assert [copy.key for copy in driven.sent(m.Copy)] == [STATIC]
 
 
 def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_asked(monkeypatch):
@@ -432,7 +462,7 @@ def watch_buffers(monkeypatch):
 
     def watched(size_bytes):
         living.append(weakref.ref(buffer := allocate(size_bytes)))
-        counts.append(sum(each() is not None for each in living))
+        counts.append(sum(reference() is not None for reference in living))
         return buffer
 
     def read(*stops):
@@ -458,10 +488,10 @@ def test_the_most_urgent_static_piece_goes_first_and_serves_every_job_that_reads
     driven.rank.statics.keep({"mesh": VALUES})
     for steps, values in ({-4, -5}, VALUES[:2]), ({-1, -2, -3}, VALUES):
         sent = driven.flush()
-        assert {each.message.key.step for each in sent} == steps
-        assert {bytes(each.payload) for each in sent} == {values.tobytes()}
-        assert len({id(each.payload.obj) for each in sent}) == 1
-        driven.hear("old", m.Got([each.message.key for each in sent]))
+        assert {action.message.key.step for action in sent} == steps
+        assert {bytes(action.payload) for action in sent} == {values.tobytes()}
+        assert len({id(action.payload.obj) for action in sent}) == 1
+        driven.hear("old", m.Got([action.message.key for action in sent]))
 
 
 def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(monkeypatch):
@@ -471,7 +501,7 @@ def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(
     assert counts == [1, 2, 3, 4]
     read(LONG)
     assert counts[4:] == [5] * 4
-    assert sum(each() is not None for each in living) == 4
+    assert sum(reference() is not None for reference in living) == 4
 
 
 def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_last(monkeypatch):
@@ -539,11 +569,11 @@ def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_expired_one(
         driven.put()
     driven.flush()
     driven.rank.close()
-    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(2)]]
+    assert [message.keys for message in driven.sent(m.Replicate)] == [[piece(2)]]
     driven.hear("old", admitted(1, 2, reached=3), m.Replicated([piece(2)]))
-    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(1)]]
+    assert [message.keys for message in driven.sent(m.Replicate)] == [[piece(1)]]
     driven.hear("old", m.Replicated([piece(1)]))
-    assert [each.key.kind for each in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
+    assert [copy.key.kind for copy in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
 
 
 def test_a_step_that_was_sent_before_its_verdict_does_not_hold_up_the_handover(monkeypatch):
@@ -553,9 +583,9 @@ def test_a_step_that_was_sent_before_its_verdict_does_not_hold_up_the_handover(m
     for _ in range(2):
         driven.put()
     driven.rank.prepare_for_pause()
-    assert [each.key for each in driven.sent(m.Copy)] == [piece(0), piece(1)]
+    assert [copy.key for copy in driven.sent(m.Copy)] == [piece(0), piece(1)]
     driven.rank.close()
-    assert [each.keys for each in driven.sent(m.Replicate)] == [[piece(0)]]
+    assert [message.keys for message in driven.sent(m.Replicate)] == [[piece(0)]]
 
 
 @pytest.mark.parametrize(
@@ -577,6 +607,25 @@ def test_how_long_close_waits_for_a_pending_step(driven, cluster, ticks):
             driven.rank.lose(link, Ending.REFUSED)
     assert waited == pytest.approx(ticks, abs=1)
     assert not driven.rank.is_closed(firm=True)
+
+
+def test_the_wait_for_an_analysis_lasts_from_an_offer_of_the_step_until_its_vote():
+    driven = Driven(offers=[])
+    driven.hear("old", admitted(0, offers=[0]))
+    assert not driven.rank.is_ready
+    driven.flush()
+    assert driven.rank.is_ready
+
+
+def test_a_step_that_only_a_lost_cluster_has_admitted_does_not_end_the_wait_for_an_analysis(driven):
+    rank = driven.rank
+    driven.hear("old", admitted(0))
+    assert rank.is_ready
+    for holder in ("old", "standby"):
+        rank.lose(driven.links[holder], Ending.REFUSED)
+    assert not (rank.is_ready or rank.admitted)
+    driven.flush()  # The next dials are answered.
+    assert rank.is_ready
 
 
 @pytest.mark.parametrize(

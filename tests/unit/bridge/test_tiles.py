@@ -58,9 +58,9 @@ def test_each_pipeline_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_
 
 def assert_each_gets_its_own_once(clauses):
     divided = tiles.divide(clauses, BLOCKS)
-    for each in clauses:
-        wanted = set(elements(each.reads))
-        given = [elements(tile.reads) for tile in divided if each.pipeline in tile.readers]
+    for reader in clauses:
+        wanted = set(elements(reader.reads))
+        given = [elements(tile.reads) for tile in divided if reader.pipeline in tile.readers]
         together = [element for tile in given for element in tile]
         assert len(together) == len(set(together))
         assert wanted <= set(together)
@@ -69,7 +69,7 @@ def assert_each_gets_its_own_once(clauses):
 
 @given(contracts())
 def test_tiles_hold_only_what_their_readers_read_and_the_most_urgent_go_first(clauses):
-    divided, by_pipeline = tiles.divide(clauses, BLOCKS), {each.pipeline: each for each in clauses}
+    divided, by_pipeline = tiles.divide(clauses, BLOCKS), {reader.pipeline: reader for reader in clauses}
     for tile in divided:
         wanted = elements([read for pipeline in tile.readers for read in by_pipeline[pipeline].reads])
         assert set(elements(tile.reads)) <= set(wanted)
@@ -80,13 +80,13 @@ def test_tiles_hold_only_what_their_readers_read_and_the_most_urgent_go_first(cl
 
 @given(contracts())
 def test_only_a_pipeline_that_reads_a_small_share_costs_second_copies(clauses):
-    sizes = [len(elements(each.reads)) for each in clauses]
+    sizes = [len(elements(reader.reads)) for reader in clauses]
     second_copies = sum(
         size
-        for each, size in zip(clauses, sizes, strict=True)
-        if size <= tiles.own_copy_share(each.depth) * max(sizes)
+        for reader, size in zip(clauses, sizes, strict=True)
+        if size <= tiles.own_copy_share(reader.depth) * max(sizes)
     )
-    distinct = {element for each in clauses for element in elements(each.reads)}
+    distinct = {element for reader in clauses for element in elements(reader.reads)}
     sent = sum(len(elements(tile.reads)) for tile in tiles.divide(clauses, BLOCKS))
     assert len(distinct) <= sent <= len(distinct) + second_copies
 

@@ -54,7 +54,7 @@ def test_the_restart_tells_what_a_copy_without_the_last_run_was_for(segments, fi
 )
 def test_the_rows_of_the_runs_that_fill_the_gap_stay_and_a_trials_do_not(lacking, first_step, shown):
     """The recording's states were put back from a backup, which lacks the later runs."""
-    runs = [RecordedRun("a", 0, ""), *(RecordedRun(*each) for each in lacking)]
+    runs = [RecordedRun("a", 0, ""), *(RecordedRun(*run) for run in lacking)]
     history = [Segment("a", 0, 20), Segment("c", first_step, first_step, "a")]
     noted = manifest.with_segments(runs, history)
     assert list(manifest.surviving(noted)) == list(shown)

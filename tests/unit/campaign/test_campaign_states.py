@@ -101,12 +101,12 @@ ANALYSES = [
 
 
 def digests(analyses, split):
-    return [(each.scans, each.shapes) for each in (signature(analysis, split) for analysis in analyses)]
+    return [(signed.scans, signed.shapes) for signed in (signature(analysis, split) for analysis in analyses)]
 
 
 def test_each_definition_has_its_own_digest_in_any_process_and_decomposition():
     own = digests(ANALYSES, (2, 2))
-    assert [n for n, each in enumerate(own) if own.count(each) > 1] == []
+    assert [n for n, item in enumerate(own) if own.count(item) > 1] == []
     program = f"from {__name__} import *; print(digests(ANALYSES, (3, 1)))"
     assert subprocess.check_output([sys.executable, "-c", program], cwd=ROOT, text=True).strip() == str(own)
 
@@ -166,7 +166,7 @@ def test_format_1_claims_no_early_steps_for_analyses_that_began_at_unknown_diffe
         for place, state in enumerate(states):
             state["line"] = lines(place)
         (path / files.MANIFEST).write_text(json.dumps(manifest))
-        return [each.since for each in files.read_history(path).snapshots]
+        return [state.since for state in files.read_history(path).snapshots]
 
     assert since_with_lines(lambda place: 1000 + place) == [0] * len(states)
     assert since_with_lines(lambda place: place << 30) == [state["base"] for state in states]
@@ -192,7 +192,7 @@ def test_saved_states_are_thinned_evenly_and_the_latest_two_stay(room_bytes, mos
     kept = []
     for step in range(10, 4001, 10):
         kept = retention.to_keep(History([Segment("a", 0, step)], [*kept, saved("a", step)]), {1}, room_bytes)
-    steps = [each.step for each in kept]
+    steps = [state.step for state in kept]
     assert (len(steps), steps[-2:]) == (most, [3990, 4000])
     assert most == 2 or max(np.diff([0, *steps])) <= 2.5 * 4000 / most
 
@@ -226,7 +226,7 @@ def test_a_state_that_serves_another_analysis_checkpoint_stays_once_its_line_has
     skipping = replace(saved("a", 12, line=2, is_checkpoint=False), state_version=7)
     kept = retention.to_keep(History([Segment("a", 0, 12)], [skipping, saved("a", 10)]), {1, 2}, None)
     kept = retention.to_keep(History([Segment("a", 0, 30)], [*kept, saved("a", 30, line=2)]), {1, 2}, None)
-    assert {each.line for each in kept if each.is_exact_for(10)} == {1, 2}
+    assert {state.line for state in kept if state.is_exact_for(10)} == {1, 2}
 
 
 def test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows():
@@ -253,7 +253,7 @@ def test_the_checkpoints_stay_even_where_one_analysis_has_none():
         other = [] if 100 < step < 700 else [replace(saved("a", step, line=2), analysis="y", pipeline=1)]
         states = [*kept, saved("a", step), *other]
         kept = retention.to_keep(History([Segment("a", 0, step)], states), {1, 2}, 20_000)
-    assert max(np.diff([0, *(each.step for each in kept if each.line == 1)])) <= 2.5 * 1000 / 10
+    assert max(np.diff([0, *(state.step for state in kept if state.line == 1)])) <= 2.5 * 1000 / 10
 
 
 def timed_states(run, steps, shift=0):
@@ -261,23 +261,25 @@ def timed_states(run, steps, shift=0):
 
 
 @pytest.mark.parametrize(
-    ("first_step", "first_time", "is_spared"),
+    ("first_step", "first_time", "is_leftoverd"),
     [(20, 30, True), (29, 30, True), (300, 30, True), (20, 20, False)],
 )
 @pytest.mark.parametrize("is_followed", [False, True])
-def test_a_wrong_first_step_does_not_thin_out_the_true_state(first_step, first_time, is_spared, is_followed):
+def test_a_wrong_first_step_does_not_thin_out_the_true_state(
+    first_step, first_time, is_leftoverd, is_followed
+):
     kept = timed_states("a", (20, 30))
     true, segments = kept[-1], [Segment("a", 0, 30), Segment("b", first_step, first_step, "a")]
     kept = retention.to_keep(History(segments, kept), {1}, 1)
     assert true in kept
     shift, steps = first_time - first_step, [first_step + 5, first_step + 10, first_step + 15]
     clock = snapshots.Clock(
-        (), tuple(snapshots.Moment(each, each + shift) for each in (first_step, steps[-1]))
+        (), tuple(snapshots.Moment(step, step + shift) for step in (first_step, steps[-1]))
     )
     segments[-1] = replace(segments[-1], clock=clock)
     segments += [Segment("c", steps[-1], steps[-1], "b", snapshots.Clock((), clock.times[1:]))] * is_followed
     kept = retention.to_keep(History(segments, kept + timed_states("b", steps, shift)), {1}, 1)
-    assert [each for each in kept if each.run == "a"] == [true] * is_spared
+    assert [state for state in kept if state.run == "a"] == [true] * is_leftoverd
 
 
 def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one_more_run():
@@ -287,7 +289,7 @@ def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one
     ]
     first = [saved("a", step) for step in (10, 20, 30, 40)]
     later = [saved("b", 30), saved("b", 40), saved("c", 50)]
-    states = sorted(first + later + ends, key=lambda each: (each.run, each.step))
+    states = sorted(first + later + ends, key=lambda state: (state.run, state.step))
     roomy = retention.to_keep(History(segments, states), {1}, None)
     assert set(states) - set(roomy) == {ends[0], ends[2]}
     assert set(roomy) - set(retention.to_keep(History(segments, states), {1}, 7000)) == set(first[2:])
@@ -312,5 +314,5 @@ def test_the_last_states_of_edited_analyses_take_no_room_from_the_others(room_by
         edited = replace(saved("a", step, line=2 + (step - 10) // 30), analysis="y", pipeline=1)
         history = History([Segment("a", 0, step)], [*kept, saved("a", step), edited])
         kept = retention.to_keep(history, {1, edited.line}, room_bytes)
-    assert sum(each.line == 1 for each in kept) >= least
-    assert {each.step for each in kept if each.line == 2} >= {20, 30}
+    assert sum(state.line == 1 for state in kept) >= least
+    assert {state.step for state in kept if state.line == 2} >= {20, 30}

@@ -28,13 +28,12 @@ def total(x):
     return scan(lambda old, new: (old + new,) * 2, 0.0, x)
 
 
-def run(monkeypatch, analysis, splits, steps, seed=None):
+def run(monkeypatch, analysis, splits, steps, seed=None, is_dict=False):
     """The results of a recipe's job, its map, and its last state in the stored form, by partition."""
     arrays = {"a": DATA, "b": DATA[::-1], "flat": DATA.reshape(STEPS, -1)}
     sim = harness.Simulation(arrays, {"a": splits, "b": splits, "flat": splits[:1]}, times=TIMES)
-    (spec,) = compile_job(
-        "", {"x": analysis({name: sim[name] for name in arrays})}, None, is_recipe=True
-    ).analyses
+    analyses = {"x": analysis({name: sim[name] for name in arrays})}
+    (spec,) = compile_job("", analyses, None, is_recipe=not is_dict, is_dict=is_dict).analyses
     finish = harness._Run.finish
 
     def from_seed(played):
@@ -52,14 +51,14 @@ def run(monkeypatch, analysis, splits, steps, seed=None):
     return results, spec.states, stored
 
 
-def resumed(monkeypatch, old_map, stored, analysis, is_unchanged):
+def resumed(monkeypatch, old_map, stored, analysis, is_unchanged, is_dict=False):
     def seed(spec):
         rechunk = Rechunk(old_map, spec.states, spec.state_bytes, True, is_unchanged)
         for partition, numbers in rechunk.needs.items():
             rechunk.take(partition, {n: value for n, value in stored[partition].items() if n in numbers})
         return rechunk.states()
 
-    return run(monkeypatch, analysis, (3, 2), range(RESTART, STEPS), seed)[0]
+    return run(monkeypatch, analysis, (3, 2), range(RESTART, STEPS), seed, is_dict)[0]
 
 
 def restarted(monkeypatch, before, after, splits=(2,)):
@@ -71,8 +70,10 @@ def restarted(monkeypatch, before, after, splits=(2,)):
 
 def assert_as_if_never_stopped(monkeypatch, results, analysis, warm_up=0):
     expected = run(monkeypatch, analysis, (2,), range(STEPS))[0][RESTART + warm_up :]
-    assert [each.reason for each in results] == [""] * len(results)
-    assert [each.status for each in results] == ["warmup"] * warm_up + [each.status for each in expected]
+    assert [result.reason for result in results] == [""] * len(results)
+    assert [result.status for result in results] == ["warmup"] * warm_up + [
+        result.status for result in expected
+    ]
     for found, true in zip(results[warm_up:], expected, strict=True):
         if true.status == "ok":
             np.testing.assert_allclose(found.value, true.value, atol=1e-9)
@@ -101,7 +102,7 @@ def with_its_sum(window):
 
 def peak_of_object(x):
     found = x.map(dask.delayed(lambda step: {"peak": step.max()}))
-    return found.lag(1).apply(lambda each: each["peak"], shape=(), dtype=float)
+    return found.lag(1).apply(lambda value: value["peak"], shape=(), dtype=float)
 
 
 @pytest.mark.parametrize("small_bytes", [0, 1 << 20])
@@ -176,7 +177,7 @@ EDITS = {
 def test_a_scan_misses_no_step_at_an_edit(monkeypatch, name):
     before, after, warm_up = EDITS[name]
     results = restarted(monkeypatch, before, after)
-    warm_up = min(warm_up, [each.status for each in results].index("ok"))
+    warm_up = min(warm_up, [result.status for result in results].index("ok"))
     assert_as_if_never_stopped(monkeypatch, results, after, warm_up)
 
 
@@ -184,7 +185,7 @@ def test_a_scan_misses_no_step_at_an_edit(monkeypatch, name):
 def test_a_scan_whose_new_lags_have_no_past_says_that_it_misses_steps(monkeypatch, after):
     first, *later = restarted(monkeypatch, lambda x: total(change(x["a"])), lambda x: total(after(x)))
     assert (first.status, first.reason) == ("warmup", WITHOUT_LAGS)
-    assert not any(each.reason for each in later)
+    assert not any(result.reason for result in later)
 
 
 HOPPING = {
@@ -288,3 +289,22 @@ def test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order(monkeypa
         return total(-other + one)
 
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after)
+
+
+@pytest.mark.parametrize("then", [abs, total])
+@pytest.mark.parametrize("hop", [1, 3])
+@pytest.mark.parametrize("axes", [(1,), (1, 2), (1, 2, 3)])
+@pytest.mark.parametrize("reduction", [np.mean, np.max])
+def test_a_dicts_window_of_products_goes_on_without_growing(monkeypatch, reduction, axes, hop, then):
+    """A recipe's holds whole float64 fields, as in the states that earlier releases saved."""
+
+    def analysis(x):
+        squares = [np.square(x[name].astype("f4")).window(4, hop) for name in "ab"]
+        return then(reduction(squares[0], axes) - 2 * reduction(squares[1], axes))
+
+    _, states, stored = run(monkeypatch, analysis, (2,), range(RESTART), is_dict=True)
+    results = resumed(monkeypatch, states, stored, analysis, is_unchanged=True, is_dict=True)
+    assert_as_if_never_stopped(monkeypatch, results, analysis)
+    held_bytes = sum(stored[slot.partition][slot.number]["values"].nbytes for slot in states.history)
+    step_bytes = {1: DATA[0].size * 4, 2: DATA.shape[2] * 8, 3: 8}[len(axes)]
+    assert held_bytes <= 2 * 4 * (step_bytes + 1)

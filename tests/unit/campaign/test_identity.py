@@ -430,14 +430,14 @@ def with_an_import(x):
 
 
 def test_digests_are_the_same_under_every_version_of_python_and_numpy():
-    found = [digests.Digests({}).of(each)[:8] for each in (np.abs, Settings(), with_an_import)]
+    found = [digests.Digests({}).of(value)[:8] for value in (np.abs, Settings(), with_an_import)]
     assert found == ["4a2088c1", "d667cf4c", "7873d060"]
 
 
 def test_a_tree_counts_by_its_points():
     spatial = pytest.importorskip("scipy.spatial")
     trees = [spatial.KDTree(np.linspace(0, end, 200)[:, None]) for end in (1, 1, 2)]
-    first, same, other = (digests.Digests({}).of(each) for each in trees)
+    first, same, other = (digests.Digests({}).of(tree) for tree in trees)
     assert first == same != other
 
 
@@ -469,7 +469,8 @@ def two_scans(gains, factor, arrays):
 )
 def test_scans_of_one_version_never_exchange_their_states(gains, factor, goes_on):
     old, new = (
-        analysis_of(recipes.pack(partial(two_scans, *each))) for each in [((1, 2), 1), (gains, factor)]
+        analysis_of(recipes.pack(partial(two_scans, *arguments)))
+        for arguments in [((1, 2), 1), (gains, factor)]
     )
     past = restart(old, new)
     assert (past.origin is not None, "changed places" in past.note) == (goes_on, not goes_on)
@@ -481,7 +482,7 @@ def test_scans_that_a_version_hides_never_exchange_their_states(gains, goes_on):
         means = {gain: tailrace.time_average(gain * arrays["phi"]) for gain in gains}
         return {"x": summed(means[max(gains)] - means[min(gains)], version=1)}
 
-    old, new = (analysis_of(recipes.pack(partial(recipe, each))) for each in [(1, 2), gains])
+    old, new = (analysis_of(recipes.pack(partial(recipe, argument))) for argument in [(1, 2), gains])
     past = restart(old, new)
     assert (past.origin is not None, "changed places" in past.note) == (goes_on, not goes_on)
 
@@ -500,7 +501,9 @@ def test_two_scans_that_are_alike_never_take_up_each_others_parts():
 
 @pytest.mark.parametrize(("gains", "goes_on"), [((20, 10), False), ((10, 20), True)])
 def test_scans_of_one_version_never_exchange_their_states_if_all_else_changes_too(gains, goes_on):
-    old, new = (analysis_of(recipes.pack(partial(two_scans, *each))) for each in [((1, 2), 1), (gains, 3)])
+    old, new = (
+        analysis_of(recipes.pack(partial(two_scans, *arguments))) for arguments in [((1, 2), 1), (gains, 3)]
+    )
     assert bool(restart(old, new).origin) == goes_on
 
 
@@ -514,8 +517,8 @@ def test_scans_of_one_version_that_can_be_told_apart_may_be_used_in_another_orde
         return {"x": -b + a if is_turned else a - b}
 
     old, new = (
-        analysis_of(recipes.pack(partial(recipe, *each)))
-        for each in [((1, 2), 1, False), (gains, factor, True)]
+        analysis_of(recipes.pack(partial(recipe, *arguments)))
+        for arguments in [((1, 2), 1, False), (gains, factor, True)]
     )
     assert restart(old, new).origin
 

@@ -1,5 +1,7 @@
 """Which run a restart goes on from, and which superseded states stay in memory."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -28,7 +30,10 @@ def timed(run, first_step, times, checkpoints=(), follows=""):
     clock = Clock()
     for step, time in enumerate(times, first_step):
         clock = clock.merge(
-            Clock(tuple(each for each in checkpoints if each <= step + 1), (Moment(step, time),))
+            Clock(
+                tuple(checkpoint for checkpoint in checkpoints if checkpoint <= step + 1),
+                (Moment(step, time),),
+            )
         )
     return Segment(run, first_step, first_step + len(times), follows, clock)
 
@@ -67,7 +72,7 @@ PASSED_AND_UNDONE = History([*PASSED.segments, Segment("d", 21, 25, "a")], PASSE
 def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, stops, origin):
     history = restarted(history, first_step)
     assert {run: stop for run, stop in snapshots.surviving(history.segments).items() if run != "c"} == stops
-    assert next((each.step for each in reversed(snapshots.usable(history, "x"))), None) == origin
+    assert next((state.step for state in reversed(snapshots.usable(history, "x"))), None) == origin
 
 
 def named(name, *arguments, **options):
@@ -186,6 +191,38 @@ def test_the_restarts_time_tells_one_repeated_longer_step_from_a_mistake(own_tim
     assert parent(runs, 10, next_time) == follows
 
 
+def parent_beside_states_of_a(runs, step, time):
+    history = restarted(History(runs, [checkpoint("a", saved) for saved in range(10, 200, 10)]), step)
+    return lineage.decided(history, Moment(step, time)).segments[-1].parent
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_rollback_that_repeats_uneven_times_is_followed_however_the_abandoned_mean_pace_fits(seed):
+    random = Random(seed)
+    times = [step + 0.3 * (random.randrange(2) if seed else step % 2) for step in range(200)]
+    runs = [timed("a", 0, times, range(10, 200, 10)), timed("b", 10, times[10:65], range(20, 65, 10), "a")]
+    assert {parent_beside_states_of_a(runs, step, times[step]) for step in range(20, 66, 5)} == {"b"}
+
+
+@pytest.mark.parametrize("checkpoints", [(), (15, 18, 19)])
+def test_an_uneven_rollback_is_followed_though_its_time_at_the_checkpoint_is_forgotten(checkpoints):
+    times = [*range(16), 17, 19, 21]
+    runs = [timed("a", 0, times[:15]), timed("b", 5, times[5:], checkpoints, "a")]
+    assert parent(runs, 15, 15) == "b"
+
+
+def test_a_name_leads_back_to_an_abandoned_run_where_uneven_times_cannot():
+    times = [*range(15), 15.5]
+    runs = [named("A", "a", 0, times[:15], (15,)), named("B", "b", 5, times[5:15], (15,), "a")]
+    assert parent(runs, 15, times[15]) == "b"
+    assert parent(runs, 15, times[15], simulation="A") == "a"
+
+
+def test_a_mistaken_first_step_still_shows_where_the_true_runs_checkpoint_is_forgotten():
+    runs = [timed("a", 0, range(200), range(10, 200, 10)), timed("b", 10, range(11, 36), (20, 30), "a")]
+    assert parent_beside_states_of_a(runs, 30, 30) == "a"
+
+
 def test_a_clock_that_stands_still_shows_no_mistake():
     runs = [timed("a", 0, [0] * 12, checkpoints=(5, 10)), timed("b", 5, [0] * 3, follows="a")]
     assert parent(runs, 10, 0) == "b"
@@ -211,6 +248,15 @@ def test_a_run_that_counted_from_0_drops_no_true_state_from_memory():
     states = [checkpoint("a", 10), checkpoint("b", 10)]
     history = History([Segment("a", 0, 12), Segment("b", 0, 12)], states)
     assert set(side_states.worth_keeping(history, "x", 2)) == set(states)
+
+
+@pytest.mark.parametrize("mistakes", ["e", "efgh"])
+def test_nor_does_a_second_run_that_counted_from_0(mistakes):
+    runs = [Segment("a", 0, 44), Segment("b", 0, 25), Segment("d", 30, 65, "a")]
+    runs += [Segment(run, 0, 25) for run in mistakes]
+    true = [checkpoint("d", 50), checkpoint("d", 60), replace(checkpoint("d", 65), is_checkpoint=False)]
+    states = [*true, *(checkpoint(run, step) for run in f"b{mistakes}" for step in (10, 20))]
+    assert set(side_states.worth_keeping(History(runs, states), "x", 2)) >= set(true)
 
 
 def test_a_run_that_has_no_job_yet_drops_no_state_from_memory():

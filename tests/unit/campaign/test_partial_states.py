@@ -31,8 +31,8 @@ def assert_goes_on(chain, analysis, split, steps=3, as_on=None):
     results = chain.run(analysis, split, steps)
     assert "afresh" not in chain.remark and "cannot be read" not in chain.remark
     expected = never_stopped(analysis, as_on or split, chain.step)[-len(results) :]
-    assert [(each.status, each.reason) for each in results] == [("ok", "")] * len(results)
-    np.testing.assert_allclose([each.value for each in results], [each.value for each in expected])
+    assert [(result.status, result.reason) for result in results] == [("ok", "")] * len(results)
+    np.testing.assert_allclose([result.value for result in results], [result.value for result in expected])
 
 
 def assert_warms_up_and_misses_no_step(chain, analysis, split, warm_up):

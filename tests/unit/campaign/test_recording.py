@@ -60,9 +60,9 @@ class Job:
 
     def results(self, analysis, start):
         items = [
-            each if isinstance(each, Exception) else replace(each, run=self.run)
-            for each in self.analyses[analysis]
-            if getattr(each, "step", start) >= start
+            item if isinstance(item, Exception) else replace(item, run=self.run)
+            for item in self.analyses[analysis]
+            if getattr(item, "step", start) >= start
         ]
         return Stream(items, self.batch)
 
@@ -90,7 +90,7 @@ def write_sample(directory):
 
 
 def write_sample_2(directory):
-    first = [replace(each, since=0) for each in ok([np.full((40, 40), 1.0), np.full((40, 40), 2.0)])]
+    first = [replace(result, since=0) for result in ok([np.full((40, 40), 1.0), np.full((40, 40), 2.0)])]
     labels = {"": Labels(("r/a", "z"), {"r/a": tuple(range(40))})}
     results = [first[0], Result(1, None, "skipped", reason="overload"), replace(first[1], step=2)]
     members = ok([{"top": 3.0, "ends": (1.0, 2.0)}])
@@ -191,7 +191,11 @@ def test_a_recorder_that_dies_at_any_write_leaves_a_readable_store_and_no_gap(tm
     with monkeypatch.context() as patch, pytest.raises(Killed):
         patch.setattr(storage.WriterLock, "replace_file", die)
         record(tmp_path, job)
-    assert [list(each.step) for each in tailrace.open_results(tmp_path).values()] in ([], [[]], [[0, 1]])
+    assert [list(dataset.step) for dataset in tailrace.open_results(tmp_path).values()] in (
+        [],
+        [[]],
+        [[0, 1]],
+    )
     record(tmp_path, job)
     data = tailrace.open_results(tmp_path)["x"]
     assert list(data.step) == [0, 1, 2, 3]
@@ -217,9 +221,9 @@ def test_any_name_and_any_value_is_recorded(tmp_path):
         "f": np.float16(2),
     }
     record(tmp_path / "kept", Job("a", {"../é %2F": ok([value])}))
-    assert [each.name for each in tmp_path.iterdir()] == ["kept"]
+    assert [path.name for path in tmp_path.iterdir()] == ["kept"]
     data = tailrace.open_results(tmp_path / "kept")["../é %2F"].sel(step=0)
-    assert {name: each.values.tolist() for name, each in data.items()} == {
+    assert {name: variable.values.tolist() for name, variable in data.items()} == {
         "value.../a": 1j,
         "value.row": 255,
         "value.zarr.json": "=text",
@@ -414,12 +418,12 @@ class Unprintable:
         ({"row": 11.0, "value": {"row": 22.0}}, {"value.row": 11, "value.row#2": 22}),
         (Unprintable(), {}),
     ],
-    ids=lambda each: type(each).__name__,
+    ids=lambda value: type(value).__name__,
 )
 def test_an_odd_value_is_read_back_as_it_was_and_costs_no_other(tmp_path, value, expected):
     record(tmp_path, Job("a", {"x": ok([value, {"plain": 1.0}])}))
     data = tailrace.open_results(tmp_path)["x"]
-    found = {name: each.values[:1].tolist()[0] for name, each in data.items() if name != "plain"}
+    found = {name: variable.values[:1].tolist()[0] for name, variable in data.items() if name != "plain"}
     np.testing.assert_equal(found, expected)
     assert (data.plain[1], "no text" in data.reason.values[0]) == (1, not expected)
 
@@ -475,7 +479,7 @@ def test_large_recorded_masks_are_read_where_they_are_indexed(tmp_path, monkeypa
 
 def test_a_table_keeps_keys_apart_that_are_the_same_as_text():
     data = to_xarray(ok([{1: 11.0, "1": 22.0, "time": 3.0, "value": {"time": 4.0}}]))
-    assert sorted(each.item() for each in data.values()) == [3, 4, 11, 22]
+    assert sorted(variable.item() for variable in data.values()) == [3, 4, 11, 22]
 
 
 def test_units_with_since_open_in_plain_xarray_and_come_back(tmp_path):

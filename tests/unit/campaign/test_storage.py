@@ -17,6 +17,7 @@ import pytest
 from tailrace import storage
 from tailrace.campaign import files
 from tailrace.errors import CaptureLost, ClusterError
+from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state.snapshots import History
 from tailrace.recording.captures import CaptureSaver
 
@@ -138,7 +139,7 @@ def test_a_state_is_copied_to_the_disk_and_not_only_to_its_cache(tmp_path, monke
         os, "fsync", lambda descriptor: synced.add(os.readlink(f"/proc/self/fd/{descriptor}"))
     )
     files.copy_state(source, copy := tmp_path / "copy")
-    assert synced == {str(copy), *(str(copy / each.name) for each in source.iterdir())}
+    assert synced == {str(copy), *(str(copy / path.name) for path in source.iterdir())}
 
 
 def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypatch):
@@ -170,7 +171,7 @@ def test_a_capture_is_not_given_up_because_the_cluster_is_away(tmp_path, error, 
 
     held = {"event": [SimpleNamespace(step=3, nbytes=8, save=save)]}
     job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
-    job.directory = SimpleNamespace(placement=SimpleNamespace(jobs=[job] * is_listed))
+    job.directory = SimpleNamespace(placement=Placement(jobs=[job] * is_listed))
     saver = CaptureSaver(tmp_path, 8)
     with suppress(ClusterError):
         saver.follow(job)

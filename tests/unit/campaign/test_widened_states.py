@@ -31,7 +31,7 @@ PEAK = (X / 3).max(3)
         (np.interp(PEAK, [-5, 5], [0, 1]), "f8"),
         (X.astype("i4").max(3) / 2, "f8"),
     ],
-    ids=lambda each: each if isinstance(each, str) else "",
+    ids=lambda value: value if isinstance(value, str) else "",
 )
 def test_a_pod_gets_the_type_that_its_saved_basis_was_made_from(y, former):
     assert y.dtype == former

@@ -12,7 +12,6 @@ from hypothesis import strategies as st
 import tailrace
 from tailrace.client.captures import files
 from tailrace.client.captures.files import FORMAT
-from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.captures import CaptureIndex, ShardPlan, count_steps
 
 SAMPLE = Path(__file__).parents[1] / "samples" / f"capture-{FORMAT}"
@@ -110,12 +109,14 @@ def test_a_capture_counts_only_the_steps_at_which_its_array_has_a_value():
 def test_evaluate_keeps_every_capture():
     phi = np.arange(100.0)
     found = captures(lambda phi: tailrace.capture(phi, when=phi % 2 == 1, before=1, after=2), phi)
-    assert [each.read().tolist() for each in found] == [phi[n - 1 : n + 3].tolist() for n in range(1, 100, 2)]
+    assert [capture.read().tolist() for capture in found] == [
+        phi[n - 1 : n + 3].tolist() for n in range(1, 100, 2)
+    ]
 
 
 @given(st.lists(st.booleans(), max_size=40), st.integers(0, 3), st.integers(0, 6), st.integers(1, 3))
 def test_only_whole_captures_are_dropped_and_the_quota_holds(conditions, before, after, room):
-    shards, index = ShardPlan(before, after, (), "int8", Labels(()), (), {0: 1}), CaptureIndex()
+    shards, index = ShardPlan(before, after, (), {}, (), {0: 1}), CaptureIndex()
     for step, is_true in enumerate(conditions):
         earlier, index = index, index.advanced(step, is_true, shards).within(room * shards.length, 2)
         assert count_steps(index.events) <= room * shards.length
@@ -124,7 +125,7 @@ def test_only_whole_captures_are_dropped_and_the_quota_holds(conditions, before,
 
 
 def test_captures_that_overlap_share_their_part_of_the_quota():
-    shards, capture_index = ShardPlan(1, 1, (), "int8", Labels(()), (), {0: 1}), CaptureIndex()
+    shards, capture_index = ShardPlan(1, 1, (), {}, (), {0: 1}), CaptureIndex()
     for step in range(10):
         capture_index = capture_index.advanced(step, step in (1, 3, 8), shards)
         capture_index = capture_index.within(6) if capture_index.event_at(step) else capture_index

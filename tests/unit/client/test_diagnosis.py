@@ -1,14 +1,21 @@
 """Which job and worker are blamed for an overload, and whether the advice would help."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from tailrace.client.status.diagnosis import Measurements
+from tailrace.client.status.survey import Survey
+from tailrace.errors import ClusterError
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
+from tailrace.protocol.control.status import RunStatus, Silence, Status, WorkerStatus
 from tailrace.protocol.wire.executor_stats import ExecutorStats, pack
 from tailrace.protocol.wire.messages.reading import WorkerStats
+from tests.unit.scheduler.test_budget import MB, placed
 
 WORKERS, REACHED = 24, 100
 QUICK = ExecutorStats(step_s=0.1, cpu_s=0.1, step_bytes=10, ranks=4)
@@ -18,7 +25,7 @@ FULL_LINK = {"receiving_share": 1.0, "received_bytes_per_s": 1e6, "link_bytes_pe
 ALL, ONE, COORDINATOR = range(WORKERS), [7], [0]
 
 
-def diagnose(where=(), executor=None, link=None, behind=5, period_s=1.0, stride=1):
+def diagnose(where=(), executor=None, link=None, behind=5, period_s=1.0, stride=1, relieved=()):
     """Two jobs are equally far behind. The workers in `where` have other figures, for the second job."""
     pipelines = [Pipeline(number, "a", Steps(stride=stride), 0, coordinators=[0, 1]) for number in (1, 2)]
     jobs = [
@@ -27,6 +34,7 @@ def diagnose(where=(), executor=None, link=None, behind=5, period_s=1.0, stride=
     ]
     members = [Member(str(number), "tcp://host:1", f"cn{number}", 0, 0) for number in ALL]
     placement = Placement(members=members, primaries=[*ALL] * 4, run="run", jobs=jobs)
+    placement = replace(placement, speeds=[0.25 if worker in relieved else 1.0 for worker in ALL])
     cursor = Cursor(0, Watermark(REACHED - behind * stride))
     run_state = RunState(Schedule(reached=REACHED), cursors={1: cursor, 2: cursor})
     executors = {1: QUICK._replace(cpu_s=0.2, step_bytes=20), 2: QUICK}
@@ -62,6 +70,18 @@ def test_a_worker_is_named_after_its_first_slow_step_if_the_analysis_is_behind()
     assert diagnose(ONE, {"last_step_s": 4.5}, behind=2, period_s=5.0) is None
 
 
+def test_a_relieved_worker_is_blamed_only_if_most_others_are_full():
+    assert diagnose(ALL, SLOW, relieved=[3]).worker == "cn3:1"
+    assert diagnose(ONE, SLOW, relieved=[3]).worker == "cn7:1"
+
+
+def test_a_relieved_worker_is_named_even_once_nothing_is_behind():
+    workers = [WorkerStatus(name, "", "", "serving", share=share) for name, share in (("a", 1), ("b", 0.25))]
+    status = Status("healthy", 1, "", RunStatus("run", "running", 8, [], 9, 9, 0, 0.0), [], workers)
+    assert status.overload[0] == "Slow or hung: worker b"
+    assert replace(status, run=None).overload == []
+
+
 def test_the_job_that_takes_a_starved_one_s_cores_is_named_too():
     assert "the costliest there is analysis 'a' of job 'first'" in diagnose(ONE, STARVED).finding
 
@@ -78,7 +98,7 @@ def test_the_job_that_takes_a_starved_one_s_cores_is_named_too():
 def test_a_busy_link_is_named_with_its_largest_reader(where, link, advice):
     found = diagnose(where, {"step_s": 0.9}, link)
     assert found.worker == f"cn{where[0]}:1" and found.advice.startswith(advice)
-    assert "largest reader is analysis 'a' of job 'first'" in found.finding
+    assert found.job == "first" and "largest reader is analysis 'a' of job 'first'" in found.finding
 
 
 @pytest.mark.parametrize(("step_bytes", "advice"), [(2e6, "Speed it up"), (4e6, "Check that link")])
@@ -89,6 +109,23 @@ def test_of_a_full_link_and_slow_tasks_the_slower_is_named(step_bytes, advice):
 def test_a_long_backlog_is_reported_even_without_a_cause():
     found = diagnose(behind=50)
     assert "50 steps behind" in found.finding and (found.worker, found.advice) == ("", "")
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_worker_that_was_found_dead_after_the_placement_degrades_nothing(is_silent):
+    placement, _ = placed(limits=[1000 * MB] * 2, machines="bb")
+    gone = replace(placement.members[0], id="gone", machine="a")
+    silent = [Silence("worker", gone.name, 1.0)] * is_silent
+
+    async def probe(address):
+        raise ClusterError("no answer")
+
+    async def describe_once(with_run_state):
+        return SimpleNamespace(run_state=None, waiting_for="", absent=silent)
+
+    placement = replace(placement, absent=[gone], run="")
+    directory = SimpleNamespace(timeout_s=0, placement=placement, probe=probe, describe_once=describe_once)
+    assert ("are silent" in asyncio.run(Survey(directory).status()).degradation) == is_silent
 
 
 def test_an_analysis_that_keeps_up_is_not_reported():

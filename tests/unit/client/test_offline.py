@@ -94,7 +94,7 @@ def test_a_capture_has_the_steps_on_which_its_condition_is_warming_up():
         return {"event": tailrace.capture(arrays["x"], when=level > 10, before=2, after=2)}
 
     results = tailrace.evaluate(recipe, {"x": np.arange(24.0)[:, None]})["event"]
-    assert [each.value.read()[:, 0].tolist() for each in results if each.value] == [[9, 10, 11, 12, 13]]
+    assert [result.value.read()[:, 0].tolist() for result in results if result.value] == [[9, 10, 11, 12, 13]]
 
 
 def test_a_packed_variable_has_the_type_of_the_values_that_it_gives():
@@ -106,4 +106,4 @@ def test_a_packed_variable_has_the_type_of_the_values_that_it_gives():
             return np.ma.array(np.arange(6).reshape(2, 3)[key] / 4)
 
     results = tailrace.evaluate(lambda arrays: {"mean": arrays["x"].mean(axis=1)}, {"x": Packed()})
-    assert [each.value for each in results["mean"]] == [0.25, 1]
+    assert [result.value for result in results["mean"]] == [0.25, 1]

@@ -68,6 +68,16 @@ def test_files_are_read_through_their_own_libraries(tmp_path):
         assert_means(file)
 
 
+@pytest.mark.parametrize(
+    ("encoding", "cause"),
+    [({"dtype": "i2", "scale_factor": 0.1, "_FillValue": -9}, "packed"), ({"_FillValue": 1e20}, "masked")],
+)
+def test_numbers_that_h5py_does_not_decode_are_refused(encoding, cause, tmp_path):
+    model().where(lambda x: x.phi < x.phi.max()).to_netcdf(tmp_path / "run.nc", encoding={"phi": encoding})
+    with h5py.File(tmp_path / "run.nc") as file, pytest.raises(ValueError, match=cause):
+        assert_means(file)
+
+
 @pytest.mark.parametrize(("room_bytes", "reads"), [(1 << 20, 1), (2 * PHI[0].nbytes, 2)])
 def test_a_chunk_of_many_steps_is_read_once_if_there_is_room(room_bytes, reads, monkeypatch):
     class Counting(zarr.storage.WrapperStore):

@@ -94,7 +94,7 @@ def test_a_result_that_was_pickled_before_it_had_since_opens_whole():
 @pytest.mark.parametrize("large", [2**60 + 1, -(2**60) - 1, np.uint64(2**64 - 3), np.array([1, 2**60 + 1])])
 def test_large_integers_stay_exact_beside_missing_steps(large):
     values = to_xarray(with_gaps(large, large + 1))["value"]
-    assert values.values[[1, 4]].tolist() == [np.asarray(each).tolist() for each in (large, large + 1)]
+    assert values.values[[1, 4]].tolist() == [np.asarray(value).tolist() for value in (large, large + 1)]
     assert values.dropna("step").step.values.tolist() == [2, 8]
 
 

@@ -98,7 +98,9 @@ class Room:
 
     def metric(self, name):
         families = text_string_to_metric_families(generate_latest(SnapshotCollector(self.snapshot)).decode())
-        (value,) = [each.value for f in families for each in f.samples if each.name == f"tailrace_{name}"]
+        (value,) = [
+            sample.value for f in families for sample in f.samples if sample.name == f"tailrace_{name}"
+        ]
         return value
 
 
@@ -188,10 +190,12 @@ def test_a_stretch_shows_its_peak_and_every_fired_step_is_shaded(sign):
     for peak, count in [(1, 0), (11, 5), (13, 1), (12, 9)] * 50:
         room.put(Alert(count > 0, count, 100.0 + sign * peak, (peak,), excess=peak - 10))
     stretches = room.snapshot.alerts
-    assert [(each.first_step, each.worst.step, each.latest.step) for each in stretches] == [
+    assert [(stretch.first_step, stretch.worst.step, stretch.latest.step) for stretch in stretches] == [
         (first, first + 1, first + 2) for first in range(197, 0, -4)
     ]
-    assert {(each.worst.peak, each.worst.place) for each in stretches} == {(str(100 + sign * 13), "(13,)")}
+    assert {(stretch.worst.peak, stretch.worst.place) for stretch in stretches} == {
+        (str(100 + sign * 13), "(13,)")
+    }
     assert room.sheet().plots[0].fired == [(first, first + 2) for first in range(1, 200, 4)]
     assert (room.metric("alert_fired"), room.metric("alert_fired_steps_total")) == (1, 150)
 
@@ -201,7 +205,7 @@ def test_the_stretches_of_an_alert_are_bounded():
     for step in range(4 * MOST_STRETCHES):
         room.publish(step, alert(11 * (step % 2)))
     assert len(room.panel.alerts.stretches) == MOST_STRETCHES
-    assert [(each.first_step, each.open) for each in room.snapshot.alerts[:2]] == [
+    assert [(stretch.first_step, stretch.open) for stretch in room.snapshot.alerts[:2]] == [
         (step, True),
         (step - 2, False),
     ]

@@ -187,7 +187,9 @@ def test_a_place_is_global_or_says_that_it_is_not():
 
     field = np.zeros((1, 64, 2))
     field[0, 50, 1] = 2
-    places = {name: summary(each[0].value) for name, each in tailrace.evaluate(recipe, {"n": field}).items()}
+    places = {
+        name: summary(results[0].value) for name, results in tailrace.evaluate(recipe, {"n": field}).items()
+    }
     assert places["mean"].endswith("at (50, 1)")
     assert places["mapped"].endswith("at (2, 1) within the watched array")
 

@@ -12,7 +12,7 @@ from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, Subject
 
 PROGRAM = """import contextlib, glob, json, multiprocessing, os, pkgutil, sys, tempfile, threading
-import filecmp, pickle, shutil
+import ctypes, filecmp, fsspec, pickle, shutil
 from importlib import metadata
 from pathlib import Path
 import numpy as np
@@ -20,7 +20,7 @@ from tailrace.executor.reads.watcher import Watcher
 from tailrace.protocol.restarts import reads
 
 sys.path.append(os.getcwd())
-found = {}
+compiled, files, found = ctypes.CDLL("./compiled.so"), fsspec.filesystem("file"), {}
 for line in json.load(sys.stdin):
     watcher = Watcher()
     with watcher, contextlib.suppress(OSError):
@@ -28,6 +28,18 @@ for line in json.load(sys.stdin):
     seen = reads.unpack(watcher.packed(watcher.take()))
     found[line] = [" ".join(x).replace(os.getcwd(), "START") for x in seen if reads.is_compared(seen[x])]
 print(json.dumps(found))
+"""
+COMPILED = """#include <dirent.h>
+#include <fcntl.h>
+#include <ftw.h>
+#include <glob.h>
+#include <sys/stat.h>
+static int visit(const char *path, const struct stat *status, int kind) { return 0; }
+int matched(void) { glob_t found; return glob("tables/*.txt", 0, 0, &found) ? 0 : found.gl_pathc; }
+int scanned(void) { struct dirent **found; return scandir("tables", &found, 0, 0); }
+int walked(void) { return ftw("tables", visit, 4); }
+int iterated(void) { return closedir(fdopendir(open("tables", O_DIRECTORY))); }
+int size(const char *path) { struct stat status; return stat(path, &status) ? -1 : status.st_size; }
 """
 COMPARED = {
     "np.loadtxt('gain')": ["file gain"],
@@ -51,7 +63,21 @@ COMPARED = {
     ],
     "os.stat('gain').st_mode": ["presence gain"],
     "x = os.stat('gain'); assert pickle.loads(pickle.dumps(x)) == x": ["presence gain"],
-    "filecmp.cmp('gain', 'gain')": ["presence gain"],
+    "assert os.stat('gain')[5:7][1] == 1": ["presence gain", "size gain"],
+    "*_, date = os.stat('gain')": ["ctime gain", "mtime gain", "presence gain", "size gain"],
+    "filecmp.cmp('gain', 'gain')": ["mtime gain", "presence gain", "size gain"],
+    "filecmp.cmp('gain', 'gain', shallow=False)": ["file gain"],
+    "assert compiled.size(b'gain') == 1": ["mtime gain", "presence gain", "size gain"],
+    "compiled.size(b'gain'); open('gain')": ["file gain"],
+    "assert compiled.matched() == 1": ["listing tables/*.txt"],
+    "assert compiled.scanned() == 4": ["listing tables/*"],
+    "assert compiled.walked() == 0": ["listing tables/**"],
+    "assert compiled.iterated() == 0": ["listing START/./tables/*"],
+    "compiled.size(b'missing')": ["presence missing"],
+    "files.size(os.path.abspath('gain'))": [
+        *("ctime START/./gain", "mtime START/./gain", "presence START/./gain", "size START/./gain"),
+        "variable PWD",
+    ],
     "shutil.copy2('gain', 'copy')": ["file gain"],
     "Path('output').write_text('1'); os.path.getsize('output')": [],
     "os.getcwdb()": ["variable PWD"],
@@ -103,6 +129,12 @@ def test_the_analysts_reads_are_observed_and_those_of_libraries_are_not(tmp_path
     (tmp_path / "tables").mkdir()
     for name in "gain", "tables/a.txt", "tables/job.log", "beside.py":
         (tmp_path / name).write_text("1")
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", "compiled.so", "-x", "c", "-"],
+        input=COMPILED.encode(),
+        cwd=tmp_path,
+        check=True,
+    )
     # A file's date may lag the clock by a tick of the kernel, so each line begins on a new one.
     program = PROGRAM.replace("    with watcher,", "    threading.Event().wait(0.02)\n    with watcher,")
     command, environment = [sys.executable, "-c", program], os.environ | preload.environment()

@@ -12,7 +12,7 @@ import dask.array as da
 import numpy as np
 import pytest
 
-from tailrace import map_chunks, scan, without_copies
+from tailrace import map_chunks, scan, time_average, without_copies
 from tailrace.executor import outcomes, packing, pieces
 from tailrace.executor.runner import Runner
 from tailrace.protocol.control.jobs import COORDINATOR, Read, Timestamp
@@ -128,6 +128,21 @@ def test_values_are_batched_and_may_precede_their_step_come_twice_or_be_stale():
     for message in (Value(6, 1, 0), Value(7, 0, 0), Value(7, 0, 0)):
         coordinator.runner.receive(message, sender.payloads[0])
     assert coordinator.tell(Begin(0, []), Begin(1, [])) == done(0)
+
+
+def test_the_coordinator_hands_a_value_out_before_it_works_on_its_own_ranks():
+    large = Simulation({"x": np.ones((1, 1 << 19))}, (2,))
+    spec, runner = large.compile(time_average(large["x"]).sum(1)), Runner()
+    runner.receive(Load(7, 0, [0, 1, 0], STATIC_STEP), spec.program.pack())
+    parts, payload = large.piece(spec.reads[0], 0)
+    runner.receive(Arrived(0, 0, parts), memoryview(payload))
+    for message in (Begin(0, []), Timestamp(0, 0.0), Carry(0, 0, False), Carry(0, COORDINATOR, False)):
+        runner.receive(message)
+    emitted = []
+    while runner.next_step() is not None:
+        emitted += [message for message, _ in runner.work()]
+    (own_state,) = (message for message in emitted if type(message) is Carried and message.partition == 0)
+    assert emitted.index(Value(7, 0, 1)) < emitted.index(own_state)
 
 
 def test_a_worker_with_no_tasks_finishes_each_step():

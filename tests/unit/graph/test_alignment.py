@@ -54,7 +54,7 @@ NEVER_DRAWN = {
 
 def disguises(y, values):
     """The same labelled numbers in other arrangements, each of which pairing by position would get wrong."""
-    mine = xr.DataArray(values, {name: list(each) for name, each in COORDS.items()}, tuple(COORDS))
+    mine = xr.DataArray(values, {name: list(values) for name, values in COORDS.items()}, tuple(COORDS))
     return [y, y.T, y[::-1], y[:, ::-1], mine, mine.T, mine[::-1, ::-1], mine.T[::-1]]
 
 
@@ -82,11 +82,11 @@ def test_no_supported_function_depends_on_how_a_labelled_operand_is_arranged(fun
         draw.axis, draw.arrays = draw.choice([-1, -2]), {"x": X[0].values, "y": RNG.normal(size=(3, 3))}
         args, options = NEVER_DRAWN.get(function) or draw_call(draw)
         used = nested.split((args, options), Array)[1]
-        if {each.name for each in used} != {"x", "y"} or function in PAIR_NO_AXES:
+        if {operation.name for operation in used} != {"x", "y"} or function in PAIR_NO_AXES:
             continue
-        for each in used:
-            if each.change in BEFORE:
-                each.change = lambda x: x
+        for operation in used:
+            if operation.change in BEFORE:
+                operation.change = lambda x: x
         sim = Simulation(draw.arrays | {"clock": np.zeros(1)}, {"x": (2,), "y": (), "clock": ()}, static="xy")
         found = []
         for y in disguises(sim["y"].labelled(LABELS), draw.arrays["y"]):
@@ -97,7 +97,7 @@ def test_no_supported_function_depends_on_how_a_labelled_operand_is_arranged(fun
         for other in found[1:]:
             for a, b in zip(found[0], other, strict=True):
                 if set(a.dims) == set(b.dims) and sum(dim.startswith("new") for dim in a.dims) < 2:
-                    a, b = (each.sortby([*each.coords]) if each.coords else each for each in (a, b))
+                    a, b = (array.sortby([*array.coords]) if array.coords else array for array in (a, b))
                     np.testing.assert_allclose(a, b.transpose(*a.dims), err_msg=f"{args} {options}")
         calls += bool(found)
         if calls == 3:

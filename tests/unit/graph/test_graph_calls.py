@@ -30,7 +30,9 @@ pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_each_parameter_in_the_signature_is_honoured_or_refused_with_a_way_out(function):
     for name in optional_parameters(function):
         outcomes = (compare(seed, function, "static", name) for seed in range(300))
-        outcome = next((each for each in outcomes if each != "invalid" and "is empty" not in each), None)
+        outcome = next(
+            (outcome for outcome in outcomes if outcome != "invalid" and "is empty" not in outcome), None
+        )
         if outcome is None:
             assert name == "out" or f"{function.__name__}.{name}" in NEVER_VALID, f"`{name}` was never tried"
         elif outcome != "right":

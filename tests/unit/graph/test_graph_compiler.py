@@ -145,7 +145,7 @@ def test_a_long_loop_of_shifts_compiles():
     sim = Simulation({"x": DATA[:1]}, (1,))
     x, expected = sim["x"], DATA[:1]
     for _ in range(300):
-        x, expected = (np.gradient(each, axis=1) for each in (x, expected))
+        x, expected = (np.gradient(array, axis=1) for array in (x, expected))
     np.testing.assert_array_equal(sim.values(x), expected)
 
 

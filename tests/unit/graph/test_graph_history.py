@@ -237,7 +237,7 @@ def test_a_time_average_leaves_stray_times_out_and_begins_afresh_on_a_new_clock(
     times = [10, 11, 0, np.nan, 12, 0, 13, 0, 5, 10, 15, 20]
     values = np.array([2.0, 4, 99, 99, 6, 99, 8, 0, 10, 20, 30, 40])
     results = evaluate(lambda arrays: {"mean": time_average(arrays["x"])}, {"x": values}, times)["mean"]
-    found = [(each.step, each.value, each.since) for each in results if each.status == "ok"]
+    found = [(result.step, result.value, result.since) for result in results if result.status == "ok"]
     assert found == [
         (0, 2, 0),
         (1, 3, 0),
@@ -249,7 +249,7 @@ def test_a_time_average_leaves_stray_times_out_and_begins_afresh_on_a_new_clock(
         (11, 20, 7),
     ]
     assert "finite" in results[3].reason
-    assert [each.step for each in results if "starts afresh" in each.reason] == [8]
+    assert [result.step for result in results if "starts afresh" in result.reason] == [8]
 
 
 def test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one():
@@ -259,7 +259,7 @@ def test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed
 
     results = evaluate(recipe, {"x": np.arange(8.0)}, [0, 1, 2, 3, 4, 0, 1, 2])["both"]
     assert results[5].status == "failed"
-    assert [each.value.tolist() for each in results[6:]] == [[6, 16], [6.5, 23]]
+    assert [result.value.tolist() for result in results[6:]] == [[6, 16], [6.5, 23]]
     assert (results[6].since, "other scans go on" in results[6].reason) == (6, True)
 
 
@@ -295,5 +295,5 @@ def test_an_analysts_initial_function_sees_only_the_first_step_that_it_can_take(
     sim = Simulation({"x": np.arange(6.0)[:, None] * np.ones(4)})
     kept = scan(lambda state, _: (state, state), lambda a: start(only_step_1, a), sim["x"].lag(lag))
     results = sim.run(kept, seed=0)[lag:]
-    assert [each.status for each in results] == ["failed"] + ["ok"] * (5 - lag)
-    np.testing.assert_array_equal([each.value for each in results[1:]], 10)
+    assert [result.status for result in results] == ["failed"] + ["ok"] * (5 - lag)
+    np.testing.assert_array_equal([result.value for result in results[1:]], 10)

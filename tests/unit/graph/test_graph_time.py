@@ -80,7 +80,7 @@ def test_an_array_that_is_put_every_third_step_sets_the_pace():
 def test_a_later_time_slice_does_not_depend_on_the_order_of_the_operands():
     sim = Simulation({"x": DATA, "y": -DATA}, every={"y": 3})
     x, y = sim["x"][::3], sim["y"]
-    assert [[each.step for each in sim.run(both[2:])] for both in (x + y, y + x)] == [[6, 9]] * 2
+    assert [[result.step for result in sim.run(both[2:])] for both in (x + y, y + x)] == [[6, 9]] * 2
 
 
 def test_a_scan_meets_a_sparse_array_only_if_it_has_the_same_steps():

@@ -81,7 +81,9 @@ def test_ranks_cut_lists_beside_each_other_and_beside_boxes(seed):
     names = ["last axis", *list(analyses)[seed :: len(LAYOUTS)]]
     specs = job_of(ranks, {name: analyses[name] for name in names}).analyses
     for spec, results in zip(specs, ranks.results(specs, FIELDS, LAYOUTS[seed]), strict=True):
-        np.testing.assert_allclose([each.value for each in results], analyses[spec.name](FIELDS), atol=1e-14)
+        np.testing.assert_allclose(
+            [result.value for result in results], analyses[spec.name](FIELDS), atol=1e-14
+        )
 
 
 @pytest.mark.parametrize(
@@ -100,7 +102,7 @@ def test_a_list_stays_exact_through_time(f):
     expected = np.array(sim.values(whole))[..., CELLS]
     np.testing.assert_array_equal(sim.values(listed), expected)
     offline = tailrace.evaluate(lambda arrays: {"y": f(arrays["x"], np.s_[..., CELLS])}, {"x": FIELDS})["y"]
-    np.testing.assert_array_equal([each.value for each in offline if each.status == "ok"], expected)
+    np.testing.assert_array_equal([result.value for result in offline if result.status == "ok"], expected)
     assert (sim.mask(listed, "x") == np.isin(range(70), CELLS)).all()
 
 
@@ -124,7 +126,7 @@ def test_a_list_may_be_read_across_neighbouring_blocks_of_one_rank():
     run = documents.Run("", ranks.layouts, [""], [None], 1.0)
     assert not isinstance(validation.open_job(documents.pack(job), run), str)
     (results,) = ranks.results(job.analyses, FIELDS, LAYOUTS[0])
-    np.testing.assert_array_equal([each.value for each in results], FIELDS[..., CELLS])
+    np.testing.assert_array_equal([result.value for result in results], FIELDS[..., CELLS])
 
 
 def test_the_scheduler_refuses_lists_that_a_rank_could_not_take():

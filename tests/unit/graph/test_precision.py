@@ -49,8 +49,8 @@ def test_a_mean_and_an_alert_see_the_true_values(product, between):
     true = BETWEEN[between](PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float)))
     np.testing.assert_allclose(SIM.values(y.mean(SPACE)), true.mean(SPACE), rtol=1e-6)
     found = SIM.values(alert(y, above=2 * true.max()))
-    np.testing.assert_allclose([each.peak for each in found], true.max(SPACE), rtol=1e-6)
-    assert not any(each.fired for each in found)
+    np.testing.assert_allclose([value.peak for value in found], true.max(SPACE), rtol=1e-6)
+    assert not any(value.fired for value in found)
 
 
 @pytest.mark.parametrize("between", BETWEEN)
@@ -96,7 +96,7 @@ def test_what_follows_an_extreme_sees_its_true_value(f, use):
 
 def test_so_do_an_alert_a_lag_and_a_comparison():
     top, true = (PHI / N).max(SPACE), (POTENTIAL / DENSITY.astype(float)).max(SPACE)
-    assert all(each.fired for each in SIM.values(alert(top, above=1e-50)))
+    assert all(value.fired for value in SIM.values(alert(top, above=1e-50)))
     np.testing.assert_allclose(SIM.values(top.lag(2)), true[:-2], rtol=1e-6)
     np.testing.assert_allclose(SIM.values(derivative(top)), np.diff(true), rtol=1e-6)
     assert all(SIM.values((np.roll(N * N, 1, 1) / N).max(SPACE) < 6e19))
@@ -127,7 +127,7 @@ def test_a_time_average_sees_them_too(product):
 def test_a_maximum_does_not_exceed_its_cap(capped):
     top = capped(X).max(SPACE)
     assert all(SIM.values(top == 0.1)) and not any(SIM.values(top > 0.1))
-    assert not any(each.fired for each in SIM.values(alert(top, above=0.1)))
+    assert not any(value.fired for value in SIM.values(alert(top, above=0.1)))
 
 
 def test_a_pca_sees_all_the_digits_of_an_integer_maximum():
@@ -152,7 +152,7 @@ def test_values_in_range_are_numpys_own_beside_others_that_underflow(between):
     y, true = (BETWEEN[between](x * x / 3 - 0.1) for x in (sim["x"], data))
     np.testing.assert_array_equal(sim.values(y.max(SPACE)), true.max(SPACE))
     level = float(np.median(true)) - 1e-12
-    assert [each.count for each in sim.values(alert(y, above=level))] == (true > level).sum(SPACE).tolist()
+    assert [value.count for value in sim.values(alert(y, above=level))] == (true > level).sum(SPACE).tolist()
 
 
 @pytest.mark.parametrize(

@@ -46,8 +46,8 @@ def test_a_derivative_mixed_with_plain_values_has_a_slope_only_on_even_times(the
     sim = parabola(np.arange(9.0))
     rate = derivative(sim["x"])
     results = sim.run(derivative(then(rate + sim["x"].time)), skipped={4})
-    assert [each.step for each in results if each.status == "ok"] == [2, 3, 8]
-    np.testing.assert_allclose([each.value for each in results if each.status == "ok"], 3)
+    assert [result.step for result in results if result.status == "ok"] == [2, 3, 8]
+    np.testing.assert_allclose([result.value for result in results if result.status == "ok"], 3)
     assert "needs even times" in results[4].reason
 
 
@@ -58,7 +58,7 @@ def test_a_derivative_takes_no_slope_against_a_stray_time(stride, strays, order)
     times = np.repeat([strays.get(step, step) for step in range(9)], stride)
     sim = Simulation({"x": np.repeat(np.arange(9.0) ** order, stride)[:, None]}, times=times)
     results = sim.run(derivative(sim["x"][::stride], order=order))
-    assert {each.value[0] for each in results if each.status == "ok"} == {order}
+    assert {result.value[0] for result in results if result.status == "ok"} == {order}
     assert results[-1].status == "ok"
 
 
@@ -69,12 +69,12 @@ def test_nor_does_such_a_slope_reach_a_state_or_come_from_a_large_field():
 
     found = evaluate(analyses, {"x": np.arange(7.0)[:, None] * np.ones(1 << 18)}, [0, 1, 2, 0, 4, 5, 6])
     for results in found.values():
-        assert [each.value for each in results if each.status == "ok"] == pytest.approx([1] * 4)
+        assert [result.value for result in results if result.status == "ok"] == pytest.approx([1] * 4)
 
 
 def test_a_new_clock_has_a_slope_from_its_second_step():
     sim = Simulation({"x": np.arange(6.0)[:, None]}, times=[5, 6, 7, 0, 1, 2])
-    assert [each.status for each in sim.run(derivative(sim["x"]))][3:] == ["failed", "ok", "ok"]
+    assert [result.status for result in sim.run(derivative(sim["x"]))][3:] == ["failed", "ok", "ok"]
 
 
 def test_knowing_a_stray_time_takes_no_longer_lease_and_no_state():
@@ -87,5 +87,5 @@ def test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup
     sim = Simulation({"x": x}, times=times)
     results = sim.run(derivative(sim["x"].mean(axis=1).apply(float, shape=(), dtype=float)))
     assert results[5].status == "warmup"
-    assert {each.value for each in results if each.status == "ok"} == {10}
+    assert {result.value for result in results if result.status == "ok"} == {10}
     assert results[-1].status == "ok"

@@ -26,7 +26,7 @@ def power(x):
 def pipelines_of(analyses):
     job = compile_job("job", analyses, None)
     assert list(job.by_name()) == list(analyses)
-    return [[each.name for each in pipeline.sharers or [pipeline]] for pipeline in job.analyses]
+    return [[sharer.name for sharer in pipeline.sharers or [pipeline]] for pipeline in job.analyses]
 
 
 def run_shared(sim, analyses, **options):
@@ -34,8 +34,8 @@ def run_shared(sim, analyses, **options):
     (pipeline,) = compile_job("job", analyses, None).analyses
     steps = [result.value for result in sim.run(pipeline, **options)]
     return {
-        name: [(status, pickle.loads(value) if value else reason) for status, reason, value in each]
-        for name, each in zip(analyses, zip(*steps, strict=True), strict=True)
+        name: [(status, pickle.loads(value) if value else reason) for status, reason, value in outcomes]
+        for name, outcomes in zip(analyses, zip(*steps, strict=True), strict=True)
     }
 
 
@@ -132,7 +132,7 @@ def test_expressions_that_differ_a_little_are_told_apart(sim):
             yield np.fft.fft(x * weights, axis=1)
         yield from (np.fft.fft(x, axis=1, norm=norm) for norm in ("ortho", "forward"))
         yield from (np.fft.fft(np.copysign(x, zero), axis=1) for zero in (0.0, -0.0))
-        yield from (np.fft.fft(each, axis=1) for each in (x[:, ::-1], x.astype("f2"), x.astype("i1")))
+        yield from (np.fft.fft(array, axis=1) for array in (x[:, ::-1], x.astype("f2"), x.astype("i1")))
         yield from (x.std(axis=1, ddof=ddof, keepdims=True) + 0 * x for ddof in (0, 1))
 
     together = sim.values(np.stack(list(variants(sim["x"])), axis=1))

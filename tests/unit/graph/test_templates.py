@@ -11,13 +11,15 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.analyses import PCA
 from tailrace.executor import program
+from tailrace.executor.templates import Varying
 from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.compile import reading
 from tailrace.graph.ir import fields
 from tailrace.graph.templates.blocks import are_staggered, blocks_of
+from tailrace.graph.templates.by_region import TasksByRegion
 from tailrace.graph.templates.indices import IndexList, ascending
 from tailrace.graph.templates.joining import places_in
-from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.regions import Ranges, Regions
 from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
@@ -57,6 +59,9 @@ IN_NUMPY = {
     "slice": lambda x: x[:, 3:-5:2, ::-3, 7],
     "list": lambda x: x[:, [1, 2, 30, 9]],
     "repeat": lambda x: np.repeat(x, np.arange(x.shape[2]) % 3, axis=2),
+    "eddies": lambda x: x - x.mean(1, keepdims=True),
+    "thinned eddies": lambda x: (x - x.mean((1, 2), keepdims=True))[:, ::2, :, 1::3],
+    "listed eddies": lambda x: (x / (1 + x.std(1, keepdims=True)))[:, :, ::-1, [0, 1, 4, 7]],
     "extreme": lambda x: x.max(SPACE) - x.mean(SPACE),
     "profile": lambda x: x.mean((1, 2)),
     "variances": lambda x: x.transpose(0, 3, 1, 2)[:, ::-1].var(2)[:, ::3],
@@ -104,6 +109,19 @@ def test_staggered_blocks_take_no_more_than_three_times_the_tasks(name):
         return compile_job("job", {name: (BUILT_IN | IN_NUMPY)[name](x)}, None).analyses[0].partitions.total
 
     assert count_tasks(True) <= 3 * count_tasks(False)
+
+
+@pytest.mark.parametrize("name", ["eddies", "thinned eddies"])
+def test_a_mean_that_meets_staggered_blocks_again_is_not_made_anew_for_each_block(name):
+    x = source("run", layout := layout_on((16, 8, 8), is_staggered=True))
+    (spec,) = compile_job("job", {name: IN_NUMPY[name](x).max(SPACE)}, None).analyses
+    assert spec.partitions.total < 20 * len(layout.blocks)
+
+
+def test_a_thinned_profile_of_staggered_blocks_reads_only_its_own_planes(staggered):
+    expected = np.zeros(STEPS.shape[1:], int)
+    expected[..., 3:40:5] = 1
+    np.testing.assert_equal(staggered.mask(staggered["x"].mean((1, 2))[:, 3:40:5], "x"), expected)
 
 
 def test_each_rank_summarises_its_staggered_block_as_a_whole():
@@ -245,3 +263,23 @@ def test_regions_are_cut_into_their_elements_in_each_staggered_block(has_lists):
     wholes = regions.take(rows)
     for axis in zip(wholes.axes, parts.regions.axes, places_in(wholes, parts.regions), strict=True):
         assert all(listed(whole)[place] == listed(part) for whole, part, place in zip(*axis, strict=True))
+
+
+EXTENTS = st.lists(st.slices(30).map(range(30).__getitem__).filter(len), min_size=1, max_size=8)
+
+
+@given(EXTENTS, EXTENTS, st.sets(st.integers(1, 29)))
+def test_ranges_in_an_array_are_cut_and_found_like_those_in_a_list(made, wanted, inner_edges):
+    def as_list_and_array(extents):
+        axis = Varying.of(indices if indices.step > 0 else indices[::-1] for indices in extents)
+        return (Regions([own], len(extents)) for own in (axis, Ranges.of(axis).as_axis()))
+
+    edges = [(0, *sorted(inner_edges), 30)]
+    listed, packed = (regions.cut_at(edges) for regions in as_list_and_array(made))
+    assert ([*packed.regions], [*packed.counts]) == ([*listed.regions], [*listed.counts])
+    known, tasks = packed.regions.distinct()[0], TasksByRegion()
+    tasks.add(known, np.arange(len(known)))
+    numbers = {region: number for number, region in enumerate(known)}
+    assert len(numbers) == len(known)
+    for regions in as_list_and_array(made + wanted):
+        assert tasks.find(regions).tolist() == [numbers.get(region, -1) for region in regions]

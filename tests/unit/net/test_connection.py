@@ -9,11 +9,12 @@ import numpy as np
 import pytest
 import uvloop
 
-from tailrace.net import contact, frames, sockets
+from tailrace.net import contact, frames, loops, sockets
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.wire.messages import Beat
+from tests.unit.wires import wire
 
 
 class Inbox(asyncio.Queue):
@@ -51,7 +52,8 @@ def test_more_than_2_gib_can_be_queued_at_once(count, size_bytes):
 
 
 @pytest.mark.parametrize("fate", ["pauses", "closes", "resets"])
-def test_a_thread_gives_the_socket_back_whatever_the_sender_does(fate):
+def test_a_thread_gives_the_socket_back_whatever_the_sender_does(fate, monkeypatch):
+    monkeypatch.setattr("tailrace.net.filling.LEAST_BYTES", 2 << 20)
     payload = np.random.default_rng(0).bytes(24 << 20)
     frame = frames.head(Beat(), len(payload)) + payload
 
@@ -75,6 +77,25 @@ def test_a_thread_gives_the_socket_back_whatever_the_sender_does(fate):
         if fate == "pauses":
             assert receiver.traffic.bytes_in == 2 * len(frame) + len(frames.head(Beat(), 0))
         server.close()
+
+    uvloop.run(exchange())
+
+
+def test_a_large_payload_is_read_over_many_turns_of_the_loop(monkeypatch):
+    turn_bytes, payload = 32 << 10, bytes(4 << 20)
+    monkeypatch.setattr("tailrace.net.connection.TURN_BYTES", turn_bytes)
+    monkeypatch.setattr("tailrace.net.connection.CACHED_BYTES", turn_bytes // 2)
+
+    async def exchange():
+        async with wire() as link:
+            link.dialler.send(Beat(), payload)
+            link.dialler.drain()
+            totals_bytes = [0]
+            while link.far.empty():
+                await asyncio.sleep(0)
+                totals_bytes.append(sum(end.traffic.bytes_in for end in link.accepted))
+            assert await link.far.get() == (Beat(), payload)
+            assert np.diff(totals_bytes).max() < 2 * turn_bytes
 
     uvloop.run(exchange())
 
@@ -103,3 +124,19 @@ def test_a_window_lets_the_rate_double_on_a_link_with_a_long_round_trip():
     sockets.limit_window(receiver, 1e8)
     _, _, window_bytes = receiver.setsockopt.call_args.args
     assert window_bytes / 0.2 >= 2e8
+
+
+def test_both_ends_use_reno_from_their_first_packet():
+    """A socket that has begun with BBR goes on pacing, whatever it is switched to."""
+
+    async def algorithms():
+        with (
+            loops.listen("127.0.0.1", 0) as listener,
+            await sockets.dial(*listener.getsockname()) as dialled,
+            listener.accept()[0] as accepted,
+        ):
+            return [
+                end.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 4) for end in (dialled, accepted)
+            ]
+
+    assert uvloop.run(algorithms()) == [b"reno", b"reno"]

@@ -94,8 +94,16 @@ def test_a_sender_keeps_few_bytes_for_a_peer_that_never_speaks():
     assert not sender.segments.unconfirmed
 
 
+@pytest.fixture(params=["loop", "thread"])
+def either_reader(request, monkeypatch):
+    """Has payloads of a few megabytes received by the event loop, or by a thread as larger ones are."""
+    if request.param == "thread":
+        monkeypatch.setattr("tailrace.net.filling.LEAST_BYTES", 2 << 20)
+
+
 @pytest.mark.parametrize("use", USES)
 @pytest.mark.parametrize("offset", [3, 22, 45, 50, 130, 1_000_003, 6 << 20])
+@pytest.mark.usefixtures("either_reader")
 def test_a_link_of_any_use_stays_open_and_counts_a_flip_in_each_direction(use, offset):
     piece = pages.allocate(6 << 20).data
     piece[:] = random.Random(0).randbytes(len(piece))
@@ -119,6 +127,7 @@ def test_a_link_of_any_use_stays_open_and_counts_a_flip_in_each_direction(use, o
 
 
 @pytest.mark.parametrize("offset", [50, 1_000_003, 20 << 20])
+@pytest.mark.usefixtures("either_reader")
 def test_frames_keep_their_order_through_a_flip_as_a_link_begins_to_lend_its_payloads(offset):
     states = [random.Random(number).randbytes(6 << 20) for number in range(4)]
 
@@ -175,5 +184,21 @@ def test_a_link_that_damages_every_try_counts_as_silent_until_it_heals():
             link.dialler.send(Wait("next"))
             link.dialler.drain()
             assert await link.far.get() == (Wait("next"), b"") and link.accepted[0].heard
+
+    uvloop.run(exchange())
+
+
+@pytest.mark.parametrize(("passed_on", "damaged"), [("whole", 0), ("in part", 0), ("changed", 1)])
+def test_a_payload_is_passed_on_with_the_checksum_that_it_came_with_but_only_once(passed_on, damaged):
+    async def exchange():
+        async with wire(Use.BULK) as link:
+            link.far.received = lambda message, payload: link.far.put_nowait(payload)
+            link.dialler.send(Beat(), random.Random(0).randbytes(2 << 20))
+            link.dialler.drain()
+            payload = (await link.far.get())[passed_on == "in part" :]
+            payload[0] ^= passed_on == "changed"
+            link.dialler.send(Beat(), payload)
+            link.dialler.drain()
+            assert (await link.far.get(), link.dialler.damaged_frames) == (payload, damaged)
 
     uvloop.run(exchange())

@@ -21,7 +21,9 @@ from tests.system import eventually
 
 
 def limits_of(*members):
-    return [each.memory_limit_bytes for each in with_limits([Member("", "", "node", *m) for m in members])]
+    return [
+        member.memory_limit_bytes for member in with_limits([Member("", "", "node", *m) for m in members])
+    ]
 
 
 def test_a_control_group_is_split_only_among_the_workers_inside_it(tmp_path):
@@ -98,7 +100,7 @@ def test_the_ipv6_wildcard_serves_ipv4_too():
     ],
 )
 def test_the_core_goes_by_priority_and_then_by_cost(claims, expected):
-    assert demotions([Contender(*each) for each in claims]) == expected
+    assert demotions([Contender(*claim) for claim in claims]) == expected
 
 
 def test_a_new_thread_undoes_a_demotion_without_any_privilege():

@@ -7,6 +7,8 @@ import queue
 import signal
 import socket
 import struct
+import subprocess
+import sys
 import threading
 import time
 import weakref
@@ -25,11 +27,11 @@ from tailrace.net.shell import Shell
 from tailrace.net.stream.segments import OVERHEAD_BYTES, Segments, checksum
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
-from tailrace.protocol.state_machine import SCHEDULER, Ending, Use
+from tailrace.protocol.state_machine import SCHEDULER, Dial, Ending, Send, Use
 from tailrace.protocol.wire.messages import Beat, Count, Counted, Wait
 from tests.cluster.commands import stand_ins
 from tests.promises.harness.processes import paused
-from tests.system import eventually
+from tests.system import eventually, lacking, need
 from tests.unit.wires import USES
 
 WAIT_S = 20
@@ -385,6 +387,45 @@ def test_borrowed_pages_are_used_again_only_once_the_peer_has_returned_them():
     link.segments._received += 1
     link.answer(b"")
     assert link.next() is Ending.UNKNOWN
+
+
+DIAL = """
+import asyncio, sys
+from unittest import mock
+from tailrace.net.connection import Connection
+
+listener = mock.Mock()
+asyncio.run(Connection(listener, "token", dialled=True).open(sys.argv[1]))
+print(listener.lost.call_args.args[1].name)
+"""
+IN_NAMESPACE = """ip link set lo up
+nft add table inet t
+nft add chain inet t input '{ type filter hook input priority 0; }'
+nft add rule inet t input tcp dport 7001 reject
+exec "$@"
+"""
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "[::1]"])
+@pytest.mark.parametrize(("port", "ending"), [(7000, "REFUSED"), (7001, "UNKNOWN")])
+def test_a_firewalls_rejection_is_no_refusal(host, port, ending):
+    need("unshare", "ip", "nft")
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
+        lacking("root, to make network namespaces")
+    dial = [sys.executable, "-c", DIAL, f"tcp://{host}:{port}"]
+    said = subprocess.check_output(["unshare", "--net", "sh", "-ec", IN_NAMESPACE, "sh", *dial], text=True)
+    assert said.strip() == ending
+
+
+def test_an_error_from_the_system_costs_one_link_and_no_later_action():
+    shell, broken, sound = Shell(mock.Mock()), mock.Mock(), mock.Mock()
+    shell.connections = {1: broken, 2: sound}
+    shell.flush_soon = mock.Mock()
+    shell.dial = broken.send = mock.Mock(side_effect=OSError("Too many open files"))
+    shell.carry_out([Dial(-1, "peer", Use.PLAIN), Send(1, Beat(), b""), Send(2, Beat(), b"")])
+    shell.machine.lose.assert_called_once_with(-1, mock.ANY)
+    broken.fail.assert_called_once()
+    sound.send.assert_called_once_with(Beat(), b"")
 
 
 def test_a_paused_peer_reads_no_later_step_from_the_pages_that_it_borrowed():

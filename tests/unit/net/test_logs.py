@@ -66,7 +66,7 @@ def test_a_scheduler_and_its_workers_go_on_while_their_log_is_stalled(tmp_path, 
     ):
         eventually(lambda: len(client.status().workers) == 2)
         victim.process.send_signal(signal.SIGKILL)
-        eventually(lambda: [each.state for each in client.status().workers] == ["serving"])
+        eventually(lambda: [worker.state for worker in client.status().workers] == ["serving"])
 
 
 def test_a_scheduler_exits_while_its_log_is_stalled(tmp_path, stalled):

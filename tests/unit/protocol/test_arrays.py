@@ -109,7 +109,7 @@ def test_misplaced_blocks_are_named_in_little_memory(ranks, axes, length, seed):
     random = np.random.default_rng(seed)
     starts = random.integers(0, length, (ranks, axes))
     shapes = 1 + random.integers(0, length - starts) // 10**seed
-    blocks = [Block((length,) * axes, *each, "int8") for each in zip(starts, shapes, strict=True)]
+    blocks = [Block((length,) * axes, *box, "int8") for box in zip(starts, shapes, strict=True)]
     tracemalloc.start()
     with pytest.raises(ValueError, match=r"ranks \d+, \d+ overlap|gap at index.*rank"):
         assemble([{"f": block} for block in blocks])

@@ -177,7 +177,7 @@ def test_results_are_the_same_to_the_bit_wherever_they_are_reduced(seed, lanes):
         by_ranks = ranks.results(specs, fields, layout, lent, as_a_solver_sets_it)
         for own, expected in zip(by_ranks, ranks.results(plain, fields, layout), strict=True):
             assert own[-1].status == "ok", own[-1].reason
-            assert [bits(each.value) for each in own] == [bits(each.value) for each in expected]
+            assert [bits(result.value) for result in own] == [bits(result.value) for result in expected]
     assert reduced
 
 
@@ -234,7 +234,7 @@ def forms(cut):
 
 
 def cut_for(ranks, *analyses, **options):
-    specs = compile_job("", {str(n): each for n, each in enumerate(analyses)}, None).analyses
+    specs = compile_job("", {str(n): analysis for n, analysis in enumerate(analyses)}, None).analyses
     return ranks.cut(specs, 0, **options)
 
 

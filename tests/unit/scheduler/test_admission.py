@@ -286,6 +286,15 @@ def test_a_new_job_uses_the_step_that_was_admitted_for_it_alone_though_a_lower_o
     assert driven.offered == {6: [2, 1]}
 
 
+def test_a_new_job_waits_for_no_open_offer_that_has_lost_its_slot():
+    driven = Driven(job(1), run_state=RunState(), slots=8)
+    driven.hear(yes=range(7))
+    driven.budget = Budget(slots=4)
+    driven.amend(job(1), job(2, revision=2))
+    driven.hear(revision=2, adopted=2)
+    assert driven.offered == {7: [1]} and driven.run_state.cursors[2].first == 8
+
+
 def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
     driven = Driven(job(1))
     driven.amend(job(1), job(2, revision=2, replaces=1))
@@ -432,6 +441,16 @@ def test_a_peek_hangs_with_the_pipeline_whose_state_it_waits_for():
     driven = Driven(job(1), job(2), job(3, priority=-1, lender=2))
     driven.hear(stuck=frozenset([2]))
     assert driven.admission.hung == {2, 3}
+
+
+def test_only_inherited_offers_wait_for_an_absent_rank_once_another_leaves():
+    first = Driven(job(1))
+    successor = Driven(job(1), run_state=first.run_state)
+    for driven in first, successor:
+        driven.hear(adopted=NO_REVISION, ranks=RankSummary(putting=True, active=True, left=True))
+    assert (first.offered, successor.offered) == ({}, {0: [1], 1: [1]})
+    successor.hear(adopted=1)
+    assert successor.offered == {}
 
 
 def test_a_rank_that_leaves_ends_the_offers_but_no_admitted_step():

@@ -186,7 +186,9 @@ def test_they_stay_there_though_a_backlog_then_leaves_no_room_for_a_step():
 
 def test_a_lone_worker_on_a_second_machine_leaves_a_long_lag_its_room():
     lagging = [reading(16 * MB // RANKS, depth=13)]
-    before, after = (plan(lagging, [400 * MB] * len(each), machines=each) for each in ("aaaa", "aaaab"))
+    before, after = (
+        plan(lagging, [400 * MB] * len(machines), machines=machines) for machines in ("aaaa", "aaaab")
+    )
     assert after.credits >= before.credits >= RESERVED_STEPS
 
 
@@ -301,7 +303,7 @@ def test_only_as_many_steps_run_at_once_as_their_values_have_room_for():
 def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
     limits = [1000 * MB] * 7
     small, large = (reading(state_bytes=dict.fromkeys(range(RANKS), size)) for size in (100, 25 * MB))
-    assert [steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
+    assert [steps_at_once(*placed([job], limits))[0] for job in (small, large)] == [64, 1]
     # After a loss a worker has 4 partitions and may have a fifth, and as many second copies.
     room_bytes = backlog_bytes(1000 * MB) - 2 * 10 * 25 * MB
     assert plan([large], limits).credits == room_bytes // (10 * 2 * MB)

@@ -154,7 +154,7 @@ def test_recipes_that_together_outgrow_their_room_on_the_workers_are_refused():
     cluster.hear("second", Propose(8, "second"), payload=large)
     (answer,) = cluster.take("second", m.Answer)
     assert "load a large constant inside" in answer.refusal
-    assert [each.name for each in cluster.placement.campaigns] == ["first"]
+    assert [campaign.name for campaign in cluster.placement.campaigns] == ["first"]
     assert "8" not in cluster.machine.registry.documents
 
 

@@ -147,7 +147,7 @@ class Missing(Driver):
 
     @property
     def awaited(self):
-        return "".join(each.id for each in self.absences.awaited(self.placement))
+        return "".join(worker.id for worker in self.absences.awaited(self.placement))
 
     def wait(self, ticks):
         for _ in range(ticks):
@@ -168,7 +168,7 @@ def test_neither_time_nor_a_failed_call_ends_the_wait_and_the_calls_go_on():
     missing.wait(TIMEOUTS.drain)
     missing.absences.settle(missing.placement)
     assert (missing.awaited, missing.links["a"] != first_call) == ("ab", True)
-    assert [round(each.seconds) for each in missing.absences.silences()] == [600, 600]
+    assert [round(silence.seconds) for silence in missing.absences.silences()] == [600, 600]
 
 
 @pytest.mark.parametrize(("answerer", "awaited"), [("b", "b"), ("another process", "")])

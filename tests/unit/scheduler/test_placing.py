@@ -100,7 +100,9 @@ def test_new_pipelines_get_pairs_of_coordinators_with_no_worker_in_common_whatev
 
 
 def test_workers_without_a_limit_split_what_is_left_of_their_machine():
-    members = [Member("", "", *each) for each in [("a", 1000, 200), ("a", 1000), ("a", 1000), ("b", 1000)]]
+    members = [
+        Member("", "", *fields) for fields in [("a", 1000, 200), ("a", 1000), ("a", 1000), ("b", 1000)]
+    ]
     assert [member.memory_limit_bytes for member in assignment.with_limits(members)] == [200, 300, 300, 800]
 
 

@@ -3,12 +3,15 @@
 import pytest
 
 from tailrace.protocol.control.placement import Ended, Placement, Watermark
-from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.progress_report import PipelineSummary, ProgressReport
+from tailrace.protocol.control.run_state import Cursor, RunState
+from tailrace.protocol.control.steering import Setting, encode
 from tailrace.protocol.state_machine import DeferredTask, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import differences
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Compiled, Propose
+from tailrace.scheduler.flow.steering import take_settings
 from tailrace.scheduler.leadership.entries import Roster
 from tailrace.scheduler.state_machine import Running, Sealing
 from tests.unit.machines import (
@@ -107,7 +110,9 @@ def test_a_closed_link_seals_the_epoch_and_the_survivors_reports_install_the_nex
     assert phase(cluster) is Sealing
     cluster.report("b")
     assert (phase(cluster), cluster.serving) == (Running, "ab")
-    assert [each.placement for each in cluster.take("worker a", m.Difference)] == [cluster.placement.name]
+    assert [message.placement for message in cluster.take("worker a", m.Difference)] == [
+        cluster.placement.name
+    ]
 
 
 def test_a_worker_that_does_not_answer_a_seal_is_left_out_and_named(cluster):
@@ -284,6 +289,25 @@ def test_cancel_does_not_name_a_step_that_was_offered_to_others_while_the_job_wa
     offers = cluster.machine.registry.admission.run_state.schedule.offers
     cluster.progress(reached=3, since=3, yes=frozenset(offer.id for offer in offers))
     assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=2)]
+
+
+OLD, NEW = 1, 2
+
+
+def test_the_backlog_of_a_replaced_job_never_overwrites_a_later_steps_value():
+    run_state = RunState(cursors={OLD: Cursor(0, Watermark(3)), NEW: Cursor(10, Watermark(10))})
+    seen = []
+    for pipeline, step, name in (
+        (OLD, 3, "at"),
+        (NEW, 10, "at"),
+        (OLD, 4, "at"),
+        (OLD, 5, "other"),
+        (NEW, 11, "at"),
+    ):
+        summary = PipelineSummary(settings={pipeline: Setting(step, name, encode(step))})
+        run_state = take_settings(run_state, ProgressReport(pipelines=summary))
+        seen.append(run_state.schedule.steering[name].decode())
+    assert seen == [3, 10, 10, 5, 11]
 
 
 def test_cancelling_an_unknown_job_does_no_harm(cluster):

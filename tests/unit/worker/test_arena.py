@@ -1,16 +1,18 @@
 import asyncio
+import mmap
 import os
 
 import pytest
 
 from tailrace.net.frames import INLINE
+from tailrace.net.system import shared_pages
+from tailrace.net.system.pages import HUGE_PAGE_BYTES
 from tailrace.worker.storage.arena import (
     IDLE_TICKS,
     RELEASE_BYTES,
     RESERVE_BYTES,
     RESERVE_STEPS,
     Arena,
-    fault_in,
 )
 
 PIECE_BYTES = 64 << 10
@@ -72,7 +74,7 @@ def test_a_fresh_buffer_is_faulted_in_and_keeps_what_has_been_received(arena):
     assert not arena.has_idle(PIECE_BYTES)
     piece = arena.take(PIECE_BYTES)
     piece[:3] = b"abc"
-    asyncio.run(fault_in(piece))
+    asyncio.run(arena.fault_in(piece))
     assert (arena.resident_bytes, piece[:3]) == (PIECE_BYTES, b"abc")
 
 
@@ -96,3 +98,26 @@ def test_trimming_keeps_one_step_of_the_sizes_that_were_used_last(arena):
     assert (arena.resident_bytes, arena.has_idle(2 * PIECE_BYTES)) == (4 * PIECE_BYTES, False)
     arena.trim(0)
     assert arena.resident_bytes == PIECE_BYTES
+
+
+def test_a_large_buffer_begins_at_a_huge_page_in_every_process_and_takes_only_its_own_bytes(arena):
+    small, large, later = (arena.take(size_bytes) for size_bytes in (PIECE_BYTES, 5 << 20, PIECE_BYTES))
+    large[:3] = b"abc"
+    asyncio.run(arena.fault_in(large))
+    assert [*map(arena.offset, (small, large, later))] == [0, HUGE_PAGE_BYTES, PIECE_BYTES]
+    seen = shared_pages.map_file(arena.fd, mmap.PROT_READ)[arena.offset(large) :]
+    assert (seen.ctypes.data % HUGE_PAGE_BYTES, bytes(seen[:3]), arena.resident_bytes) == (0, b"abc", 5 << 20)
+    del large
+    rest(arena)
+    assert arena.resident_bytes == 0
+
+
+@pytest.mark.parametrize(("relative_cost", "expected"), [(0.1, 64), (5, 2)])
+def test_huge_pages_are_asked_for_only_now_and_then_while_they_are_costly(
+    arena, monkeypatch, relative_cost, expected
+):
+    collapsed = []
+    monkeypatch.setattr(shared_pages, "_collapse", collapsed.append)
+    populator = shared_pages.Populator(lambda: len(collapsed) * relative_cost * shared_pages.SMALL_PAGES_S)
+    populator.populate(shared_pages.map_file(arena.fd, mmap.PROT_READ)[: 64 * HUGE_PAGE_BYTES])
+    assert (len(collapsed), arena.resident_bytes) == (expected, 64 * HUGE_PAGE_BYTES)

@@ -1,3 +1,4 @@
+import asyncio
 import socket
 from types import SimpleNamespace
 
@@ -34,7 +35,11 @@ def test_a_piece_that_a_state_keeps_stays_in_its_buffer_for_as_long_as_the_state
 
 def test_a_full_arena_gives_no_buffer(store):
     _, deposits, executor = store
-    assert deposits.allocate(executor, Allocate([SIZE_BYTES] * 3)).offsets == [0, SIZE_BYTES, INLINE]
+    assert asyncio.run(deposits.allocate(executor, Allocate([SIZE_BYTES] * 3))).offsets == [
+        0,
+        SIZE_BYTES,
+        INLINE,
+    ]
 
 
 def test_a_part_of_a_piece_does_not_keep_all_of_its_buffer():
@@ -49,7 +54,7 @@ def test_a_part_of_a_piece_does_not_keep_all_of_its_buffer():
 
 def test_a_buffer_is_not_used_again_while_its_executor_could_still_write(store):
     arena, deposits, executor = store
-    deposits.allocate(executor, Allocate([SIZE_BYTES]))
+    asyncio.run(deposits.allocate(executor, Allocate([SIZE_BYTES])))
     for executor.is_gone in (False, True):
         deposits.release_abandoned()
         assert arena.has_idle(SIZE_BYTES) == executor.is_gone

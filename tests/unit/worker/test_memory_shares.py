@@ -12,7 +12,6 @@ from tailrace.protocol.wire import campaign_messages as cm
 from tailrace.protocol.wire import messages as m
 from tailrace.worker import process
 from tailrace.worker.execution.memory_shares import Usage, priority_of, victims
-from tailrace.worker.storage.arena import fault_in
 from tests.unit.machines import DrivenStore, job, job_document
 
 
@@ -28,7 +27,7 @@ from tests.unit.machines import DrivenStore, job, job_document
     ids=["all fit", "the largest of equals", "lower ones first", "too large by itself", "three levels"],
 )
 def test_each_priority_has_the_room_that_the_higher_ones_leave(usages, killed):
-    assert sorted(victims({n: Usage(*each) for n, each in enumerate(usages)}, 100)) == killed
+    assert sorted(victims({n: Usage(*usage) for n, usage in enumerate(usages)}, 100)) == killed
 
 
 def test_a_helper_process_has_the_priority_of_its_recipe():
@@ -64,7 +63,8 @@ def test_idle_buffers_go_before_any_executor_is_killed(is_idle, share):
     async def check():
         shell = process._StoreShell(store.machine, "127.0.0.1", scheduler="scheduler:1", token="")
         shell._executors[1], buffers = executor, [shell._arena.take(20 << 20) for _ in range(3)]
-        await asyncio.gather(*map(fault_in, buffers))
+        await asyncio.gather(*map(shell._arena.fault_in, buffers))
+        await asyncio.get_running_loop().shutdown_default_executor()  # Its threads hold the buffers too.
         if is_idle:
             buffers.clear()
         shell._check_memory()

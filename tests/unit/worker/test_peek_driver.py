@@ -36,7 +36,7 @@ def test_a_peek_passes_over_a_step_if_it_has_missed_the_one_before(jobs_steps, p
     leased = sorted({*jobs_steps, *peeks_steps})
     cursors = {1: Cursor(0, Watermark(5), jobs_steps), 2: Cursor(0, Watermark(5), peeks_steps)}
     store.hear(SCHEDULER, RunState(Schedule(1, 1, 6, [], leased, leased=leased), 2, cursors))
-    assert [each.step for each in store.take(EXECUTOR, tasks.Carry)] == [5] * (1 + starts)
+    assert [message.step for message in store.take(EXECUTOR, tasks.Carry)] == [5] * (1 + starts)
 
 
 def test_a_peek_never_starts_from_the_state_of_a_job_whose_steps_have_ended():

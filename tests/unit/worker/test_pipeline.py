@@ -48,20 +48,20 @@ def test_a_step_does_not_begin_while_an_earlier_one_is_on_offer():
     store.follow([1], reached=2, offers=[0])
     assert store.fed(tasks.Begin) == []
     store.follow([0, 1], reached=2)
-    assert [each.step for each in store.fed(tasks.Begin)] == [0, 1]
+    assert [message.step for message in store.fed(tasks.Begin)] == [0, 1]
 
 
 def test_no_more_steps_are_under_way_than_the_pipeline_has_room_for():
     store = with_steps(0, 1, 2, at_once=2)
-    assert [each.step for each in store.fed(tasks.Begin)] == [0, 1]
+    assert [message.step for message in store.fed(tasks.Begin)] == [0, 1]
     store.follow([1, 2], reached=3, watermark=Watermark(1))
-    assert [each.step for each in store.fed(tasks.Begin)] == [2]
+    assert [message.step for message in store.fed(tasks.Begin)] == [2]
 
 
 def test_a_new_executor_is_given_everything_again_and_a_second_crash_fails_the_step():
     store = with_steps(0)
     crash(store, 0)
-    kinds = [type(each) for each in store.fed(tasks.Load | Timestamp | tasks.Arrived | tasks.Begin)]
+    kinds = [type(message) for message in store.fed(tasks.Load | Timestamp | tasks.Arrived | tasks.Begin)]
     assert kinds == [tasks.Load, Timestamp, tasks.Arrived, tasks.Arrived, tasks.Begin]
     assert published(store) == []
     crash(store, 0)
@@ -98,7 +98,7 @@ def test_a_new_executor_is_told_the_time_before_a_stray_one(renew, times, depth,
     store.follow(range(5 - depth, 6), reached=6, watermark=watermark)
     store.fed(Timestamp)
     renew(store, watermark)
-    assert {each.step: each.time for each in store.fed(Timestamp)} == told
+    assert {message.step: message.time for message in store.fed(Timestamp)} == told
 
 
 def test_a_step_that_overran_its_deadline_gets_no_second_try():
@@ -143,12 +143,12 @@ def test_an_outcome_from_an_earlier_epoch_is_ignored():
 
 def test_a_record_waits_until_two_workers_hold_the_state_and_the_next_step_starts_from_that():
     store = with_steps(0, 1, stateful=True)
-    assert [each.step for each in store.fed(tasks.Carry)] == [0]
+    assert [message.step for message in store.fed(tasks.Carry)] == [0]
     store.hear(EXECUTOR, tasks.Carried(1, 0, 0), payload=b"state")
     succeed(store, 0)
     assert store.fed(tasks.Carry) == []
     assert [key.kind for key in store.confirm()] == [m.Kind.STATE]
-    assert [each.step for each in store.fed(tasks.Carry)] == [1]
+    assert [message.step for message in store.fed(tasks.Carry)] == [1]
     assert (published(store), store.progress().pipelines.watermarks) == (
         [(0, 1, "ok")],
         {1: Watermark(1, state_version=0)},

@@ -25,8 +25,8 @@ def store():
 
 
 def offers(store):
-    """For each time that the store has offered the piece to its peer: whether it did so as a spare."""
-    return [have.is_spare for have in store.take("b", m.Have) if PIECE in have.keys]
+    """For each time that the store has offered the piece to its peer: whether it did so as a leftover."""
+    return [have.is_leftover for have in store.take("b", m.Have) if PIECE in have.keys]
 
 
 def test_a_piece_from_its_rank_is_kept_twice_once_a_peer_has_relied_on_it(store):
@@ -57,15 +57,15 @@ def test_a_former_primary_keeps_a_piece_until_the_new_one_has_it(store):
     assert not store.holds(PIECE)
 
 
-def test_a_new_primary_prefers_the_ranks_copy_to_a_spare(store):
-    store.hear("b", m.Have([PIECE], is_spare=True))
+def test_a_new_primary_prefers_the_ranks_copy_to_a_leftover(store):
+    store.hear("b", m.Have([PIECE], is_leftover=True))
     store.hear("bulk1", m.Have([PIECE]))
     store.tick(TIMEOUTS.uneasy)
     assert (store.take("bulk1", m.Want), store.take("b", m.Want)) == ([m.Want([PIECE])], [])
 
 
-def test_it_takes_the_spare_if_the_rank_offers_none_and_makes_no_second_copy(store):
-    store.hear("b", m.Have([PIECE], is_spare=True))
+def test_it_takes_the_leftover_if_the_rank_offers_none_and_makes_no_second_copy(store):
+    store.hear("b", m.Have([PIECE], is_leftover=True))
     store.tick(TIMEOUTS.uneasy)
     assert store.take("b", m.Want) == [m.Want([PIECE])]
     store.hear("b", TILE, payload=bytes(16))

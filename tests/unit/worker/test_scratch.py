@@ -87,7 +87,7 @@ def test_a_step_waits_only_for_earlier_claims_of_no_lower_priority(scratch, clai
     assert lend(scratch, {0: claimant, 1: Turn(5, 1, 0)}) == granted
 
 
-@pytest.mark.parametrize(("unreserved_bytes", "granted"), [(40, [1]), (39, [])])
+@pytest.mark.parametrize(("unreserved_bytes", "granted"), [(80, [1]), (79, [])])
 def test_claims_must_fit_on_the_tightest_worker_too(scratch, unreserved_bytes, granted):
     scratch.end_loan(0, 10)
     scratch.ask(1, Request(Turn(5, 1, 0), 10))

@@ -72,7 +72,7 @@ def test_a_piece_that_came_while_sealed_is_used_in_the_next_epoch(store):
     store.hear(SCHEDULER, m.Seal(2))
     store.put(0)
     store.next_epoch()
-    assert [(each.step, each.rank) for each in store.fed(tasks.Arrived)] == [(0, 0), (0, 1)]
+    assert [(message.step, message.rank) for message in store.fed(tasks.Arrived)] == [(0, 0), (0, 1)]
 
 
 def test_the_messages_of_an_earlier_epoch_change_nothing(store):

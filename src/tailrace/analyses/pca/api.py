@@ -98,6 +98,9 @@ def incremental_pca(
             f"n_components is {n_components}, but the feature axes hold only {features} features: "
             "ask for fewer, or add feature axes"
         )
+    # For a field of 768 MB, a sketch took 0.97 CPU s a step in place of 11.5. It is off by default for small
+    # fields, where the full method is cheap and far more accurate. Ask for it if the full POD skips steps or
+    # needs too much memory. See journal/sketch.md.
     is_large_pod = samples == 1 and features * x.dtype.itemsize >= SKETCHED_BYTES
     if is_of_rows:
         pca = covariance_pca(inputs, request, has_moments=True)

@@ -11,12 +11,15 @@ Every array is indexed by the field's own features, so it can be cut into other 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice, pairwise, starmap
-from typing import Any, NamedTuple, SupportsIndex
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca.svd import Bookkeeping
+
+# Saved states name `uniform` in this module.
+from tailrace.analyses.uniform import uniform as uniform
 from tailrace.executor.packing import read_only
 from tailrace.simd import _native
 
@@ -31,22 +34,6 @@ LARGEST_ENTRY = 1e37
 
 _Points = slice | NDArray[np.intp]
 """Some of a chunk's features, counted in C order."""
-
-
-class Uniform(np.ndarray[Any, Any]):
-    """An array whose elements are all one value. It takes no memory, even when it is copied or pickled."""
-
-    def __deepcopy__(self, memo: Any) -> Any:
-        return super().__deepcopy__(memo) if any(self.strides) else self
-
-    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
-        if any(self.strides) or not self.size:
-            return np.asarray(self).__reduce_ex__(protocol)
-        return uniform, (self.flat[0], self.shape)
-
-
-def uniform(value: np.generic, shape: tuple[int, ...]) -> Uniform:
-    return np.broadcast_to(value, shape).view(Uniform)
 
 
 class Stack(NamedTuple):
@@ -220,7 +207,7 @@ def _freeze(
         rounding = (
             rounding[::2, ::2] + rounding[1::2, 1::2] + 1j * (rounding[1::2, ::2] - rounding[::2, 1::2])
         )
-    blanks = tuple(uniform(each.dtype.type(0), each.shape) for each in stack.snapshots)
+    blanks = tuple(uniform(snapshot.dtype.type(0), snapshot.shape) for snapshot in stack.snapshots)
     renewed = Stack._make([*frozen, uniform(np.uint8(0), stack.age.shape), blanks])
     return renewed, rounding * np.outer(lengths, lengths)
 

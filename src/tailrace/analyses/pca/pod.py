@@ -13,6 +13,7 @@ from tailrace.analyses.pca.basis import Stack
 from tailrace.analyses.pca.request import Request
 from tailrace.analyses.pca.spectrum import merge_pivots, orientation, pivots
 from tailrace.analyses.pca.svd import Bookkeeping
+from tailrace.analyses.uniform import zeros
 from tailrace.analyses.values import PCA
 from tailrace.executor.kernels.moments import precise
 from tailrace.executor.templates import Varying
@@ -95,11 +96,6 @@ def empty_stack(count: int, samples: int, form: Form, edges: Edges) -> Stack:
     ]
     snapshots = tuple(zeros(snapshot, Turnover(age == 0, 1 - age / batch)) for age in range(batch))
     return Stack._make([*frozen, zeros(Chunking.of_rows([], np.uint8, edges), Turnover(0, 0)), snapshots])
-
-
-def zeros(like: Chunking, turnover: Turnover | None = None) -> Initial:
-    """They take no memory."""
-    return Initial(partial(basis.uniform, like.dtype.type(0)), like, turnover)
 
 
 def _empty_record(

@@ -23,6 +23,7 @@ from tailrace.analyses.pca.basis import Stack
 from tailrace.analyses.pca.request import Counts, Request
 from tailrace.analyses.pca.svd import FEW_PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs
+from tailrace.analyses.uniform import zeros
 from tailrace.analyses.values import PCA
 from tailrace.executor.kernels.moments import precise
 from tailrace.executor.packing import read_only
@@ -189,7 +190,7 @@ class _Points(NamedTuple):
 
 def _initial_points(count: int, form: pod.Form, first: tuple[Expression, ...]) -> _Points:
     edges, rows = first[0].edges, form.directions + FEW_PROBES + 1
-    stack, origin = pod.empty_stack(count, 1, form, edges), pod.zeros(Chunking(edges, form.dtype))
+    stack, origin = pod.empty_stack(count, 1, form, edges), zeros(Chunking(edges, form.dtype))
     coverage, scales = np.zeros((rows, rows), precise(form.dtype)), np.ones((1 + form.batch, rows - 1))
     return _Points(stack, origin, *map(Initial.of, (np.zeros(()), coverage, scales)))
 

@@ -35,6 +35,12 @@ SMALL_SHARE, SMALL_STEPS = 1 / 16, 3
 
 So a higher priority that reads little goes on while a slow link drains the large pieces of a lower one.
 """
+NEAR_STEPS, LATE_BYTES = 4, 4 << 20
+"""A promised step of less than this size gets its buffer only once it is among the next few.
+
+Promises reach far ahead, but only to outlast a change of scheduler, and buffers come back during that too.
+If a burst of puts outruns the background thread, `put` allocates the buffer, which is quick at this size.
+"""
 MANY_READS = 500
 """Working out a contract with this many reads takes some 20 ms, in which a quick run could miss votes."""
 
@@ -42,7 +48,9 @@ MANY_READS = 500
 @dataclass(slots=True)
 class Reservation:
     cut: Cut
-    piece: memoryview
+    claims: list[memoryview]
+    """Its buffer, once it has one. Either thread may append one, and the first counts."""
+    pool: Pool
     readers: frozenset[int]
     """The pipelines that the cut is for."""
     entry: OutboxEntry
@@ -50,6 +58,18 @@ class Reservation:
     particle_memory: ParticleMemory
     particles: Copied | None = None
     """They have a buffer of their own, which is taken only when `put` knows their size."""
+
+    @property
+    def piece(self) -> memoryview:
+        if not self.claims:
+            self.claim_buffer()
+        return self.claims[0]
+
+    def claim_buffer(self) -> None:
+        """Takes one from the pool, unless a later contract has made those too large or too small."""
+        pool, size_bytes = self.pool, self.cut.size_bytes
+        piece = pool.take(pool.size_bytes) if pool.size_bytes < LATE_BYTES else None
+        self.claims.append(piece if piece and len(piece) >= size_bytes else memoryview(bytearray(size_bytes)))
 
     def copy_particles(self, arrays: Arrays, limits: PutLimits) -> None:
         receipt, cut = self.entry.receipt, self.cut.particles
@@ -144,23 +164,25 @@ class Buffers:
         if (takes_slot := cut.takes_slot and not is_small) and not has_slot:
             return False
         if is_small or not cut.bulk_bytes:
-            piece = memoryview(bytearray(cut.size_bytes))
-        elif held and cut.size_bytes <= len(held.piece):
-            piece = held.piece
+            claims = [memoryview(bytearray(cut.size_bytes))]
+        elif held and held.claims and cut.size_bytes <= len(held.piece):
+            claims = held.claims
         elif cut.size_bytes > self.pool.size_bytes:
             # Fewer pipelines can need more room, as tiles are redrawn.
             self.pool.resize(cut.size_bytes)
             self.deferred_task = self.deferred_task or self._grow
             return False
+        elif self.pool.size_bytes < LATE_BYTES and sum(other < step for other in self.reserved) >= NEAR_STEPS:
+            claims = []
         elif self.pool.idle:
-            piece = self.pool.take(self.pool.size_bytes)
-            pages.pass_to_children(np.asarray(piece), False)  # An earlier step may have lent some of it.
+            claims = [self.pool.take(self.pool.size_bytes)]
+            pages.pass_to_children(np.asarray(claims[0]), False)  # An earlier step may have lent some of it.
         else:
             self.deferred_task = self.deferred_task or self._grow
             return False
         receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
         entry = OutboxEntry(receipt, takes_slot=takes_slot, buffer_bytes=cut.bulk_bytes)
-        reservation = Reservation(cut, piece, readers, entry, self.particles)
+        reservation = Reservation(cut, claims, self.pool, readers, entry, self.particles)
         if is_in_time := self._handoff.place(step, reservation):
             self.reserved[step] = reservation
         return is_in_time
@@ -225,14 +247,23 @@ class Buffers:
         return position + 1 if is_bound or self._outdated else position
 
     def stock(self) -> None:
-        """Allocates the buffers that every run needs now, since that would slow its first steps down."""
-        if self._is_understocked():
+        """Gives the near steps their buffers. It also allocates those that every run needs, ahead of time."""
+        near = (self.reserved[step] for step in sorted(self.reserved)[:NEAR_STEPS])
+        lacking = [reservation for reservation in near if not reservation.claims]
+        while lacking and (self.pool.idle or self.pool.size_bytes >= LATE_BYTES):
+            lacking.pop(0).claim_buffer()
+        if lacking or self._is_understocked():
             self.deferred_task = self.deferred_task or self._grow
         elif self.particles.needs_buffer(self.slots):
             self.deferred_task = self.deferred_task or self.particles.add_buffer
 
     def _is_understocked(self) -> bool:
-        return self.pool.size_bytes > 0 and self._stocked < min(LEAST_SLOTS, self.slots)
+        return self.pool.size_bytes > 0 and self._stocked < self._least_stock
+
+    @property
+    def _least_stock(self) -> int:
+        """The buffers that a run needs while its analyses keep up."""
+        return min(self.slots, LEAST_SLOTS + (NEAR_STEPS if self.pool.size_bytes < LATE_BYTES else 0))
 
     @property
     def _stocked(self) -> int:
@@ -245,7 +276,8 @@ class Buffers:
 
     def _grow(self) -> None:
         if self._is_understocked() or not self.pool.idle:  # A buffer may have come back meanwhile.
-            most = min(LEAST_SLOTS, self.slots - self._stocked)
+            # A backlog gets one buffer at a time, since faulting in huge pages would only lengthen it.
+            most = min(LEAST_SLOTS, self._least_stock - self._stocked)
             for buffer in pages.allocate_some(self.pool.size_bytes, most):
                 buffer.fill(0)
                 pages.pass_to_children(buffer, False)

@@ -182,7 +182,7 @@ class RankContract:
         self._lists = {digest: packed for clause in clauses for digest, packed in clause.index_lists.items()}
         self._blocks = blocks = first_blocks(declared)
         self._held = {
-            name: pushdown.Holding(block.dtype, [each.box for each in as_list(declared[name])], block.columns)
+            name: pushdown.Holding(block.dtype, [own.box for own in as_list(declared[name])], block.columns)
             for name, block in blocks.items()
         }
         self._summarised = frozenset(
@@ -194,7 +194,7 @@ class RankContract:
         for clause in sorted(clauses, key=lambda clause: -clause.priority):
             if reads := [read for read in clause.reads if blocks[read.array].static]:
                 static.setdefault(clause.static_step, []).append(reads)
-        wanted = {step: tuple(tiles.static_tile(each).reads) for step, each in static.items()}
+        wanted = {step: tuple(tiles.static_tile(readers).reads) for step, readers in static.items()}
         cuts = {reads: Cut([Tile((), list(reads))], declared, self._lists) for reads in set(wanted.values())}
         self.static = {step: cuts[reads] for step, reads in wanted.items()}
         """By static step, the most urgent first: each job's cut. Jobs that read the same have the same."""

@@ -135,6 +135,10 @@ class Links:
                 self._let_go(other)
         return True
 
+    def owns(self, link: Link) -> bool:
+        """A link that it has let go may stay open through a cut, and later speak of an earlier run."""
+        return link in self._control_links or link == self.bulk or link in self._lanes
+
     def is_primary(self, link: Link) -> bool:
         return link in self._control_links and self._control_links[link].address == self.holders[0]
 
@@ -189,7 +193,7 @@ class Links:
         self.halted_ticks += 1
         ticks = self._machine.ticks
         if self.silent_ticks % TIMEOUTS.stall == 0 and all(
-            each.is_open for each in self._control_links.values()
+            link.is_open for link in self._control_links.values()
         ):
             # After a long cut, TCP may take minutes to try an old connection again.
             for address in self.holders:

@@ -97,6 +97,7 @@ class RunSession:
         self.schedule = schedule
         self._outbox.judge(schedule)
         self.voter.forget_decided(schedule, position)
+        self.voter.expect(schedule.offers, position)
 
     def assign(self, assignment: m.Assignment) -> None:
         if self.is_leg_over:  # That frees its buffers. The rank may never have had the leg's blocks.

@@ -1,6 +1,6 @@
 """A rank's votes on the scheduler's offers.
 
-A yes is a promise to copy the step for the offer's readers, so it needs a buffer in hand. Putting the step
+A yes is a promise to copy the step for the offer's readers, so it needs a free slot. Putting the step
 without that promise is the no. Neither is ever taken back while the run lasts.
 
 A step has one buffer, which each further offer of that step enlarges. An offer that has to wait, say for a
@@ -26,7 +26,7 @@ class Room(NamedTuple):
 class Voter:
     def __init__(self, buffers: Buffers, outbox: Outbox) -> None:
         self.is_busy = False
-        """Whether a vote for the next step only waits for a deferred task."""
+        """Whether a vote for the next step only waits for its turn, or for a deferred task."""
         self.owes_vote = False
         """Whether some offer of a coming step has had to wait."""
         self._buffers, self._outbox = buffers, outbox
@@ -35,6 +35,10 @@ class Voter:
 
     def has_promised(self, step: int) -> bool:
         return step in self._promised
+
+    def expect(self, offers: Sequence[Offer], position: int) -> None:
+        """Notes new offers at once, since `wait_for_analysis` may look before the next vote."""
+        self.is_busy = any(offer.step == position and not self._has_voted_for(offer) for offer in offers)
 
     def vote(self, offers: Sequence[Offer], position: int, promise: Promise) -> Room:
         """Votes yes on as many offers as there is room for, the nearest first."""

@@ -61,11 +61,11 @@ class Definition:
         numbers: dict[int, int] = {}
         alike, uses, stack = Counter[str](), [], [self]
         while stack:
-            if id(each := stack.pop()) not in numbers:
-                numbers[id(each)] = alike[each.exact]
-                alike[each.exact] += 1
-                stack += each.uses
-            uses.append((each.exact, numbers[id(each)]))
+            if id(node := stack.pop()) not in numbers:
+                numbers[id(node)] = alike[node.exact]
+                alike[node.exact] += 1
+                stack += node.uses
+            uses.append((node.exact, numbers[id(node)]))
         return digest([use for use in uses if alike[use[0]] > 1])
 
 

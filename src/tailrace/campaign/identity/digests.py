@@ -140,7 +140,10 @@ class Digests:
             case da.Array() | Delayed():
                 return "dask", self._computed(value)
             case _ if _package(type(value)) == "xarray" and hasattr(value, "variable"):  # A DataArray.
-                coords = sorted((str(name), each.dims, each.values) for name, each in value.coords.items())
+                coords = sorted(
+                    (str(name), coordinate.dims, coordinate.values)
+                    for name, coordinate in value.coords.items()
+                )
                 attributes = self._attributes(value.attrs)
                 return "labelled", value.values, value.dims, coords, attributes, *self._other_labels(value)
             case Labels():
@@ -214,17 +217,23 @@ class Digests:
             # A library's decorator takes the name of what it wraps, which may be an analyst's function.
             return "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
         codes = list(nested_code(code))
-        instructions = [each for inner in codes for each in dis.get_instructions(inner)]
-        read = sorted({each.argval for each in instructions if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")})
+        instructions = [instruction for inner in codes for instruction in dis.get_instructions(inner)]
+        read = sorted(
+            {
+                instruction.argval
+                for instruction in instructions
+                if instruction.opname in ("LOAD_GLOBAL", "LOAD_NAME")
+            }
+        )
         variables |= {name: function.__globals__[name] for name in read if name in function.__globals__}
         variables |= _imported(function, instructions) | self._searched(function)
         names = frozenset(name for inner in codes for name in inner.co_names)
         self.modules |= _import_names(function, instructions)
         # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
         handed_on = {
-            each.argval
-            for each, following in pairwise(i for i in instructions if i.opname != "EXTENDED_ARG")
-            if each.opname in ("LOAD_GLOBAL", "LOAD_DEREF")
+            instruction.argval
+            for instruction, following in pairwise(i for i in instructions if i.opname != "EXTENDED_ARG")
+            if instruction.opname in ("LOAD_GLOBAL", "LOAD_DEREF")
             and following.opname not in ("LOAD_ATTR", "LOAD_METHOD")
         }
         used = {
@@ -274,7 +283,7 @@ class Digests:
     def _parts_of_object(self, value: Any) -> Iterable[Any]:
         package = _package(type(value))
         if package == "tailrace" and is_dataclass(value):  # A mark such as `without_copies`.
-            return "marked", *(getattr(value, each.name) for each in fields(value))
+            return "marked", *(getattr(value, field.name) for field in fields(value))
         if package == "numba" and hasattr(value, "__wrapped__"):  # Its pickle differs in every process.
             return "numba", value.__wrapped__
         if parts := self._parts_of_transient(value):
@@ -363,7 +372,10 @@ def _parts_of_uncopied(value: Any) -> Iterable[Any]:
 
 def _parts_of_bytecode(code: CodeType) -> Iterable[Any]:
     """All that decides what it does, for a function that has no source text. Its lines' numbers do not."""
-    constants = [("code", each.co_name) if isinstance(each, CodeType) else each for each in code.co_consts]
+    constants = [
+        ("code", constant.co_name) if isinstance(constant, CodeType) else constant
+        for constant in code.co_consts
+    ]
     arguments = code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags
     names = code.co_names, code.co_varnames, code.co_cellvars, code.co_freevars
     return code.co_code, code.co_exceptiontable, constants, arguments, names
@@ -442,11 +454,11 @@ def _within(value: Any, names: frozenset[str]) -> Any:
 def _import_names(function: FunctionType, instructions: list[dis.Instruction]) -> set[str]:
     """The names of the modules that a function imports when it runs, among others that are no modules."""
     names, module = set(), ""
-    for each in instructions:
-        if each.opname == "IMPORT_NAME":
-            names.add(module := each.argval)
-        elif each.opname == "IMPORT_FROM":
-            names.add(f"{module}.{each.argval}".lstrip("."))
+    for instruction in instructions:
+        if instruction.opname == "IMPORT_NAME":
+            names.add(module := instruction.argval)
+        elif instruction.opname == "IMPORT_FROM":
+            names.add(f"{module}.{instruction.argval}".lstrip("."))
     if package := function.__globals__.get("__package__"):  # An import may be relative.
         names |= {f"{package}.{name}" for name in names}
     return names

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from tailrace.campaign.identity import unread_in_0_6
 from tailrace.executor import own_modules
+from tailrace.executor.copies.names import IMPORT_FUNCTIONS
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import nested_code
 from tailrace.executor.own_modules import OwnModules
@@ -57,7 +58,13 @@ def imported_by(source: bytes, package: str) -> list[str]:
                 with suppress(ImportError):
                     base = resolve_name("." * node.level + (node.module or ""), package)
                     names += [base, *(f"{base}.{alias.name}" for alias in node.names)]
+            elif isinstance(node, ast.Call) and _called_name(node) in IMPORT_FUNCTIONS:
+                names += [str(first.value) for first in node.args[:1] if isinstance(first, ast.Constant)]
     return names
+
+
+def _called_name(call: ast.Call) -> str:
+    return getattr(call.func, "attr", getattr(call.func, "id", ""))
 
 
 def _own_text(name: str) -> own_modules.Text | None:
@@ -81,7 +88,7 @@ def _spec_of(name: str) -> ModuleSpec | None:
         if name in sys.modules or not parent:
             return find_spec(name)
         if (outer := _spec_of(parent)) and (folders := outer.submodule_search_locations):
-            finders = [each for each in sys.meta_path if isinstance(each, OwnModules)]
+            finders = [finder for finder in sys.meta_path if isinstance(finder, OwnModules)]
             return next(filter(None, (f.find_spec(name, folders) for f in [*finders, PathFinder()])), None)
     return None
 
@@ -109,7 +116,7 @@ class SourceFile:
         return _text(node, unread_in_0_6.uses_in(node, code)) if (node := self._find(code)) else None
 
     def _find(self, code: CodeType) -> ast.AST | None:
-        if self._tree is None or not any(code in each for each in self._compilations(code)):
+        if self._tree is None or not any(code in compiled for compiled in self._compilations(code)):
             return None
         found = [node for node in ast.walk(self._tree) if _may_be(node, code)]
         return found[-1] if found else None  # The walk comes to the innermost last.
@@ -118,14 +125,16 @@ class SourceFile:
         """Python compiles a file as a whole, and a notebook each statement by itself."""
         assert self._tree
         flags = code.co_flags & __future__.annotations.compiler_flag | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
-        around = (each for each in self._tree.body if code.co_firstlineno <= (each.end_lineno or 0))
-        for tree in (self._tree, *(ast.Module([each], []) for each in around)):
+        around = (
+            statement for statement in self._tree.body if code.co_firstlineno <= (statement.end_lineno or 0)
+        )
+        for tree in (self._tree, *(ast.Module([statement], []) for statement in around)):
             yield nested_code(compile(tree, self._name, "exec", flags, dont_inherit=True))
 
 
 def _may_be(node: ast.AST, code: CodeType) -> bool:
     if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
-        first_line = min(each.lineno for each in (node, *node.decorator_list))
+        first_line = min(part.lineno for part in (node, *node.decorator_list))
         return (node.name, first_line) == (code.co_name, code.co_firstlineno)
     if not isinstance(node, ast.Lambda) or ("<lambda>", node.lineno) != (code.co_name, code.co_firstlineno):
         return False

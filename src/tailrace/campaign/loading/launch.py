@@ -31,20 +31,21 @@ class Loaded(NamedTuple):
     text: RecipeText
 
 
-def load(request: Request) -> Loaded:
-    """Raises a ValueError that names the place, if the file does not give a recipe."""
+def load(requests: list[Request]) -> list[Loaded]:
+    """Raises a ValueError that names the place, if one of the files does not give a recipe."""
     environment = os.environ | preload.environment()
     if (seed := os.environ.get("PYTHONHASHSEED", "")).isdigit():
         environment["PYTHONHASHSEED"] = seed
     with open(memfd("tailrace-recipe"), "w+b") as exchange:
-        pickle.dump((request, sys.path, sys.argv), exchange)
+        pickle.dump((requests, sys.path, sys.argv), exchange)
         exchange.seek(0)
         command = [sys.executable, "-c", _PROGRAM, str(exchange.fileno())]
         status = subprocess.call(command, env=environment, pass_fds=[exchange.fileno()])
         if status:
-            raise ValueError(f"{request.path}: the process that ran it ended with status {status}")
+            names = " or ".join(str(request.path) for request in requests)
+            raise ValueError(f"{names}: the process that ran it ended with status {status}")
         with open(f"/proc/self/fd/{exchange.fileno()}", "rb") as answer:
-            outcome: Loaded | ValueError = pickle.load(answer)
+            outcome: list[Loaded] | ValueError = pickle.load(answer)
     if isinstance(outcome, ValueError):
         raise outcome
     return outcome

@@ -49,26 +49,39 @@ class _Outcome(NamedTuple):
     """A digest of the recipe's function and variables."""
 
 
+class _FirstRun(NamedTuple):
+    file: Path
+    outcome: _Outcome
+    elapsed_s: float
+    last_second: int
+    """The second of the wall clock in which it ended."""
+
+
 def main() -> None:
-    """The request and the answer pass through the file whose descriptor is the only argument."""
+    """The requests and the answer pass through the file whose descriptor is the only argument."""
     preload.clean_environment()
     _end_with_parent()
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     exchange = Path(f"/proc/self/fd/{sys.argv[1]}")
-    request, sys.path[:], sys.argv[:] = pickle.loads(exchange.read_bytes())
+    requests, sys.path[:], sys.argv[:] = pickle.loads(exchange.read_bytes())
     try:
-        exchange.write_bytes(bytecode.dumps(_load(request)))
+        first_runs = [_run_first(request.path) for request in requests]
+        exchange.write_bytes(bytecode.dumps([*map(_load, requests, first_runs)]))
     except ValueError as error:
         exchange.write_bytes(pickle.dumps(error))
 
 
-def _load(request: Request) -> Loaded:
-    path, began = request.path, time.monotonic()
+def _run_first(path: Path) -> _FirstRun:
+    began = time.monotonic()
     # Its functions may hold `__file__`, so that must not show the way by which this batch job came to it.
     file = path.parent.resolve() / path.name if os.pardir in path.parts else path.absolute()
-    run = partial(_run, path, str(file))
-    present = _in_fork(run)
-    patience_s = PATIENCE_S + 2 * round(time.monotonic() - began)
+    outcome = _in_fork(partial(_run, path, str(file)))
+    return _FirstRun(file, outcome, time.monotonic() - began, int(time.time()))
+
+
+def _load(request: Request, first: _FirstRun) -> Loaded:
+    path, file, present = request.path, first.file, first.outcome
+    run, patience_s = partial(_run, path, str(file)), PATIENCE_S + 2 * round(first.elapsed_s)
 
     def tried(work: Callable[[], _Outcome]) -> _Outcome | None:
         with suppress(ValueError):
@@ -80,7 +93,8 @@ def _load(request: Request) -> Loaded:
 
     copy, text, repeated = present.copy, present.text, None
     if not copy.inputs or all(old.repeatable_inputs != copy.inputs for old in request.earlier):
-        time.sleep(1 - time.time() % 1)  # A seed such as `int(time.time())` must differ too.
+        if int(time.time()) == first.last_second:  # A seed such as `int(time.time())` must differ too.
+            time.sleep(1 - time.time() % 1)
         second = tried(run)
         # The second run reads any cache that the first has made, as all later ones will.
         copy = copy._replace(inputs=second.copy.inputs if second else "")

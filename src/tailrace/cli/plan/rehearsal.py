@@ -2,8 +2,9 @@
 
 import sys
 from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 from multiprocessing.connection import Connection
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.identity.digests import RECURSION_LIMIT
@@ -15,9 +16,11 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Fetch, Fetched
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
-from tailrace.worker.execution import starting
+from tailrace.worker.execution import executors, starting
 
 AMPLE_BYTES = 10**15
+MOST_HELPERS = 5
+"""So many recipes are compiled at once. A plan is often made on a login node, which others share."""
 
 
 class Cluster(NamedTuple):
@@ -57,23 +60,38 @@ class Rehearsal(NamedTuple):
     """That of the first job to be refused, in the words of `submit`."""
 
 
-def compile_recipe(request: Propose, recipe: bytes, run: Run, cluster: Cluster) -> CompiledRecipe:
-    """It uses a process like a worker's helper, since only there are the recipe's reads observed."""
-    campaign, room_bytes = request.campaign, cluster.checkpoint_room()
-    order = Compile(
-        campaign, request.name, run.id, None, request.resume, room_bytes, campaign, adopt=request.adopt
-    )
-    known = {recipe_document(campaign): recipe, run.id: documents.pack(run)}
-    ours, theirs = starting.context.Pipe(duplex=False)
-    with theirs:
-        starting.start(helper := starting.context.Process(target=_help, args=(order, known, theirs)))
-    try:
-        return CompiledRecipe(request, recipe, *ours.recv())
-    except EOFError:
-        crashed = Compiled(campaign, run.id, error="compiling the recipe ended its process")
-        return CompiledRecipe(request, recipe, crashed, b"")
-    finally:
-        helper.kill()
+def compile_recipes(
+    requests: Sequence[Propose], recipes: Sequence[bytes], run: Run, cluster: Cluster
+) -> list[CompiledRecipe]:
+    """It uses processes like a worker's helpers, since only there are a recipe's reads observed."""
+    executors.prepare(__name__)
+    packed_run, room_bytes = documents.pack(run), cluster.checkpoint_room()
+    compiled: list[CompiledRecipe] = []
+
+    def start(request: Propose, recipe: bytes, ending: ExitStack) -> Connection:
+        campaign = request.campaign
+        order = Compile(
+            campaign, request.name, run.id, None, request.resume, room_bytes, campaign, adopt=request.adopt
+        )
+        known = {recipe_document(campaign): recipe, run.id: packed_run}
+        ours, theirs = starting.context.Pipe(duplex=False)
+        with theirs:
+            starting.start(helper := starting.context.Process(target=_help, args=(order, known, theirs)))
+        ending.callback(helper.kill)
+        return ours
+
+    def outcome(request: Propose, helper: Connection) -> tuple[Compiled, bytes]:
+        try:
+            return cast(tuple[Compiled, bytes], helper.recv())
+        except EOFError:
+            return Compiled(request.campaign, run.id, error="compiling the recipe ended its process"), b""
+
+    while batch := [*zip(requests, recipes, strict=True)][len(compiled) :][:MOST_HELPERS]:
+        with ExitStack() as ending:
+            started = [(request, recipe, start(request, recipe, ending)) for request, recipe in batch]
+            for request, recipe, helper in started:
+                compiled.append(CompiledRecipe(request, recipe, *outcome(request, helper)))
+    return compiled
 
 
 def _help(order: Compile, known: Mapping[str, bytes], parent: Connection) -> None:

@@ -11,9 +11,9 @@ from rich.filesize import decimal
 
 from tailrace.campaign import submitted
 from tailrace.cli.json_lines import print_json
-from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipe, rehearse
+from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipes, rehearse
 from tailrace.cli.plan.sizing import least_limit
-from tailrace.cli.recipe_file import load_recipe
+from tailrace.cli.recipe_file import load_recipes
 from tailrace.cli.text import say
 from tailrace.client.recipes.job import state_names
 from tailrace.errors import JobRefused
@@ -25,7 +25,6 @@ from tailrace.protocol.arrays.particles import GRANTED_ROWS
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording.manifest import STATES
-from tailrace.worker.execution import executors
 
 
 class AnalysisPlan(Struct):
@@ -95,12 +94,11 @@ def _output_to_stderr() -> Iterator[None]:
 def _compile_files(
     files: Sequence[Path], run: Run, cluster: Cluster, kept: Path | None, adopt: dict[str, str]
 ) -> list[CompiledRecipe]:
-    first, *others = files
     saved = paths.text_of((kept.expanduser() / STATES).resolve()) if kept else ""
-    loaded = [(Propose(1, first.stem, resume=saved, adopt=state_names(adopt)), load_recipe(first, kept))]
-    loaded += [(Propose(number, file.stem), load_recipe(file)) for number, file in enumerate(others, 2)]
-    executors.prepare()
-    return [compile_recipe(request, submitted.pack(file.recipe), run, cluster) for request, file in loaded]
+    requests = [Propose(1, files[0].stem, resume=saved, adopt=state_names(adopt))]
+    requests += [Propose(number, file.stem) for number, file in enumerate(files[1:], 2)]
+    recipes = [submitted.pack(file.recipe) for file in load_recipes(files, kept)]
+    return compile_recipes(requests, recipes, run, cluster)
 
 
 @without_collecting()

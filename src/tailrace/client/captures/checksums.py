@@ -12,7 +12,7 @@ from xxhash import xxh3_64
 from tailrace import storage
 from tailrace.protocol.state import formats
 
-LIST = Path("value", "checksums.json")
+LIST = Path("step", "checksums.json")
 """It lies in an array's folder, because Zarr warns of a strange file in a group's."""
 
 

@@ -1,5 +1,6 @@
 """A saved capture: a Zarr store with the variable `value`, and the coordinates `step` and `time`.
 
+A table has a variable for each column in the place of `value`.
 A moving window adds a coordinate with its shifts, such as `z_shift`.
 """
 
@@ -50,8 +51,7 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
         draft, marker = folder / "store", folder / "begun"
         marker.touch()
         _lay_out(draft, plan, event_step, steps)
-        values, times = (zarr.open_array(LocalStore(draft / name), mode="r+") for name in ("value", "time"))
-        values = values.with_config({"write_empty_chunks": True})  # Looking for empty ones is slow.
+        values = {name: _opened(draft / _variable(name)) for name in plan.arrays}
         by_step: dict[int, Timestamp] = {}
         lock = threading.Lock()  # Two shards of the capture may write to one of Zarr's chunks.
 
@@ -61,11 +61,11 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
                 place(values, steps, timestamp, parts, payload)
 
         yield sink
-        times[:] = np.array([by_step[step].time for step in steps])
+        _opened(draft / "time")[:] = np.array([by_step[step].time for step in steps])
         _add_shifts(draft, [by_step[step].shift for step in steps])
         checksums.write(draft, FORMAT)
-        for each in (*draft.rglob("*"), draft):
-            storage.sync(each)
+        for written in (*draft.rglob("*"), draft):
+            storage.sync(written)
         marker.unlink()  # This fails if a later recorder swept the draft, and Zarr made part of it again.
         draft.rename(path)
         storage.sync(path.parent)
@@ -84,13 +84,23 @@ def open_capture(path: str | os.PathLike[str]) -> xr.Dataset:
     return capture
 
 
-def _chunk_shape(plan: ShardPlan) -> list[int]:
+def _variable(column: str) -> str:
+    """A column's name in the store."""
+    return storage.file_name(f"value.{column}" if column in ("step", "time") else column or "value")
+
+
+def _opened(path: Path) -> "zarr.Array[Any]":
+    """An array to write to. It does not look for empty chunks, which is slow."""
+    return zarr.open_array(LocalStore(path), mode="r+").with_config({"write_empty_chunks": True})
+
+
+def _chunk_shape(plan: ShardPlan, dtype: str) -> list[int]:
     """Returns the store's chunk shape: a rank's block, halved until it is small enough.
 
     Chunks follow the blocks because a chunk that several blocks share is rewritten for each of them.
     """
     shape = list(plan.cell)
-    while prod(shape) * np.dtype(plan.dtype).itemsize > CHUNK_BYTES:
+    while prod(shape) * np.dtype(dtype).itemsize > CHUNK_BYTES:
         longest = shape.index(max(shape))
         shape[longest] -= shape[longest] // 2
     return shape
@@ -116,19 +126,20 @@ def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int])
     Compression is off, because turbulent fields hardly compress. Each chunk has a checksum in its place.
     """
     axes, shape = Axes(), (len(steps), *plan.shape)
-    dims = axes.name("value", plan.shape, plan.labels, reserved={"value", "step", "time"})
+    arrays = {_variable(name): kept for name, kept in plan.arrays.items()}
+    flat = {"name": "default", "separator": "."}  # A slash costs a folder for each axis.
+    variables, layouts = {}, {}
+    for name, kept in arrays.items():
+        dims = axes.name("value", plan.shape, kept.labels, reserved={*arrays, "step", "time"})
+        units = storage.unit_attributes(kept.labels.units)
+        variables[name] = (("step", *dims), da.zeros(shape, dtype=kept.dtype, chunks=-1), units)
+        layouts[name] = {"chunks": (1, *_chunk_shape(plan, kept.dtype)), "chunk_key_encoding": flat}
     coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}
     for dim, axis in axes.known.items():
         if axis.coords:  # The axis keeps its name, even if the array of its coordinates cannot have it.
             coords[storage.file_name(dim)] = (dim, list(axis.coords), storage.unit_attributes(axis.units))
-    units = storage.unit_attributes(plan.labels.units)
-    dataset = xr.Dataset(
-        {"value": (("step", *dims), da.zeros(shape, dtype=plan.dtype, chunks=-1), units)},
-        coords,
-        {"tailrace_capture_format": FORMAT, "event_step": event_step},
-    )
-    flat = {"name": "default", "separator": "."}  # A slash costs a folder for each axis.
-    _write(dataset, path, {"value": {"chunks": (1, *_chunk_shape(plan)), "chunk_key_encoding": flat}})
+    attributes = {"tailrace_capture_format": FORMAT, "event_step": event_step}
+    _write(xr.Dataset(variables, coords, attributes), path, layouts)
 
 
 def _write(dataset: xr.Dataset, path: Path, layouts: dict[Any, dict[str, Any]]) -> None:

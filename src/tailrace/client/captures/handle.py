@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tailrace.client import deadlines
 from tailrace.client.captures.shards import ShardSource, Sink, place
@@ -37,13 +36,16 @@ class Capture:
     def nbytes(self) -> int:
         return _size_bytes(self._source.plan, len(self.steps))
 
-    def read(self, timeout: float | None = None) -> NDArray[Any]:
-        """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps or workers."""
+    def read(self, timeout: float | None = None) -> Any:
+        """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps or workers.
+
+        That of a table is a dict of such arrays.
+        """
         plan, steps = self._completed(timeout)
         require_memory(_size_bytes(plan, len(steps)), "the capture", "write it to a file with save(path)")
-        values = np.empty((len(steps), *plan.shape), plan.dtype)
+        values = {name: np.empty((len(steps), *plan.shape), kept.dtype) for name, kept in plan.arrays.items()}
         self._source.deliver(self._event, steps, partial(place, values, steps), timeout)
-        return values
+        return values.get("", values)
 
     def save(self, path: str | PathLike[str], timeout: float | None = None) -> None:
         """Writes a new Zarr store that `xarray.open_zarr` opens. It holds only a few chunks in memory."""
@@ -102,4 +104,4 @@ def require_memory(size_bytes: int, what: str, way_out: str) -> None:
 
 
 def _size_bytes(plan: ShardPlan, steps: int) -> int:
-    return steps * prod(plan.shape) * np.dtype(plan.dtype).itemsize
+    return steps * prod(plan.shape) * sum(np.dtype(kept.dtype).itemsize for kept in plan.arrays.values())

@@ -170,8 +170,8 @@ class RemoteShards:
     async def _follow(self, poller: Poller, step: int) -> int:
         """Waits for the records from a step on. Returns the step to ask for next."""
         answer, _ = await poller.records(step)
-        seen = [self._watermark, *(each.watermark for each in answer.records)]
-        self._watermark = max(seen, key=lambda each: each.step)
+        seen = [self._watermark, *(record.watermark for record in answer.records)]
+        self._watermark = max(seen, key=lambda watermark: watermark.step)
         self._ended = self._ended or answer.ended
         return max(answer.step, answer.oldest, self._watermark.step)
 

@@ -3,7 +3,7 @@
 A shard is what one partition holds of one captured step. It has nothing to do with the shards of Zarr.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
@@ -36,10 +36,15 @@ class ShardSource(Protocol):
 
 
 def place(
-    target: Any, steps: Sequence[int], timestamp: Timestamp, parts: list[Part], payload: Payload
+    targets: Mapping[str, Any],
+    steps: Sequence[int],
+    timestamp: Timestamp,
+    parts: list[Part],
+    payload: Payload,
 ) -> None:
-    """Writes a shard into a NumPy or Zarr array that has `steps` on its first axis."""
+    """Writes a shard into NumPy or Zarr arrays that have `steps` on their first axis."""
     for part in parts:
+        target = targets[part.array]
         target[steps.index(timestamp.step), *slices_of(part)] = chunk_of(part, payload, target.dtype)
 
 

@@ -24,61 +24,54 @@ from tailrace.net import loops
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
-from tailrace.protocol.control.placement import JobEntry, Placement
-from tailrace.protocol.state import legs
+from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
 from tailrace.protocol.wire import messages as m
+
+MISSED_LEG = "late offer: these blocks came and went before the stream and its readers were ready for them"
 
 
 class Stream(ResultIterator):
     """What `Client.stream` returns. Closing it, or dropping it, ends its job for all of its readers."""
 
-    def __init__(self, subscribe: Callable[[str], Subscription], leg: str, timeout_s: float | None) -> None:
-        """`subscribe` compiles the stream for a leg of the run. The analyst's arrays are those of `leg`."""
+    def __init__(
+        self,
+        subscription: Subscription,
+        subscribe_after: Callable[[str], Subscription | None],
+        timeout_s: float | None,
+    ) -> None:
+        """`subscribe_after` compiles the stream again if the ranks have redistributed since a given leg."""
         super().__init__()
-        self._subscribe, self._timeout_s = subscribe, timeout_s
-        self._has_begun = False
-        """Whether it has had a job in some leg."""
-        self._join(leg)
-        while self._is_left_behind:
-            self._follow_run()
-
-    def _join(self, leg: str) -> None:
-        """Returns once the job runs, the scheduler waits for other readers, or the leg is over."""
-        subscription = self._subscribe(leg)
-        self.name, self._subscription, self._is_left_behind = subscription.name, subscription, False
+        self.name, self._subscribe_after, self._timeout_s = subscription.name, subscribe_after, timeout_s
         self._steps: _Steps | None = None
+        """The results of the job that it reads. The stream has one for each leg of its run."""
+        self._missed = range(0)
+        """The steps before those, in legs that have passed without a job."""
+        self._has_no_more_jobs = False
+        self._join(subscription)
+
+    def _join(self, subscription: Subscription) -> None:
+        """Returns once the job runs, or the scheduler waits for other readers."""
+        self._subscription = subscription
         weakref.finalize(self, loops.background().call_soon_threadsafe, subscription.leave)
         with self._leg_may_end():
             loops.call(subscription.join())
 
     @contextmanager
     def _leg_may_end(self) -> Iterator[None]:
-        """The job is refused if its leg ends before it has started. That is no error of the stream's."""
+        """The first job is refused if its leg ends before it has started. It is then submitted again."""
         try:
             yield
         except JobRefused:
-            own, present = self._subscription.run, self._open_leg()
-            if present == own or not (self._has_begun or legs.is_same_run(present, own)):
+            refused = self._subscription
+            if refused.finished or (subscription := self._subscribe_after(refused.first_leg)) is None:
                 raise
-            self._is_left_behind = True
-
-    def _follow_run(self) -> None:
-        """Leaves a leg that is over, and joins the present one unless the run has ended."""
-        self._subscription.close()
-        if legs.is_other_leg(present := self._open_leg(), self._subscription.run):
-            self._join(present)
-        else:
-            self.close()
-
-    def _open_leg(self) -> str:
-        with deadlines.within(self._timeout_s):
-            return loops.call(self._subscription.directory.present_overview()).open_run
+            self._join(subscription)
 
     def close(self) -> None:
         self._subscription.close()
-        self._steps, self._is_left_behind = None, False
+        self._steps = None
 
     def __enter__(self) -> Self:
         return self
@@ -90,20 +83,26 @@ class Stream(ResultIterator):
         return f"Stream({self.name!r}, arrays={list(self._subscription.share)})"
 
     def _read_next(self) -> Result:
-        while self._is_left_behind or not self._subscription.has_left:
-            if self._is_left_behind:
-                self._follow_run()
-            elif (steps := self._steps) is None:
-                with self._leg_may_end(), deadlines.within(self._timeout_s):
-                    job = loops.call(self._subscription.job())
-                    self._steps, self._has_begun = _Steps(self._subscription, job, self._timeout_s), True
-            elif result := next(steps, None):
-                return result
-            elif steps.was_left_behind:
-                self._steps, self._is_left_behind = None, True
-            else:
+        subscription = self._subscription
+        while not subscription.has_left:
+            if self._missed:
+                step, self._missed = self._missed[0], self._missed[1:]
+                return Result(step, None, "skipped", reason=MISSED_LEG, run=subscription.leg_of(step))
+            if self._has_no_more_jobs:
                 self.close()
+            elif self._steps is None:
+                with self._leg_may_end(), deadlines.within(self._timeout_s):
+                    self._open_next_job()
+            elif result := next(self._steps, None):
+                return result
+            else:
+                self._steps = None
         raise StopIteration
+
+    def _open_next_job(self) -> None:
+        job, missed = loops.call(self._subscription.next_job())
+        self._steps = _Steps(self._subscription, job, self._timeout_s) if job else None
+        self._missed, self._has_no_more_jobs = missed, job is None
 
 
 class _Buffers:
@@ -186,36 +185,30 @@ class _Steps(RunResults):
                 self._early_read = _EarlyRead(self._shards, self._buffers, coming[0])
             result = self._next_before(FOREVER)
         except ClusterError:
-            self._uncancelled_job(self._job.directory.placement)
-            raise
+            if self._subscription.listed(self._job.id):
+                raise
+            result = None
         finally:
             if self._early_read:
                 self._early_read.cancel()
                 self._early_read = None
         if result is None:
-            # Leaving before the scheduler knows of the end would cancel the job for the other readers.
-            while not self._uncancelled_job(loops.call(self._job.directory.present_placement())).is_over:
-                time.sleep(TICK_S / 2)
+            self._await_end()
             raise StopIteration
         loops.background().call_soon_threadsafe(self._subscription.move_to, result.step + 1)
         self._was_ok = result.status == "ok"
         return result
 
-    @property
-    def was_left_behind(self) -> bool:
-        """Whether it has ended at a redistribution, although it asks for later steps."""
-        has_later_leg = legs.is_other_leg(self._job.directory.placement.run, self._job.run)
-        return has_later_leg and bool(self._pipeline.steps.between(self._step))
-
-    def _uncancelled_job(self, placement: Placement) -> JobEntry:
-        """Raises if it was cancelled, so that no program takes the loss of a reader for the run's end."""
-        for job in placement.jobs:
-            if job.id == self._job.id and job.state in ("running", "finished"):
-                return job
-        raise ClusterError(
-            f"stream {self._job.name!r} has ended early: "
-            "one of its readers has left or was silent for too long, or its job was cancelled"
-        )
+    def _await_end(self) -> None:
+        """Leaving before the scheduler knows of the job's end would cancel it for the other readers."""
+        while True:
+            loops.call(self._job.directory.present_placement())
+            if (job := self._subscription.listed(self._job.id)) is None:
+                return
+            if job.is_over:
+                loops.call(self._subscription.finish(job))
+                return
+            time.sleep(TICK_S / 2)
 
     def _take(self, answer: m.Records, values: Payload) -> None:
         self._epoch = answer.epoch

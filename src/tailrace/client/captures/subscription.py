@@ -2,7 +2,8 @@
 
 It tells the stream's coordinators how far it has come, as a recorder does, and they commit no step that would
 displace an unread one. It holds the job at the scheduler, as a peek's client does, so that the job ends with
-its readers.
+its readers. After a redistribution the cluster makes the stream's next job, as it does for any dict, once
+every reader has said that it has finished the last.
 """
 
 import asyncio
@@ -21,7 +22,9 @@ from tailrace.client.peeks import renew_hold
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting
-from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control import endings
+from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Recorded
@@ -51,24 +54,28 @@ class Subscription:
     def __init__(
         self, directory: Directory, request: m.Submit, name: str, analysis: "Streaming", number: int
     ) -> None:
+        from tailrace.campaign.transcripts import compile_dict
         from tailrace.client.captures.agreement import digest_of
-        from tailrace.graph import compile_job
 
         self.directory, self.number, self.share = directory, number, analysis.shares[number]
         size_bytes = sum(x.expression.nbytes for x in self.share.values())
         require_memory(
             size_bytes, "one step of this", "stream a slice, or share it among readers with shard="
         )
-        spec = compile_job(name, {"steps": analysis}, None)
+        spec = compile_dict(name, {"steps": analysis}, None)
         (compiled,) = spec.analyses
         assert compiled.shards
         self.plan = compiled.shards
+        """That of the job which it reads."""
         readers = len(analysis.shares)
-        seat = m.Seat(
-            name, spec.run, number, readers, digest_of(spec, request.priority) if readers > 1 else ""
-        )
+        digest = digest_of(replace(spec, transcript=b""), request.priority) if readers > 1 else ""
+        seat = m.Seat(name, spec.run, number, readers, digest)
         self._request, self._spec = replace(request, seat=seat), spec
-        self.name, self.run, self.has_left, self._pid = name, spec.run, False, os.getpid()
+        self.name, self.first_leg, self.has_left, self._pid = name, spec.run, False, os.getpid()
+        self._reading = 0
+        """The id of the job that it reads, if that is a later leg's."""
+        self.finished: JobEntry | None = None
+        """The latest job that it has read to its end."""
         self._first_unread = 0
         self._has_moved = asyncio.Event()
         self._missing = ""
@@ -86,7 +93,67 @@ class Subscription:
         if self._job.done():
             self._job.result()
 
-    async def job(self) -> JobEntry:
+    async def next_job(self) -> tuple[JobEntry | None, range]:
+        """Waits for the job to read next, if any will come. Also returns the steps that no job has had."""
+        if (finished := self.finished) is None:
+            return await self._first_job(), range(0)
+        (pipeline,), waiting = finished.pipelines, Waiting()
+        assert pipeline.ended
+        while campaign := self._campaign():
+            unread = (job for job in self.directory.placement.jobs if not job.is_recorded)
+            for job in (job for job in unread if job.campaign == campaign.id and job.id != finished.id):
+                (compiled,) = (await self.directory.fetch(job.outline, JobSpec)).analyses
+                assert compiled.shards
+                self.plan, self._reading = compiled.shards, job.id
+                return job, pipeline.steps.between(pipeline.ended.end, job.pipelines[0].steps.start)
+            if campaign.state == "finished":
+                return None, pipeline.steps.between(pipeline.ended.end, campaign.history.segments[-1].end)
+            if not campaign.is_active:
+                raise self._cancelled()
+            if error := campaign.attempts[-1].error:
+                raise JobRefused(f"stream {self.name!r} is refused for the ranks' new blocks: {error}")
+            waiting.note(awaited := f"stream {self.name!r} to go on after a redistribution")
+            deadlines.raise_if_late(awaited)
+            await asyncio.sleep(TICK_S)
+            await self.directory.present_placement()
+        if finished.campaign:  # The cluster has forgotten the stream.
+            raise self._cancelled()
+        if finished.aborted == endings.left_behind(pipeline.ended.end):
+            raise JobRefused(
+                f"the ranks have redistributed their blocks, and stream {self.name!r} cannot be built again "
+                "for the new ones: get its arrays again with client.array(), and open another"
+            )
+        return None, range(0)
+
+    async def finish(self, job: JobEntry) -> None:
+        """Tells the scheduler that it has read the job to its end. Each later `Hold` says so again."""
+        self.finished = job
+        with suppress(ClusterError):
+            await self.directory.caller.ask(SCHEDULER, self._hold(), m.Answer)
+
+    def listed(self, job_id: int) -> JobEntry | None:
+        """One of its jobs as last described, or None if the cluster has withdrawn that before it started."""
+        job = self.directory.placement.job(job_id)
+        if (entry := job or self._campaign()) is None or entry.state not in ("running", "active", "finished"):
+            raise self._cancelled()
+        return job
+
+    def leg_of(self, step: int) -> str:
+        segments = reversed(campaign.history.segments) if (campaign := self._campaign()) else ()
+        return next((segment.run for segment in segments if segment.first_step <= step), self.first_leg)
+
+    def _campaign(self) -> Campaign | None:
+        """The stream's entry as a recipe, which it has from its first redistribution on."""
+        return self.directory.placement.campaign(self._job.result().id)
+
+    def _cancelled(self) -> ClusterError:
+        """It is an error, so that no program takes the loss of a reader for the run's end."""
+        return ClusterError(
+            f"stream {self.name!r} has ended early: "
+            "one of its readers has left or was silent for too long, or its job was cancelled"
+        )
+
+    async def _first_job(self) -> JobEntry:
         """Waits for the other readers."""
         waiting = Waiting()
         while not (await asyncio.wait([self._job], timeout=TICK_S))[0]:
@@ -139,16 +206,20 @@ class Subscription:
     async def _attend(self) -> None:
         with suppress(ClusterError, JobRefused):  # The program gets these from `join` or `job`.
             job_id = (await self._job).id
-            hold = m.Hold(job_id, keep=True, reader=self.number)
             try:
-                await asyncio.gather(renew_hold(self.directory, hold), self._confirm(job_id))
+                await asyncio.gather(renew_hold(self.directory, self._hold), self._confirm(job_id))
             finally:
-                await self.directory.caller.ask(SCHEDULER, replace(hold, keep=False), m.Answer)
+                await self.directory.caller.ask(SCHEDULER, replace(self._hold(), keep=False), m.Answer)
 
-    async def _confirm(self, pipeline_id: int) -> None:
+    def _hold(self) -> m.Hold:
+        finished = self.finished.id if self.finished else 0
+        return m.Hold(self._job.result().id, keep=True, reader=self.number, finished=finished)
+
+    async def _confirm(self, first_job: int) -> None:
         while True:
             self._has_moved.clear()
             placement, step = self.directory.placement, self._first_unread
+            pipeline_id = self._reading or first_job
             message = Recorded({pipeline_id: (step, step)}, reader=self.number)
             pipeline = placement.pipelines().get(pipeline_id)
             for worker in pipeline.coordinators if pipeline else ():

@@ -46,7 +46,7 @@ def propose(
     pickled = submitted.pack(recipe)
     if resume is not None:
         path = Path(resume).expanduser().resolve()
-        runs = [each.run for each in files.await_history(path, directory.timeout_s).segments]
+        runs = [segment.run for segment in files.await_history(path, directory.timeout_s).segments]
         if not (runs or files.has_history(path)):
             raise FileNotFoundError(
                 f"{resume} has no {files.MANIFEST}: resume takes a path given to job.save"
@@ -199,7 +199,7 @@ class RecipeJob(RecipeRuns):
 
     async def _is_loading(self, job_id: int) -> bool:
         placement = self._directory.placement
-        job = next((each for each in placement.fed() if each.id == job_id), None)
+        job = next((job for job in placement.fed() if job.id == job_id), None)
         try:
             run_state = (await self._directory.probe_root()).run_state
         except ClusterError:

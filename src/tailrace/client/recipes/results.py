@@ -167,9 +167,11 @@ class RecipeResults(Results):
         """The unread runs before the attempt's that the recipe has served, and that it no longer lists."""
         campaign = self._job.known_campaign()
         runs = [
-            each.run for each in campaign.history.segments if not each.unserved or each.run == attempt.run
+            segment.run
+            for segment in campaign.history.segments
+            if not segment.unserved or segment.run == attempt.run
         ]
-        listed = [each.run for each in campaign.attempts]
+        listed = [attempt.run for attempt in campaign.attempts]
         if attempt.run not in runs or (self._attempt.run if self._attempt else campaign.first_run) in listed:
             return []
         if self._attempt:
@@ -180,11 +182,16 @@ class RecipeResults(Results):
 
     def _raise_missed(self, runs: list[str], start: int) -> None:
         """Raises ResultsMissed if these runs, whose jobs are gone, had steps from `start` on."""
-        if segments := [each for each in self._job.known_campaign().history.segments if each.run in runs]:
+        if segments := [
+            segment for segment in self._job.known_campaign().history.segments if segment.run in runs
+        ]:
             specs = [
                 job.spec.by_name() for job in self._job.known_runs()[-1:] if self._analysis in job.analyses
             ]
             asked = specs[0][self._analysis].steps if specs else Steps()
-            first, end = min(each.first_step for each in segments), max(each.end for each in segments)
+            first, end = (
+                min(segment.first_step for segment in segments),
+                max(segment.end for segment in segments),
+            )
             if steps := asked.between(max(first, start), end):
                 raise ResultsMissed(self._analysis, steps)

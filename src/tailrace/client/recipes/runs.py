@@ -61,7 +61,7 @@ class RecipeRuns(Job):
 
     def job_of(self, attempt: Attempt) -> RunJob | None:
         """Returns the attempt's job, or None if the recipe was refused or the job is no longer retained."""
-        entry = next((job for job in self._directory.placement.jobs if job.id == attempt.job), None)
+        entry = self._directory.placement.job(attempt.job)
         if entry and attempt.job not in self._jobs:
             self._jobs[attempt.job] = RunJob(self._directory, entry)
             _warn_of_gaps(entry)
@@ -74,7 +74,7 @@ class RecipeRuns(Job):
 
     def late_refusal(self, attempt: Attempt) -> ClusterError | None:
         """Returns the refusal of a job that was listed at first and then failed to load, or None."""
-        failed = (each for each in self.campaign().attempts if each.run == attempt.run and each.error)
+        failed = (other for other in self.campaign().attempts if other.run == attempt.run and other.error)
         return next(map(self.refusal, failed), None)
 
     def next_attempt(

@@ -86,12 +86,11 @@ class Measurements:
         if not behind or not run_state.is_open:
             return None
         job, pipeline, steps = max(behind, key=lambda late: self._load(late[1]))
-        cause = (
-            self._slow_link(self._load(pipeline))
-            or self._long_step(pipeline)
-            or self._slow_tasks(pipeline)
-            or self._slow_last_step(pipeline)
-        )
+        if cause := self._slow_link(self._load(pipeline)):
+            job, pipeline, steps = max(behind, key=lambda late: self._bytes_per_s(late[1]))
+        else:
+            cause = self._long_step(pipeline) or self._slow_tasks(pipeline) or self._slow_last_step(pipeline)
+            cause = cause and self._beside_relieved_worker(pipeline, cause)
         if cause is None:
             job, pipeline, steps = max(behind, key=lambda late: late[2])
             if steps <= STEPS_UNDER_WAY or run_state.bottleneck:  # The reason for the skips says more.
@@ -110,6 +109,20 @@ class Measurements:
         _, rows = self.rows_of(pipeline)
         longest_s = max(rows[column].max(initial=0) for column in ("step_s", "last_step_s", "unfinished_s"))
         return float(longest_s) / self._allowed_s(pipeline)
+
+    def _bytes_per_s(self, pipeline: Pipeline) -> float:
+        return float(self.rows_of(pipeline)[1]["step_bytes"].sum()) / self._allowed_s(pipeline)
+
+    def _beside_relieved_worker(self, pipeline: Pipeline, cause: _Cause) -> _Cause:
+        """If most workers are full after taking over a slow one's ranks, that one is to blame."""
+        executors, speeds = self.executors_of(pipeline), self._placement.speeds
+        times_s = {name: max(own.step_s, own.last_step_s) for name, own in executors.items()}
+        are_most_full = self._usual(times_s, cause.worker) >= FULL_SHARE * self._allowed_s(pipeline)
+        if min(speeds, default=1) == 1 or not are_most_full:
+            return cause
+        worker = self._placement.members[speeds.index(min(speeds))].name
+        finding = f"Worker {worker} was slow, and the others are full with its ranks. {cause.finding}"
+        return _Cause(worker, finding, f"Check the cores and the link of worker {worker}, or replace it.")
 
     def _usual(self, figures: Mapping[str, float], worst: str) -> float:
         """The median over all workers but the worst. One without a figure has none of that work."""

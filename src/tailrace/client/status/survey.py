@@ -68,11 +68,11 @@ class Survey:
                 stats = await self._probe(placement)
         if absent is not None:
             placement = _without_the_dead(placement, absent)
-        current = [each for each in stats if each and each.version[0] == placement.epoch]
+        current = [report for report in stats if report and report.version[0] == placement.epoch]
         if run_states := [state for state in _run_states(current) if state.schedule.epoch == placement.epoch]:
             self._last_seen = placement.run, max(run_states, key=lambda run_state: run_state.schedule.serial)
         run_state = self._last_seen[1] if self._last_seen[0] == placement.run else RunState()
-        stall_s = max((each.stall_s for each in current), default=0.0)
+        stall_s = max((report.stall_s for report in current), default=0.0)
         measured, run = Measurements(placement, stats), None
         if placement.run:
             run = _run(await self._directory.run(placement.run), run_state, stall_s, measured.period_s)
@@ -133,15 +133,16 @@ def _run_states(stats: Sequence[m.WorkerStats | None]) -> list[RunState]:
 
 def _without_the_dead(placement: Placement, silent: list[Silence]) -> Placement:
     """A placement lists those that were silent when it was made. The scheduler knows which still are."""
-    names = {each.name for each in silent}
-    return replace(placement, absent=[each for each in placement.absent if each.name in names])
+    names = {process.name for process in silent}
+    return replace(placement, absent=[worker for worker in placement.absent if worker.name in names])
 
 
 def _is_current(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
     """Whether every worker runs the placement's epoch, and is in touch with a scheduler."""
     serving = stats[: len(placement.members)]
     return bool(serving) and all(
-        each and each.running and each.version[0] == placement.epoch and not each.stale for each in serving
+        report and report.running and report.version[0] == placement.epoch and not report.stale
+        for report in serving
     )
 
 
@@ -197,7 +198,7 @@ def _why_racks_are_ignored(placement: Placement) -> str:
 
 def _tells_all(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
     """Whether the scheduler would have nothing to add."""
-    same = all(each and each.version == placement.version for each in stats)
+    same = all(report and report.version == placement.version for report in stats)
     is_complete = any(run_state.complete for run_state in _run_states(stats))
     has_ended = any(run_state.has_ended for run_state in _run_states(stats))
     is_steady = same and is_complete and not has_ended and _is_current(placement, stats)
@@ -210,8 +211,10 @@ def _silent(absent: list[Silence], workers: list[WorkerStatus], stats: list[m.Wo
     That includes a worker which has just failed to answer this client, and is not yet among the scheduler's
     `absent`.
     """
-    unreachable = {each.name for each in workers if each.state == "unreachable"} - {a.name for a in absent}
-    ranks = {rank: seconds for each in stats for rank, seconds in each.silent_ranks.items()}
+    unreachable = {worker.name for worker in workers if worker.state == "unreachable"} - {
+        a.name for a in absent
+    }
+    ranks = {rank: seconds for report in stats for rank, seconds in report.silent_ranks.items()}
     return [
         *absent,
         *(Silence("worker", name, 0.0) for name in sorted(unreachable)),
@@ -284,7 +287,7 @@ def _campaign(
     for attempt in campaign.attempts[-1:]:
         if attempt.error:
             status = replace(status, run=attempt.run, state="refused", reason=attempt.error)
-        for job in (each for each in placement.jobs if each.id == attempt.job):
+        for job in (job for job in placement.jobs if job.id == attempt.job):
             status = replace(_job(job, run_state, measured), id=campaign.id)
     if not campaign.is_active:
         return (
@@ -320,6 +323,7 @@ def _workers(placement: Placement, stats: list[m.WorkerStats | None]) -> list[Wo
                 cores=own.cores if own else 0.0,
                 received_bytes_per_s=own.received_bytes_per_s if own else 0.0,
                 receiving_share=own.receiving_share if own else 0.0,
+                share=placement.speeds[place] if place < len(placement.speeds) else 1.0,
             )
         )
     return found

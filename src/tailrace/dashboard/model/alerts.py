@@ -78,8 +78,8 @@ class AlertLog:
             cut = self.stretches.pop()
             self.stretch_count -= 1
             if cut.first_step < step:
-                for each in filter(lambda each: each >= cut.first_step, earlier):
-                    self._extend(each, earlier[each], cut.maybe_earlier)
+                for fired_step in filter(lambda fired: fired >= cut.first_step, earlier):
+                    self._extend(fired_step, earlier[fired_step], cut.maybe_earlier)
 
     def close(self) -> None:
         if stretch := self.firing:

@@ -139,7 +139,7 @@ def banner(
         return Condition("Alerts unknown", "warning", cluster.detail)
     # A refused job may have alerts, even if none of its analyses has ever been seen.
     refused = [f"{job.name} is refused: {job.reason}" for job in jobs if job.state == "refused"]
-    if blind := refused + listed(lambda _, each: each.tone == "warning" and each.state != "refused"):
+    if blind := refused + listed(lambda _, job: job.tone == "warning" and job.state != "refused"):
         return Condition("Alerts unknown", "warning", " · ".join(blind))
     stopped = " · ".join(listed(lambda panel, condition: panel.alerts and condition.tone == "neutral"))
     if run and run.state == "aborted":
@@ -159,7 +159,9 @@ def banner(
 
 def _silent(status: Status, role: str) -> str:
     """The workers or the ranks that have not been heard lately, in words."""
-    silent = sorted((each for each in status.silent if each.role == role), key=lambda each: -each.seconds)
+    silent = sorted(
+        (process for process in status.silent if process.role == role), key=lambda process: -process.seconds
+    )
     if not silent:
         return ""
     others = f" and {len(silent) - 1} more" if len(silent) > 1 else ""
@@ -170,7 +172,7 @@ def _impairment(
     panel: Panel, job: JobStatus, run: Condition, waited_s: float, pace: RunPace | None
 ) -> Condition | None:
     """Why the analysis may not know what the simulation is doing now. None if it does."""
-    if any(each.suspended for each in job.analyses if each.name == panel.analysis):
+    if any(analysis.suspended for analysis in job.analyses if analysis.name == panel.analysis):
         return Condition("suspended", "warning", "it hangs, and is given no new steps")
     if panel.failing:
         return Condition("failing", "warning", "it is failing")

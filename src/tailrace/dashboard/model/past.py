@@ -59,7 +59,12 @@ class Past:
 
     def waterfall_at(self, title: str, step: int) -> Waterfall | None:
         return next(
-            (each for each in reversed(self.waterfalls.get(title, [])) if each.first_step <= step), None
+            (
+                waterfall
+                for waterfall in reversed(self.waterfalls.get(title, []))
+                if waterfall.first_step <= step
+            ),
+            None,
         )
 
     def plot(
@@ -95,7 +100,7 @@ class Past:
             self.notes.pop()
         if self.alerts:
             self.alerts.fired_steps -= max(
-                (each.count_fired_from(step) for each in self.series.values()), default=0
+                (series.count_fired_from(step) for series in self.series.values()), default=0
             )
             self.alerts.forget_from(
                 step, {frame.step: frame.fired for frame in self.reel.frames if frame.fired}
@@ -104,7 +109,7 @@ class Past:
             series.forget_from(step)
         self.series = {title: series for title, series in self.series.items() if len(series)}
         for title, forms in list(self.waterfalls.items()):
-            if kept := [each for each in forms if each.first_step < step]:
+            if kept := [form for form in forms if form.first_step < step]:
                 kept[-1].forget_from(step)
                 self.waterfalls[title] = kept
             else:

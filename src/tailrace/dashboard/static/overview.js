@@ -203,7 +203,8 @@ export function showWorkers({ status, cluster }) {
   );
   const troubled = workers.filter((worker) => worker.state !== "serving");
   const serving = workers.filter((worker) => worker.state === "serving");
-  const isSlow = (worker) => worker.state === "serving" && worker.name === status.diagnosis?.worker;
+  const isSlow = (worker) =>
+    worker.state === "serving" && (worker.share < 1 || worker.name === status.diagnosis?.worker);
   const isMany = workers.length > LISTED_WORKERS;
   children(byId("squares"), isMany ? workers.length : 0, "i").forEach((square, place) => {
     const worker = workers[place];

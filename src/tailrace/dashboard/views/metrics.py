@@ -42,7 +42,7 @@ def _observations(snapshot: BoardSnapshot) -> Iterator[tuple[str, Row]]:
             "last_step_age_seconds", "", "Time since a step was last seen.", snapshot.last_step_age_s
         )
         yield "run", Row({"run": snapshot.status.run.id}, [age])
-    for panel in (each for each in snapshot.panels if not each.is_replaced):
+    for panel in (panel for panel in snapshot.panels if not panel.is_replaced):
         labels = {"job_name": panel.job, "analysis": panel.analysis}
         if panel.fired_steps is not None:
             figures = [

@@ -20,7 +20,7 @@ def bursts(table: NDArray[Any], starts: NDArray[np.intp]) -> NDArray[Any]:
     """
     stretches = np.split(table, starts[1:])  # Along a first axis, `reduceat` is several times slower.
     lowest, highest = (
-        np.array([pick.reduce(each) for each in stretches]) for pick in (np.minimum, np.maximum)
+        np.array([pick.reduce(stretch) for stretch in stretches]) for pick in (np.minimum, np.maximum)
     )
     return _further(_smoothed(lowest / 2 + highest / 2, 0), lowest, highest)
 

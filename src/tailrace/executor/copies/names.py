@@ -4,12 +4,13 @@ import dis
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
-from itertools import takewhile
+from itertools import pairwise, takewhile
 from types import CodeType
 from typing import NamedTuple
 
 from tailrace.executor.namespaces import nested_code
 
+IMPORT_FUNCTIONS = "import_module", "__import__", "find_spec"
 _GLOBAL_LOADS = "LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"
 _CELL_LOADS = "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
 _ATTRIBUTE_LOADS = "LOAD_ATTR", "LOAD_METHOD"
@@ -48,6 +49,8 @@ class Names:
     words: set[str] = field(default_factory=set)
     """The names of all its global variables and attributes."""
     strings: set[str] = field(default_factory=set)
+    looked_up: list[Import] = field(default_factory=list)
+    """The modules that it asks for by a call, as in `import_module("helper")`. They bind no variable."""
 
 
 @lru_cache(1 << 12)
@@ -57,6 +60,7 @@ def names_in(code: CodeType) -> Names:
         steps = [step for step in dis.get_instructions(inner) if step.opname != "EXTENDED_ARG"]
         names.reads += _reads(steps)
         names.imports += _imports(steps)
+        names.looked_up += _looked_up(steps)
         names.assigned |= {step.argval for step in steps if step.opname in ("STORE_GLOBAL", "STORE_DEREF")}
         names.words.update(inner.co_names)
         names.strings |= {constant for constant in inner.co_consts if type(constant) is str}
@@ -87,6 +91,12 @@ def _imports(steps: list[dis.Instruction]) -> Iterator[Import]:
             for item, store in zip(items or [None], stores, strict=False):
                 is_local = store.opname.startswith(("STORE_FAST", "STORE_DEREF"))
                 yield Import("." * level + step.argval, item, binds_top, _variables_of(store)[0], is_local)
+
+
+def _looked_up(steps: list[dis.Instruction]) -> Iterator[Import]:
+    for function, argument in pairwise(step for step in steps if step.opname != "PUSH_NULL"):
+        if argument.opname == "LOAD_CONST" and function.argval in IMPORT_FUNCTIONS:
+            yield Import(str(argument.argval), None, binds_top=False, variable="", is_local=True)
 
 
 def _variables_of(step: dis.Instruction) -> tuple[str, ...]:

@@ -108,7 +108,7 @@ def is_library(file: str) -> bool:
 @cache
 def _installed_in(folder: Path) -> set[str]:
     """The files and folders that a package manager has put here, as `pip install --target` does."""
-    records = (each.read_text("RECORD") or "" for each in distributions(path=[str(folder)]))
+    records = (distribution.read_text("RECORD") or "" for distribution in distributions(path=[str(folder)]))
     return {line.partition(",")[0].partition("/")[0] for record in records for line in record.splitlines()}
 
 

@@ -28,7 +28,7 @@ from tailrace.executor.copies.ownership import (
     is_own,
     marks_of,
 )
-from tailrace.executor.copies.variables import Variable, Variables, module_of
+from tailrace.executor.copies.variables import Variable, Variables, module_of, neighbours_of
 from tailrace.protocol import pythons
 
 LIGHT_BYTES = 1 << 20
@@ -137,7 +137,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         needed = self._variables.needed_by(function, with_globals=is_analysts)
         if self.slims_classes and any(holder.is_class for holder in self.holders):
             needed = [*filter(_is_light, needed)]
-        state = attributes, needed
+        state = attributes, (needed, neighbours_of(function))
         return rebuilding.new_function, (code, home, cells), state, None, None, rebuilding.set_attributes
 
     def _reduce_class(self, kind: type) -> Any:

@@ -41,11 +41,14 @@ def refusing(what: str, pickler: bytecode.Pickler) -> Iterator[None]:
 class Copy:
     """Some values as they are now, with all of the analyst's that they reach. It loads as an `Opened`."""
 
-    def __init__(self, values: Sequence[Any], what: str) -> None:
-        """`what` names the values in an error."""
-        written = _Writer(values, what, views.SharedMemory())
+    def __init__(self, values: Sequence[Any], what: str, builds_analyses: bool = False) -> None:
+        """`what` names the values in an error.
+
+        Tasks get coordinates as plain arrays. In a copy that `builds_analyses`, they keep their axes.
+        """
+        written = _Writer(values, what, views.SharedMemory(), builds_analyses)
         if len(written.arrays) > 1 and (shared := views.SharedMemory(written.arrays)).stretches:
-            written = _Writer(values, what, shared)
+            written = _Writer(values, what, shared, builds_analyses)
         self.data, self.classes = written.file.getvalue(), written.classes
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
@@ -87,8 +90,10 @@ class _Writer(bytecode.Pickler):
 
     slims_classes = False
 
-    def __init__(self, values: Sequence[Any], what: str, shared: views.SharedMemory) -> None:
-        self.file, self._shared = io.BytesIO(), shared
+    def __init__(
+        self, values: Sequence[Any], what: str, shared: views.SharedMemory, keeps_axes: bool
+    ) -> None:
+        self.file, self._shared, self._keeps_axes = io.BytesIO(), shared, keeps_axes
         self.buffers: list[memoryview] = []
         self.arrays: list[Any] = []
         self.classes: list[type] = []
@@ -143,7 +148,10 @@ class _Writer(bytecode.Pickler):
             return len, ([*variables, _Postponed()] if variables else [],)
         if not issubclass(kind, np.ndarray):
             return super()._reduce_object(item)
-        if kind is np.memmap or kind.__module__.startswith("tailrace."):  # These travel as plain arrays.
+        is_ours = kind.__module__.startswith("tailrace.")
+        if is_ours and self._keeps_axes and getattr(item, "dims", None):
+            return NotImplemented
+        if kind is np.memmap or is_ours:  # These travel as plain arrays.
             return np.asarray, (np.asarray(item),)
         self.arrays.append(item)
         return self._shared.reduce(item) or NotImplemented

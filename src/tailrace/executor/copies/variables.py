@@ -15,14 +15,14 @@ from typing import Any
 
 from tailrace.executor.copies import rebuilding
 from tailrace.executor.copies.compiled import own_compiled_module
-from tailrace.executor.copies.names import Import, Read, names_in
+from tailrace.executor.copies.names import IMPORT_FUNCTIONS, Import, Read, names_in
 from tailrace.executor.copies.ownership import import_folder, is_library, is_own, with_parents
 from tailrace.executor.namespaces import closure_of
 
 _HEADER = "__name__", "__package__", "__file__"
 _NEVER_COPIED = {*_HEADER, "__path__", "__cached__", "__loader__", "__spec__", "__builtins__"}
 _REACH_ANY_GLOBAL = {"globals", "eval", "exec"}
-_REACH_ANY_MODULE = {"import_module", "__import__", "modules"}
+_REACH_ANY_MODULE = {*IMPORT_FUNCTIONS, "modules"}
 
 
 class Namespace:
@@ -62,6 +62,24 @@ class Variable:
     @property
     def value(self) -> Any:
         return self.namespace.values[self.name]
+
+
+@dataclass
+class Neighbours:
+    """Loading it lets a worker import from the folder of the analyst's file, after all other places."""
+
+    folder: str
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return rebuilding.search_last, (self.folder,)
+
+
+def neighbours_of(function: FunctionType) -> Neighbours | None:
+    """They are needed if the function imports by a call, since it may work out the module's name."""
+    if names_in(function.__code__).words.isdisjoint(IMPORT_FUNCTIONS):
+        return None
+    folder = import_folder({"__name__": "__main__"} | function.__globals__)
+    return Neighbours(folder) if folder else None
 
 
 def module_of(variables: dict[str, Any]) -> ModuleType | None:
@@ -131,6 +149,8 @@ def searched_modules(function: FunctionType) -> list[ModuleType]:
     names, searched = names_in(function.__code__), set[str]()
     home = module.__name__ if (module := module_of(function.__globals__)) else "__main__"
     if names.words & _REACH_ANY_MODULE:
+        for statement in names.looked_up:
+            _own_import(statement, function.__globals__.get("__package__"))
         searched = {*names.strings, *with_parents(home)}
     elif any(read.is_global and read.variable in _REACH_ANY_GLOBAL for read in names.reads):
         searched = {home}

@@ -50,7 +50,7 @@ class Search:
 
     def merge(self, *found: Found) -> Found:
         """The candidates are put in the order of their indices, so that a tie goes to the first."""
-        values, places, counted = (np.concatenate(each, self.axis) for each in zip(*found, strict=True))
+        values, places, counted = (np.concatenate(parts, self.axis) for parts in zip(*found, strict=True))
         order = np.argsort(places, self.axis)
         best = self.find(np.take_along_axis(values, order, self.axis), self.axis, keepdims=True)
         best = np.take_along_axis(order, best, self.axis)

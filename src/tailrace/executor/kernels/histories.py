@@ -57,7 +57,7 @@ def _frozen(value: Any) -> Any:
 def _concatenated(arrays: Sequence[Any]) -> NDArray[Any]:
     """In C order, so that each step's value stays contiguous."""
     shape = (sum(map(len, arrays)), *arrays[0].shape[1:])
-    return np.concatenate(arrays, out=np.empty(shape, np.result_type(*{each.dtype for each in arrays})))
+    return np.concatenate(arrays, out=np.empty(shape, np.result_type(*{array.dtype for array in arrays})))
 
 
 def _joined(older: Segment, newer: Segment, length: int) -> Segment | None:

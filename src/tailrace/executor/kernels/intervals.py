@@ -1,6 +1,7 @@
 """The time that a derivative divides by."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from math import inf
 from typing import Any
 
@@ -16,7 +17,11 @@ def divisor(steps: Sequence[int], *times: Any) -> Any:
     Each is over that many `steps`, and has three of the `times`: its end, its start, and the time that came
     before its start, or NaN.
     """
-    moments = [each.item() for each in times]
+    return np.array(_common_length(tuple(steps), *[time.item() for time in times]), ndmin=times[0].ndim)
+
+
+@lru_cache(16)  # Every piece of a step asks the same.
+def _common_length(steps: tuple[int, ...], *moments: float) -> float:
     first, *others = (_length(*moments[3 * n : 3 * n + 3]) / count for n, count in enumerate(steps))
     for other in others:
         if abs(other - first) > TOLERANCE * first:
@@ -25,7 +30,7 @@ def divisor(steps: Sequence[int], *times: Any) -> Any:
                 f"step is {first:g} for one term and {other:g} for another: differentiate the terms apart, "
                 "as in derivative(n) * derivative(x) + n * derivative(x, order=2)"
             )
-    return np.full(np.shape(times[0]), first)
+    return first
 
 
 def _length(end: float, start: float, before: float) -> float:

@@ -42,6 +42,8 @@ class Kind(StrEnum):
 
     The name has the field, the device and the inode, with spaces between them.
     """
+    STATUS_IN_C = "s"
+    """Machine code other than Python's has got a `stat`. The name has the device and the inode."""
     LIST = "l"
     GLOB = "g"
     LINK = "k"
@@ -136,13 +138,20 @@ class EventLog:
             setattr(os.stat_result, name, property(get))
 
         def get_item(status: os.stat_result, index: Any) -> Any:
-            if isinstance(index, int) and index in _STAT_FIELDS:
-                note(_STAT_FIELDS[index], status)
-            return tuple(status)[index]
+            places = range(len(status))[index]
+            for place in _STAT_FIELDS.keys() & (places if isinstance(places, range) else [places]):
+                note(_STAT_FIELDS[place], status)
+            return tuple.__getitem__(status, index)
+
+        def iterate(status: os.stat_result) -> Iterator[Any]:
+            for field in _STAT_FIELDS.values():
+                note(field, status)
+            return tuple.__iter__(status)
 
         for name in "st_size", "st_mtime", "st_mtime_ns", "st_ctime", "st_ctime_ns":
             observe_attribute(name)
         os.stat_result.__getitem__ = get_item  # type: ignore[method-assign, assignment]
+        os.stat_result.__iter__ = iterate  # type: ignore[method-assign, assignment]
 
     def find_spec(self, name: str, folders: Sequence[str] | None, target: object = None) -> None:
         """Python asks this finder last. The import has failed, and counts as failed opens of its files."""

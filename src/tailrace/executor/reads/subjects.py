@@ -4,13 +4,13 @@ import ctypes
 import glob
 import os
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, lru_cache
 from pathlib import Path
-from typing import TypeAlias, cast
+from typing import NamedTuple, cast
 
 from tailrace.executor.copies.ownership import files_of_small_package, is_library
 from tailrace.executor.reads.events import Event, Kind
@@ -33,8 +33,15 @@ _FORTRAN_RUNTIMES = "libgfortran", "libifcore", "libflang"
 """These ask for an environment variable in the name of the code that calls them."""
 _FORTRAN_SETTINGS = "GFORTRAN_", "FOR_", "FORT"
 """So begin the names of the variables that they need for themselves."""
-_FileId: TypeAlias = tuple[int, int]
-"""A device and an inode."""
+
+
+class _FieldUse(NamedTuple):
+    """Some code has taken a size or a date from a `stat`."""
+
+    field: reads.Kind
+    file: str
+    """Its device and its inode."""
+    is_in_own_python: bool
 
 
 @dataclass
@@ -59,16 +66,14 @@ class Picker:
     def pick(self, events: Iterable[Event]) -> Observed:
         observed, counts = Observed(), Counter(events)
         by_kind: dict[Kind, dict[Path, Event]] = {kind: {} for kind in Kind}
-        fields: dict[_FileId, set[reads.Kind]] = {}
+        uses: list[_FieldUse] = []
         for event, count in counts.items():
             if event.kind is Kind.EXTERNAL:
                 observed.is_complete = False
             elif event.kind is Kind.UPDATE:
                 observed.dates_at_opening_ns.setdefault(int(event.name), int(event.context))
-            elif event.kind is Kind.FIELD:
-                if not is_library(event.context):
-                    name, device, inode = event.name.split()
-                    fields.setdefault((int(device), int(inode)), set()).add(cast(reads.Kind, name))
+            elif event.kind in (Kind.FIELD, Kind.STATUS_IN_C):
+                uses += _field_uses(event)
             elif event.kind in (Kind.VARIABLE, Kind.VARIABLE_AT_IMPORT, Kind.VARIABLE_IN_C):
                 _add_variable(observed, event)
             elif event.kind is Kind.MODULE or count > counts[event._replace(kind=Kind.HOUSEKEEPING)]:
@@ -93,24 +98,30 @@ class Picker:
             # Python looks for modules and their sources, and any code for folders on its way to a file.
             if not (path.suffix == ".py" or path.name.startswith("<") or os.path.isdir(path)):
                 observed.subjects.add(self._subject("presence", by_kind[Kind.EXISTS][path]))
-        if fields:
-            self._add_fields(observed, fields, by_kind)
+        if uses:
+            self._add_fields(observed, uses, by_kind)
         return observed
 
     def _add_fields(
-        self,
-        observed: Observed,
-        fields: dict[_FileId, set[reads.Kind]],
-        by_kind: dict[Kind, dict[Path, Event]],
+        self, observed: Observed, uses: list[_FieldUse], by_kind: dict[Kind, dict[Path, Event]]
     ) -> None:
-        """The result of a `stat` has no path, so its file is looked for among those that the code named."""
+        """The result of a `stat` has no path, so its file is looked for among those that the code named.
+
+        Other code than the analyst's Python takes a size or a date to read a file or to cache it. So its use
+        counts only for a file that is never opened.
+        """
+        by_file = defaultdict(list)
+        for use in uses:
+            by_file[use.file].append(use)
         for path, event in (by_kind[Kind.READ] | by_kind[Kind.EXISTS]).items():
+            is_unopened = path not in self._used and self._subject("presence", event) in observed.subjects
             with suppress(OSError):
                 status = path.stat()
-                for kind in fields.get((status.st_dev, status.st_ino), ()):
-                    observed.subjects.add(subject := self._subject(kind, event))
-                    if path in by_kind[Kind.WRITE]:
-                        observed.written.add(subject)
+                for use in by_file[f"{status.st_dev} {status.st_ino}"]:
+                    if use.is_in_own_python or is_unopened:
+                        observed.subjects.add(subject := self._subject(use.field, event))
+                        if path in by_kind[Kind.WRITE]:
+                            observed.written.add(subject)
 
     def _subject(self, kind: reads.Kind, event: Event) -> Subject:
         """A relative path stays relative, since the next run's workers may start in another folder."""
@@ -134,6 +145,14 @@ class Picker:
         is_choosy = endings and any(entry.suffix not in endings for entry in entries)
         for ending in endings if is_choosy else [""]:
             yield listing._replace(name=listing.name + glob.escape(ending))
+
+
+def _field_uses(event: Event) -> list[_FieldUse]:
+    if event.kind is Kind.FIELD:
+        name, file = event.name.split(maxsplit=1)
+        return [_FieldUse(cast(reads.Kind, name), file, not is_library(event.context))]
+    # Nothing shows which fields machine code takes.
+    return [_FieldUse("size", event.name, False), _FieldUse("mtime", event.name, False)]
 
 
 def _as_pattern(listing: Event) -> Event:

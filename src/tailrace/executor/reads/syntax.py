@@ -15,7 +15,7 @@ def digest(node: ast.AST, unset: Set[tuple[str, int]] = frozenset({("is_lazy", 0
 def _outline(node: Any, unset: Set[tuple[str, int]]) -> Any:
     """A syntax tree without docstrings, and without the empty or `unset` fields that later Pythons add."""
     if isinstance(node, list):
-        return [_outline(each, unset) for each in node]
+        return [_outline(child, unset) for child in node]
     if not isinstance(node, ast.AST):
         return node
     fields = {name: value for name, value in ast.iter_fields(node) if value not in (None, [])}

@@ -128,7 +128,7 @@ def along(x: ArrayBase, given: Any, axes: Sequence[int]) -> Any:
     frame = _Operand(np.broadcast_to(False, shape), [x.axes[n] for n in axes], is_constant=False)
     _require_plain_axis(_operand(given), frame)
     operands = [frame, _by_name(_operand(given), frame.axes)]
-    return _paired(operands, [range(-len(each.axes), 0) for each in operands])[1]
+    return _paired(operands, [range(-len(operand.axes), 0) for operand in operands])[1]
 
 
 def beside_picked(

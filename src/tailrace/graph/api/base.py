@@ -97,7 +97,7 @@ class ArrayBase:
 
     def axis_numbers(self, axis: Any) -> Any:
         """The same axis or axes, with its number in the place of each name. Time is axis 0."""
-        return nested.apply(lambda each: self._axis_number(each) if isinstance(each, str) else each, axis)
+        return nested.apply(lambda item: self._axis_number(item) if isinstance(item, str) else item, axis)
 
     def _axis_number(self, name: str) -> int:
         if name not in self.dims:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any, cast
+from typing import Any
 
 import numpy as np
 from dask.delayed import delayed
@@ -15,10 +15,6 @@ from tailrace.graph.dask.tracing import LAZY
 from tailrace.graph.rules import calls, labelling, operations
 from tailrace.graph.rules.calls import FUNCTIONS, USE_APPLY, public_name
 from tailrace.graph.rules.timeline import combine
-
-if TYPE_CHECKING:
-    from tailrace.graph.api.array import VirtualArray
-    from tailrace.graph.api.particles import Ragged
 
 _UFUNC_METHODS: dict[tuple[np.ufunc, str], Callable[..., Any]] = {
     (np.add, "reduce"): np.sum,
@@ -92,8 +88,8 @@ def refuse_where(where: Any) -> None:
         raise TypeError("`where` would leave elements unset: write np.where(condition, value, otherwise)")
 
 
-def virtual_among(value: Any) -> list["VirtualArray"]:
-    return cast("list[VirtualArray]", nested.split(value, ArrayBase)[1])
+def virtual_among(value: Any) -> list[Any]:
+    return nested.split(value, ArrayBase)[1]
 
 
 def _nth(function: Callable[..., Any], n: int, *args: Any) -> Any:
@@ -108,11 +104,11 @@ def _with_units(function: Any, operands: Sequence[ArrayBase], result: Any) -> An
     return result.altered(units=units.pop() if function in labelling.KEEP_UNITS and len(units) == 1 else None)
 
 
-def apply_elementwise(function: Callable[..., Any], *operands: Any) -> "VirtualArray":
+def apply_elementwise(function: Callable[..., Any], *operands: Any) -> Any:
     """Broadcasts as NumPy does, once the axes are aligned. One number a step goes with any shape."""
-    arrays = cast("list[VirtualArray]", [x for x in operands if isinstance(x, ArrayBase)])
-    if columns := [x for x in operands if isinstance(x, ArrayBase) and x.ragged]:
-        return cast("Ragged", columns[0]).on_rows(function, operands)
+    arrays = [x for x in operands if isinstance(x, ArrayBase)]
+    if columns := [x for x in virtual_among(arrays) if x.ragged]:
+        return columns[0].on_rows(function, operands)
     if any(x.picked for x in arrays):
         return _on_whole_values(function, operands)
     timeline = combine([x.timeline for x in arrays])
@@ -152,7 +148,7 @@ def _operand(x: Any) -> Any:
     return x if x is None or np.isscalar(x) else calls.constant(x)
 
 
-def _on_whole_values(function: Callable[..., Any], operands: Sequence[Any]) -> "VirtualArray":
+def _on_whole_values(function: Callable[..., Any], operands: Sequence[Any]) -> Any:
     """Maths on a field of a Python object, such as a PCA's. Its shape is known only on the workers."""
     given, picked = [*operands], [x for x in operands if isinstance(x, ArrayBase) and x.picked]
     known = [n for n, x in enumerate(operands) if not (isinstance(x, ArrayBase) and x.picked)]
@@ -163,7 +159,7 @@ def _on_whole_values(function: Callable[..., Any], operands: Sequence[Any]) -> "
     for n, x in zip(known, aligned, strict=True):
         given[n] = x
     skeleton, (first, *others) = nested.split(given, ArrayBase)
-    result = cast("VirtualArray", first).map(delayed(partial(_call, function, skeleton)), *others)
+    result = first.map(delayed(partial(_call, function, skeleton)), *others)
     return result.altered(picked=True, picked_axes=axes)
 
 

@@ -86,7 +86,7 @@ class Labelled(ArrayBase):
     def labelled(self, labels: Labels | None, key: str | None = None) -> Self:
         """The same values with other labels, such as `x.labels`, or none. With `key`, those of one item."""
         if key is not None:
-            others = {name: each for name, each in self.item_labels.items() if name != key}
+            others = {name: labels for name, labels in self.item_labels.items() if name != key}
             return self.altered(item_labels=others if labels is None else others | {key: labels})
         if labels is None:
             return self.altered(
@@ -178,8 +178,8 @@ def _of_points(x: Labelled, dim: str, keys: Mapping[str, Any], given: Mapping[st
     if list(keys) == [dim]:
         return Axis(dim)
     first, *others = (labelling.of_constant(given[name], dim) for name in keys if _is_data_array(given[name]))
-    located = [each for each in (first, *others) if each.coords is not None]
-    if not all(labelling.same_coordinates(each.coords, located[0].coords) for each in located):
+    located = [axis for axis in (first, *others) if axis.coords is not None]
+    if not all(labelling.same_coordinates(axis.coords, located[0].coords) for axis in located):
         raise IndexError(
             f"the indices for {list(keys)} have different coordinates along {dim!r}, so their points do not "
             "pair up: align them first, as with xarray.align"

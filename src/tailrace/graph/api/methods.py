@@ -3,22 +3,19 @@
 import sys
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from tailrace.graph.rules.calls import FUNCTIONS, PUT_IT_FIRST, USE_APPLY, refuse_writing
 
-if TYPE_CHECKING:
-    from tailrace.graph.api.array import VirtualArray
-
 _IN_PLACE = ("sort", "partition", "fill", "put", "resize")
 _GIVE_DATA = ("compute", "persist", "load", "values", "to_numpy", "item", "tolist", "plot")
 _GET_DATA = "client.peek(x) gives its value at the next step, and client.submit its value at every step"
 
 
-def _method(function: Callable[..., Any]) -> Callable[..., "VirtualArray"]:
+def _method(function: Callable[..., Any]) -> Callable[..., Any]:
     """For a method whose parameters are those of the function. `dim` is xarray's word for `axis`."""
 
     def method(self: Any, *args: Any, **options: Any) -> Any:

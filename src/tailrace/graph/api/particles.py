@@ -14,7 +14,7 @@ from tailrace.graph.api.array import Axes, VirtualArray, common_timeline
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.expressions import Elementwise, Expression
 from tailrace.graph.ir.fields import Constant, Drawn, Source
-from tailrace.graph.ir.samples.combined import Answer, Combined, Item
+from tailrace.graph.ir.samples.combined import Answer, Combined, as_arrays
 from tailrace.graph.ir.samples.rows import DeclaredColumn, StepNumber, over_rows
 from tailrace.graph.ir.subexpressions import CommonSubexpressions
 from tailrace.graph.rules import calls, operations
@@ -182,38 +182,28 @@ class VirtualParticles(Ragged):
         If they are `padded`, the columns are arrays of the length `k`, like those of `track`.
         """
         k = self._publishable("k", k)
-        table = self._table(kernels.Top(self.columns, k), k, [self._key(by)])
-        return self._as_arrays(table, k) if padded else table
+        table = self._table(kernels.Top(self.columns, k), k, [self._key(by)], rank_rows=k)
+        return table.altered(step=as_arrays(table.step)) if padded else table
 
     @public_call
     def rows(self, most: int, padded: bool = False) -> VirtualArray:
         """A dict of columns for each step, sorted by the columns in turn. More than `most` fail the step."""
         most = self._publishable("most", most)
-        table = self._table(kernels.AllRows(self.columns, most), self._share_of_rank(most))
-        return self._as_arrays(table, most) if padded else table
+        table = self._table(kernels.AllRows(self.columns, most), most)
+        return table.altered(step=as_arrays(table.step)) if padded else table
 
     @public_call
     def track(self, ids: Any, by: "str | VirtualArray" = "id") -> VirtualArray:
         """A dict of arrays with an entry for each id. Where `found` is false, the others hold NaN or 0."""
         wanted = _exactly(ids, (key := self._key(by)).dtype)
-        table = self._table(kernels.Tracked(self.columns), self._share_of_rank(len(wanted)), [key], [wanted])
-        return self._as_arrays(table, len(wanted))
+        table = self._table(kernels.Tracked(self.columns), len(wanted), [key], [wanted])
+        return table.altered(step=as_arrays(table.step))
 
     def _publishable(self, name: str, rows: int) -> int:
         """The number of rows, cut down to just beyond what a result can hold. Memory is reserved by it."""
         if index(rows) < 1:
             raise ValueError(f"`{name}` must be 1 or more, not {rows}")
         return min(index(rows), MAX_RESULT_BYTES // self.dtype.itemsize + 1)
-
-    def _share_of_rank(self, rows: int) -> int:
-        return ceil(rows / len(self.selection.species.layout.blocks))
-
-    def _as_arrays(self, table: VirtualArray, length: int) -> VirtualArray:
-        if FOUND in self.columns:
-            raise ValueError(f"this adds a column {FOUND!r}, so leave the simulation's out, as in e[['x']]")
-        types = {name: self.dtype[name] for name in self.columns} | {FOUND: np.dtype(bool)}
-        items = {name: Item(table.step, name, Answer((length,), types[name])).view() for name in types}
-        return table.altered(step=items)
 
     def _key(self, by: "str | VirtualArray") -> Column:
         key = self._column(by) if isinstance(by, str) else by
@@ -224,13 +214,17 @@ class VirtualParticles(Ragged):
     def _table(
         self,
         statistic: Statistic,
-        rank_rows: int,
+        most: int,
         keys: Sequence[Column] = (),
         parameters: Sequence[Any] = (),
+        rank_rows: int = 0,
     ) -> VirtualArray:
-        """`rank_rows` is how many rows to expect in one rank's partial result."""
+        """It has `most` rows at most. A rank's partial result has an even share of them, or `rank_rows`."""
+        rank_rows = rank_rows or ceil(most / len(self.selection.species.layout.blocks))
         columns = {name: self._column(name) for name in self.columns}
-        answer = Answer((), np.dtype(object), rank_rows * self.dtype.itemsize)
+        types = [*((name, self.dtype[name]) for name in self.columns), (FOUND, np.dtype(bool))]
+        padded = tuple((name, Answer((most,), dtype)) for name, dtype in types)
+        answer = Answer((), np.dtype(object), rank_rows * self.dtype.itemsize, padded)
         table = statistic_of(statistic, answer, [*keys, *columns.values()], parameters)
         labels = {name: column.labels for name, column in columns.items()}
         return table.altered(item_labels={FOUND: to_plain(self.axes, None)} | labels)

@@ -11,6 +11,7 @@ from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray, common_timeline
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.history import Ticks
+from tailrace.graph.ir.samples.combined import as_arrays
 from tailrace.graph.templates.tasks import SMALL_BYTES
 from tailrace.protocol.control import steering
 from tailrace.protocol.state.captures import MAX_STEPS
@@ -18,7 +19,8 @@ from tailrace.protocol.state.public_calls import public_call
 
 
 class Capturing(NamedTuple):
-    array: VirtualArray
+    arrays: dict[str, VirtualArray]
+    """The columns of a table, which all have one shape. A single array has the empty name."""
     before: int
     after: int
 
@@ -37,7 +39,7 @@ class Reaction:
     @property
     def kept(self) -> list[dict[str, VirtualArray]]:
         """For each reader, the arrays whose steps the workers keep for it."""
-        return [{"": self.capturing.array}] if self.capturing else []
+        return [self.capturing.arrays] if self.capturing else []
 
     @property
     def acts(self) -> bool:
@@ -80,8 +82,11 @@ def capture(x: VirtualArray, when: VirtualArray, before: int = 0, after: int = 0
     """An analysis whose value is None, or a `Capture` of `x` at each step where `when` turns true.
 
     The capture has that step, and as many of the analysis' steps as given `before` and `after` it.
+    `x` is an array, or a table of particles.
     """
-    _require_numbers(x, "capture", "build it from client.array(name)")
+    arrays = _columns_of(x) or {"": x}
+    for array in arrays.values():
+        _require_numbers(array, "capture", "build it from client.array(name)")
     _require_numbers(when, "capture's `when`", 'pass a condition such as tailrace.alert(x, above=1)["fired"]')
     for name, steps in ("before", before), ("after", after):
         if not isinstance(steps, Integral) or isinstance(steps, bool) or steps < 0:
@@ -95,9 +100,16 @@ def capture(x: VirtualArray, when: VirtualArray, before: int = 0, after: int = 0
             f"`when` must be one boolean for each step, but is {when.dtype} of the shape {when.shape}: "
             "write a condition such as (x > 1).any(axis=(1, 2))"
         )
-    x.expression  # noqa: B018 (It raises for a Python object, which has no chunks.)
+    if len({array.expression.shape for array in arrays.values()}) > 1:
+        raise TypeError(
+            f"the items {list(arrays)} differ in shape, so they are no table: capture each by itself"
+        )
     when = when.altered(timeline=common_timeline([x, when]))
-    return Reaction(when.derive(when.step), capturing=Capturing(x, int(before), int(after)))
+    return Reaction(when.derive(when.step), capturing=Capturing(arrays, int(before), int(after)))
+
+
+def as_reaction(analysis: Analysis) -> Reaction:
+    return analysis if isinstance(analysis, Reaction) else Reaction(analysis)
 
 
 def one_look(x: VirtualArray) -> Analysis:
@@ -107,6 +119,7 @@ def one_look(x: VirtualArray) -> Analysis:
     return capture(x, when=x.derive(Ticks([x.expression]).view()))
 
 
+@public_call
 def streaming(arrays: Mapping[str, VirtualArray], readers: int) -> Streaming:
     """Cuts each array along its first axis of space. One that has no such axis goes to every reader."""
     if not isinstance(arrays, Mapping) or not arrays or not all(isinstance(name, str) for name in arrays):
@@ -132,7 +145,16 @@ def streaming(arrays: Mapping[str, VirtualArray], readers: int) -> Streaming:
 
 def has_scan(x: VirtualArray) -> bool:
     """Whether its value depends on all the steps since its job began."""
-    return any(view.field.stateful for each in nested.split(x.step, Expression)[1] for view in each.views)
+    return any(
+        view.field.stateful for expression in nested.split(x.step, Expression)[1] for view in expression.views
+    )
+
+
+def _columns_of(x: VirtualArray) -> dict[str, VirtualArray]:
+    """The arrays of a table, padded to one length. Anything else has none."""
+    if isinstance(x, VirtualArray) and isinstance(step := as_arrays(x.step), dict):
+        return {str(name): x.altered(step=step)[name] for name in step}
+    return {}
 
 
 def _as_flag(value: object) -> object:

@@ -75,9 +75,9 @@ class _Adder:
     def add_up(self, regions: Sequence[Region], *arrays: Array) -> _Sums:
         """`arrays` has each argument's values for the first cell, then for the second, and so on."""
         sums: _Sums = defaultdict(lambda: np.zeros(self.length, self.dtype))
-        each = len(arrays) // len(regions)
+        per_region = len(arrays) // len(regions)
         for number, cell in enumerate(regions):
-            x, *others = arrays[number * each : (number + 1) * each]
+            x, *others = arrays[number * per_region : (number + 1) * per_region]
             for tile, start, index in _parts(self.tiles, cell):
                 own = [y[_broadcast(index, y.shape, slice(1))] for y in others]
                 self.deposit(sums[tile], start, x[index], *own)

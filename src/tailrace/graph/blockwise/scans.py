@@ -48,7 +48,7 @@ class State(Field):
     """It makes the tasks for its chunks after the step."""
     turnover: Turnover | None = None
 
-    def __init__(self, like: Chunking, warmup: Warmup) -> None:
+    def __init__(self, like: Chunking, warmup: Warmup[Field]) -> None:
         self.edges, self.dtype, self.opaque, self.blocks = like
         self.warmup = warmup
 
@@ -155,7 +155,7 @@ class Initial(nested.Leaf):
 
 
 class _Filled(State):
-    def __init__(self, initial: Initial, warmup: Warmup) -> None:
+    def __init__(self, initial: Initial, warmup: Warmup[Field]) -> None:
         super().__init__(initial.like, warmup)
         self._fill, self.turnover = initial.fill, initial.turnover
 
@@ -201,7 +201,7 @@ def keys_of(state: Any, path: str = "") -> Iterator[str]:
 
 def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:
     """Returns the scans that the expressions depend on, in the order in which they were written."""
-    found = {each.scan for each in fields_behind(expressions) if isinstance(each, Scanned)}
+    found = {field.scan for field in fields_behind(expressions) if isinstance(field, Scanned)}
     return sorted(found, key=lambda scan: scan.order)
 
 

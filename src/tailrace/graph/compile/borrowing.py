@@ -64,14 +64,14 @@ def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisS
     """The peek as it runs on that pipeline's state, or None if the state lacks something that it needs."""
     own, other = outlines = [_Outline(peek), _Outline(lender)]
     count = 0
-    while count != (count := len({each for outline in outlines for each in outline.classes.values()})):
+    while count != (count := len({form for outline in outlines for form in outline.classes.values()})):
         classes: dict[Hashable, int] = {}
         for outline in outlines:
             outline.refine(classes)
         if not set(own.classes.values()) <= set(other.classes.values()):
             return None
     slots = {other.classes[number]: slot for number, (slot, _) in other.slots.items()}
-    rewritten = replace(peek.program, borrowed={number: slots[each] for number, each in own.classes.items()})
+    rewritten = replace(peek.program, borrowed={number: slots[form] for number, form in own.classes.items()})
     partitions = sorted(peek.state_bytes)
     scratch, lent = peek.scratch_bytes.unpacked(), lender.state_bytes.unpacked()
     scratch |= {partition: scratch.get(partition, 0) + lent[partition] for partition in partitions}

@@ -21,7 +21,7 @@ from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control.jobs import COORDINATOR
-from tailrace.protocol.state.captures import ShardPlan
+from tailrace.protocol.state.captures import KeptArray, ShardPlan
 
 
 class _Chunks(NamedTuple):
@@ -73,7 +73,8 @@ class Sharding:
         """`sizes` has the bytes of each reader in each partition's shard."""
         array, capturing = self._chunks[0].array, self._reaction.capturing
         x, totals = array.expression, dict(zip(partitions, sizes.sum(axis=0).tolist(), strict=True))
-        plan = ShardPlan(0, 0, x.shape, x.dtype.name, array.labels, (*map(widest, x.edges),), totals)
+        kept = {name: KeptArray(own.dtype.name, own.labels) for name, own in self._reaction.kept[0].items()}
+        plan = ShardPlan(0, 0, x.shape, kept, (*map(widest, x.edges),), totals)
         if capturing:
             return replace(plan, before=capturing.before, after=capturing.after)
         spans = [

@@ -13,7 +13,7 @@ from tailrace.executor.kernels import ranges
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, STEPS, TIMESTAMP
 from tailrace.graph.api import fallbacks
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.reactions import Analysis, Reaction
+from tailrace.graph.api.reactions import Analysis, Reaction, as_reaction
 from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing
 from tailrace.graph.compile.capture_tasks import Sharding
 from tailrace.graph.compile.paging import write_program
@@ -39,6 +39,7 @@ from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE
 from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph, without_collecting
+from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Sharer
 from tailrace.protocol.wire import documents
@@ -53,10 +54,12 @@ def compile_job(
     deadline_s: float | None,
     share: bool = True,
     is_recipe: bool = False,
+    is_dict: bool = False,
 ) -> JobSpec:
     """Compiles named analyses into a job. Without `share`, each analysis has a pipeline of its own.
 
     A recipe's lags and windows go with a checkpoint, as state, if they are small or feed a scan.
+    Those of a submitted dict go on to its run's next leg in the same way, but are never saved.
     """
     if not isinstance(analyses, Mapping) or not analyses:
         raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
@@ -68,12 +71,13 @@ def compile_job(
                 f"analysis {label!r} is a {type(array).__name__}, not a virtual array: "
                 "build it from client.array(name), and submit several values under several names"
             )
-    reactions = {label: x if isinstance(x, Reaction) else Reaction(x) for label, x in analyses.items()}
+    reactions = {label: as_reaction(x) for label, x in analyses.items()}
     run = one_run([reaction.array.timeline for reaction in reactions.values()])
     expressions = [x for reaction in reactions.values() for x in reaction.expressions]
     with fallbacks.settled(expressions):
         layouts = {x.layout.name: x.layout for x in sources_behind(expressions)}
-        resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_past_to_keep(x.expressions)}
+        goes_on = is_recipe or is_dict
+        resumed = {n for n, x in reactions.items() if goes_on and resumable.has_past_to_keep(x.expressions)}
         pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
         specs = [
             _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws())
@@ -89,13 +93,14 @@ def _compile(
 ) -> AnalysisSpec:
     """Compiles one pipeline."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
-    array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
-    expressions = [x for each in analyses.values() for x in each.expressions]
+    array, arrays = reaction.array, {label: analysis.array for label, analysis in analyses.items()}
+    expressions = [x for analysis in analyses.values() for x in analysis.expressions]
     steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
     graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
     graph.draws, draws.has_grown = draws, False
     if is_resumable:
         resumable.make_resumable(graph, expressions)
+        graph.is_saved = is_recipe
     graph.leased_lag = history.longest_leased_lag(graph, expressions)
     graph.narrowed = narrowing.narrowed_arrays(expressions)
     with _room_to_recurse():
@@ -121,14 +126,13 @@ def _compile(
     if is_recipe and state_bytes:
         states = resumable.with_observed_tasks(states, graph)
     reads = reads_of(graph, is_needed)
-    partitions = graph.homes.partitions[: len(graph)][is_needed]
     listed = sorted(documents.lists_of(reads.forms))
     return AnalysisSpec(
         name,
         steps,
         depth,
         reads,
-        Amounts.totals(partitions[partitions != ANYWHERE], 1),
+        _count_tasks(graph, is_needed),
         state_bytes,
         scratch_bytes(graph, is_needed, uses),
         write_program(graph, is_needed, uses, is_shared, name),
@@ -147,6 +151,11 @@ def _compile(
         index_lists={digest: graph.index_lists[digest] for digest in listed},
         fixed_axes=_fixed_axes(expressions),
     )
+
+
+def _count_tasks(graph: Graph, is_needed: Integers) -> Amounts:
+    counts = np.bincount(graph.homes.partitions[: len(graph)][is_needed] - ANYWHERE)[COORDINATOR - ANYWHERE :]
+    return Amounts.totals(counts.nonzero()[0] + COORDINATOR, counts[counts > 0])
 
 
 def _fixed_axes(expressions: list[Expression]) -> tuple[str, ...]:

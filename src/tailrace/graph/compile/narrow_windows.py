@@ -36,7 +36,7 @@ def substitutes(graph: Graph, expressions: Sequence[Expression]) -> dict[Field, 
 
 def _is_free_twin(graph: Graph, window: Window) -> bool:
     """A window that goes with a checkpoint holds results, as in the states that earlier releases saved."""
-    is_saved = graph.is_resumable and (graph.scanned_lags or window.view().nbytes <= MOST_BYTES)
+    is_saved = graph.is_saved and (graph.scanned_lags or window.view().nbytes <= MOST_BYTES)
     return window.original is not None and not is_saved
 
 
@@ -73,7 +73,7 @@ def _over_steps(twin: Window, x: Any, operands: list[Expression], done: dict[Exp
         if all(view.field.static for view in x.views):
             done[x] = x.arrange([None, *range(len(x.shape))])
         elif isinstance(x, Elementwise) and x.dtype == double(x.dtype) and not is_item(x):
-            inputs = [_over_steps(twin, each, operands, done) for each in x.operands]
+            inputs = [_over_steps(twin, operand, operands, done) for operand in x.operands]
             done[x] = Elementwise(x.function, inputs, x.dtype)
         else:
             operands.append(x)

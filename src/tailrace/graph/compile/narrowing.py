@@ -19,8 +19,8 @@ def narrowed_arrays(expressions: Sequence[Expression]) -> dict[str, str]:
     roots = [*expressions, *(x for field in derived for x in field.arguments)]
     uses = [(root, root.dtype) for root in roots]
     for x in {x for root in roots for x in in_order(root)}:
-        operands = (each for each in x.operands if isinstance(each, Selection))
-        uses += [(each, x.dtype if is_cast(x) else each.dtype) for each in operands]
+        operands = (operand for operand in x.operands if isinstance(operand, Selection))
+        uses += [(operand, x.dtype if is_cast(x) else operand.dtype) for operand in operands]
     types: dict[tuple[str, str], set[str]] = defaultdict(set)
     for used, dtype in uses:
         if isinstance(used, Selection) and isinstance(used.field, Source) and not used.field.static:

@@ -5,7 +5,8 @@ import numpy as np
 from tailrace.executor.program import PIECE
 from tailrace.graph.templates.groups import Tasks
 from tailrace.graph.templates.homes import NOWHERE, Homes
-from tailrace.graph.templates.tasks import Graph, Template
+from tailrace.graph.templates.tasks import Graph
+from tailrace.graph.templates.template import Template
 from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control.jobs import COORDINATOR
 
@@ -34,7 +35,7 @@ def _first_uses(graph: Graph) -> Integers:
     """For each task, the partition of the first placed task that uses it, or else the coordinator."""
     partitions = np.full(len(graph), COORDINATOR)
     for template in reversed(graph.templates):
-        users = graph.homes.partitions[template.rows].repeat(template.inputs.sizes)
+        users = template.inputs.spread(graph.homes.partitions[template.rows])
         partitions[template.inputs.tasks[users != NOWHERE][::-1]] = users[users != NOWHERE][::-1]
     return partitions
 
@@ -74,7 +75,9 @@ class _Reach:
         """Takes in the next template. Returns for each of its tasks whether all senders are behind it."""
         inputs, rows = template.inputs, template.rows
         own, reached = np.maximum(self._partitions[rows], 0), self._counts[inputs.tasks]
-        owners, sources = inputs.owners[reached > 0], inputs.tasks[reached > 0]
+        owners, sources = inputs.owners, inputs.tasks
+        if not reached.all():
+            owners, sources = owners[from_ranks := reached.nonzero()[0]], sources[from_ranks]
         lowest, highest = own, own.copy()
         np.minimum.at(lowest, owners, self._lowest[sources])
         np.maximum.at(highest, owners, self._highest[sources])
@@ -94,7 +97,7 @@ def _merges_peers(homes: Homes, template: Template) -> Integers:
     """For each task: true of partial results from several partitions, and false of a chunk and its halos."""
     inputs = template.inputs
     partitions, nbytes = homes.partitions[inputs.tasks], homes.nbytes[inputs.tasks]
-    is_local = partitions == homes.partitions[template.rows].repeat(inputs.sizes)
+    is_local = partitions == inputs.spread(homes.partitions[template.rows])
     local = inputs.reduce(np.maximum, nbytes * is_local)
     remote = inputs.reduce(np.maximum, np.where(~is_local & (partitions >= 0), nbytes, -1), initial=-1)
     merges: Integers = (local <= remote) & ~homes.joins(template)
@@ -105,6 +108,6 @@ def place_the_rest(graph: Graph, is_needed: Integers) -> None:
     """A task without a partition, such as an array of zeros, gets that of a needed task which uses it."""
     partitions = graph.homes.partitions
     for template in reversed(graph.templates):
-        inputs, users = template.inputs.tasks, template.tasks.repeat(template.inputs.sizes)
+        inputs, users = template.inputs.tasks, template.inputs.spread(template.tasks)
         follows = (partitions[inputs] == NOWHERE) & is_needed[users]
         partitions[inputs[follows]] = partitions[users[follows]]

@@ -3,6 +3,7 @@
 NumPy settles the usual ranks, whose reads fill one box. The others are worked out one by one.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,14 +11,16 @@ from msgspec.structs import replace
 
 from tailrace.executor.program import PIECE
 from tailrace.executor.templates import Varying
+from tailrace.graph.templates.groups import Tasks
 from tailrace.graph.templates.regions import as_table
-from tailrace.graph.templates.tasks import Graph, Template
+from tailrace.graph.templates.tasks import Graph
+from tailrace.graph.templates.template import Template
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.integers import Integers, hash_rows, number_rows
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.by_partition import UNUSED_SPAN, BoxTable
-from tailrace.protocol.control.jobs import Read, Reads
+from tailrace.protocol.control.jobs import FOREVER, Read, Reads
 from tailrace.protocol.wire import documents, pushdown
 
 
@@ -25,7 +28,18 @@ def reads_of(graph: Graph, is_needed: Integers) -> Reads:
     """A summary is left to the worker if the pipeline waits for its elements anyway."""
     if not (pieces := graph.having(is_needed, PIECE)):
         return Reads.of({})
-    table = _without_needless_summaries(_filled_boxes(_asked(graph, pieces, is_needed)))
+    plain: dict[str, list[Template]] = defaultdict(list)
+    for template in pieces:
+        array, _, _, *form, _ = template.details
+        if not any(form):
+            plain[array].append(template)
+    covered = (_inside_others(graph, own, is_needed) for own in plain.values() if len(own) > 1)
+    is_asked = is_needed & ~graph.mask(*covered)
+    table = _asked(graph, graph.having(is_asked, PIECE), is_asked)
+    if np.bincount(table.partitions).max() == 1:
+        return Reads.of_table(table)
+    table = table.take(number_rows(table.columns(), len(table.partitions))[0])
+    table = _without_needless_summaries(_filled_boxes(table))
     is_unsettled = np.isin(table.partitions, _unsettled_ranks(table))
     by_rank = Reads.of_table(table.take(is_unsettled)).items()
     joined = BoxTable.of([(rank, read) for rank, reads in by_rank for read in _joined(reads)])
@@ -36,8 +50,29 @@ def _are_summaries(table: BoxTable[Read]) -> Integers:
     return table.by_form(lambda form: bool(form.summary))
 
 
+def _inside_others(graph: Graph, pieces: Sequence[Template], is_needed: Integers) -> Tasks:
+    """The tasks whose rank has one read around all others, as a stencil has its block around the halos.
+
+    The templates must read the plain elements of one array. This saves making a table of all their boxes.
+    """
+    _, dtype, box, *_ = pieces[0].details
+    tasks = np.concatenate([template.tasks[is_needed[template.rows]] for template in pieces])
+    ranks = graph.homes.partitions[tasks]
+    lows, highs = (np.full((len(box), ranks.max() + 1), bound) for bound in (FOREVER, 0))
+    for template in pieces:
+        rows = is_needed[template.rows].nonzero()[0]
+        own_ranks = graph.homes.partitions[template.rows][rows]
+        for axis, low, high in zip(template.details[2], lows, highs, strict=True):
+            starts, stops = axis.values.rows.T[:2].take(axis.codes[rows], axis=1)
+            np.minimum.at(low, own_ranks, starts)
+            np.maximum.at(high, own_ranks, stops)
+    is_hull = graph.homes.nbytes[tasks] == (highs - lows).prod(axis=0)[ranks] * np.dtype(dtype).itemsize
+    hulls = np.full(lows.shape[1], -1)
+    hulls[ranks[is_hull]] = tasks[is_hull]
+    return np.compress(((around := hulls[ranks]) >= 0) & (around != tasks), tasks)
+
+
 def _asked(graph: Graph, pieces: Sequence[Template], is_needed: Integers) -> BoxTable[Read]:
-    """Each read once."""
     tables: list[BoxTable[Read]] = []
     for template in pieces:
         array, _, box, narrowed, summary, lists, column, _ = template.details
@@ -47,10 +82,7 @@ def _asked(graph: Graph, pieces: Sequence[Template], is_needed: Integers) -> Box
         table = BoxTable(forms, ranks, lists.codes, as_table(box, len(ranks))).take(is_needed[template.rows])
         if not (tables and table.equals(tables[-1])):  # A lag reads the same again.
             tables.append(table)
-    table = BoxTable.end_to_end(tables)
-    if np.bincount(table.partitions).max() == 1:
-        return table
-    return table.take(number_rows(table.columns(), len(table.partitions))[0])
+    return BoxTable.end_to_end(tables)
 
 
 def _filled_boxes(table: BoxTable[Read]) -> BoxTable[Read]:

@@ -21,6 +21,7 @@ from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
 from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
 from tailrace.graph.ir.moving_windows import Distance
 from tailrace.graph.ir.subexpressions import fields_behind, inputs_of
+from tailrace.graph.rules.extremes import Rounded
 from tailrace.graph.templates.indices import IndexList
 from tailrace.graph.templates.tasks import Graph, Slots
 from tailrace.protocol.arrays import boxes
@@ -38,7 +39,9 @@ def make_resumable(graph: Graph, expressions: Sequence[Expression]) -> None:
     graph.scanned_lags[TIME] = inf
     for view, lag in lagged_views(graph, inputs):
         graph.scanned_lags[view.field.identity] = max(lag, graph.scanned_lags.get(view.field.identity, 0))
-    pacers = (each for each in _fields_behind(graph, inputs) if isinstance(each, Window) and each.sets_pace)
+    pacers = (
+        window for window in _fields_behind(graph, inputs) if isinstance(window, Window) and window.sets_pace
+    )
     graph.pacer = max(pacers, key=lambda gate: gate.warmup.period, default=None)
 
 
@@ -157,9 +160,9 @@ def _outlines(fields: Sequence[Field]) -> dict[Field, str]:
         for x in field.arguments if isinstance(field, Derived) else ():
             steps = in_order(x) if isinstance(x, Elementwise) else []
             parts += [(found[view.field], view.ranges, view.lag) for view in x.views]
-            parts += [getattr(each.function, "__name__", "") for each in steps]
-            parts += [n for each in steps for n in each.operands if isinstance(n, Number)]
-        parts += [getattr(each, "ufunc", type(each).__name__) for each in field.form or ()]
+            parts += [getattr(step.function, "__name__", "") for step in steps]
+            parts += [n for step in steps for n in step.operands if isinstance(n, Number)]
+        parts += [getattr(part, "ufunc", type(part).__name__) for part in field.form or ()]
         found[field] = hashlib.sha256(repr(parts).encode()).hexdigest()[:8]
     return found
 
@@ -189,5 +192,6 @@ def _fields_behind(graph: Graph, expressions: Iterable[Expression]) -> dict[Fiel
         field = stack.pop()
         if (field := graph.substitutes.get(field, field)) not in found:
             found[field] = None
-            stack += [*inputs_of(field), *(gate.field for gate in field.warmup.gates if gate.field)]
+            wide = graph.substitutes.get(field.in_range(), field) if isinstance(field, Rounded) else field
+            stack += [*inputs_of(wide), *(gate.field for gate in field.warmup.gates if gate.field)]
     return dict.fromkeys(_original(graph, field) for field in found)

@@ -75,34 +75,36 @@ def pipelines(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -
     """The names of each pipeline's analyses. Those that are to be `alone` get a pipeline each."""
     if len(analyses) == 1:
         return [list(analyses)]
-    parts = {name: nested.split(each.array.step, Expression)[1] for name, each in analyses.items()}
+    parts = {name: nested.split(analysis.array.step, Expression)[1] for name, analysis in analyses.items()}
     common = CommonSubexpressions(x for expressions in parts.values() for x in expressions)
     candidates = [_Candidate(name, analyses[name], parts[name], common) for name in analyses]
     users: dict[Hashable, list[_Candidate]] = defaultdict(list)
-    for each in filter(lambda each: each.may_share and each.name not in alone, candidates):
-        for work in each.costly:
-            users[each.reaction.array.timeline.steps, work].append(each)
-    places = {each.name: place for place, each in enumerate(candidates)}
+    for candidate in filter(
+        lambda candidate: candidate.may_share and candidate.name not in alone, candidates
+    ):
+        for work in candidate.costly:
+            users[candidate.reaction.array.timeline.steps, work].append(candidate)
+    places = {candidate.name: place for place, candidate in enumerate(candidates)}
     groups, taken = [], set[_Candidate]()
     for sharers in sorted(users.values(), key=lambda some: (-len(some), [places[x.name] for x in some])):
-        for group in _divide([each for each in sharers if each not in taken]):
+        for group in _divide([sharer for sharer in sharers if sharer not in taken]):
             if len(group) > 1:
-                groups.append([each.name for each in group])
+                groups.append([sharer.name for sharer in group])
                 taken.update(group)
-    groups += [[each.name] for each in candidates if each not in taken]
+    groups += [[candidate.name] for candidate in candidates if candidate not in taken]
     return sorted(groups, key=lambda names: places[names[0]])
 
 
 def _divide(sharers: Sequence[_Candidate]) -> Iterable[list[_Candidate]]:
     """Sets apart the analyses that have code of their own, and keeps each pipeline's results small."""
-    common = set.intersection(*(each.analysts_code for each in sharers)) if sharers else set()
+    common = set.intersection(*(sharer.analysts_code for sharer in sharers)) if sharers else set()
     for has_own_code in (False, True):
         group: list[_Candidate] = []
         room_bytes = SHARED_RESULT_BYTES
-        for each in sharers:
-            nbytes = sum(x.nbytes for x in each.expressions)
-            if (each.analysts_code != common) == has_own_code and nbytes <= room_bytes:
-                group.append(each)
+        for sharer in sharers:
+            nbytes = sum(x.nbytes for x in sharer.expressions)
+            if (sharer.analysts_code != common) == has_own_code and nbytes <= room_bytes:
+                group.append(sharer)
                 room_bytes -= nbytes
         yield group
 
@@ -115,7 +117,9 @@ def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
     """
     common = CommonSubexpressions(expressions)
     reductions = [field for field in dict.fromkeys(common.first.values()) if isinstance(field, Reduction)]
-    slow = {each: [x for x in in_order(each.arguments[0]) if _is_slow(x)] for each in reductions}
+    slow = {
+        reduction: [x for x in in_order(reduction.arguments[0]) if _is_slow(x)] for reduction in reductions
+    }
     uses = Counter(x for found in slow.values() for x in {*map(common.operation, found)})
     kept = {x: Kept(x).view() for x, count in uses.items() if count > 1}
     rebuilt: dict[Field, Field] = {}
@@ -142,6 +146,9 @@ def _is_slow(x: Elementwise) -> bool:
 def _replaced(root: Expression, done: dict[Expression, Expression]) -> Expression:
     for x in in_order(root):
         if x not in done:
-            operands = [done.get(each, each) if isinstance(each, Expression) else each for each in x.operands]
+            operands = [
+                done.get(operand, operand) if isinstance(operand, Expression) else operand
+                for operand in x.operands
+            ]
             done[x] = Elementwise(x.function, operands, x.dtype, x.weak)
     return done[root]

@@ -27,8 +27,9 @@ class Uses(NamedTuple):
 
 def uses_of(graph: Graph, is_needed: Integers) -> Uses:
     inputs = graph.all_inputs()
-    counts = is_needed[users := inputs.owners]
-    sources, users, partitions = inputs.tasks[counts], users[counts], graph.homes.partitions
+    sources, users, partitions = inputs.tasks, inputs.owners, graph.homes.partitions
+    if not is_needed.all():
+        sources, users = sources[counts := is_needed[users]], users[counts]
     return Uses(sources, users, partitions[sources], partitions[users])
 
 
@@ -66,7 +67,7 @@ def _count_exchanges(graph: Graph) -> Integers:
     for template in graph.templates:
         inputs, rows = template.inputs, template.rows
         origins = partitions[inputs.tasks]
-        arrivals = exchanges[inputs.tasks] + (origins != partitions[rows].repeat(inputs.sizes))
+        arrivals = exchanges[inputs.tasks] + (origins != inputs.spread(partitions[rows]))
         latest = inputs.reduce(np.maximum, np.where(origins == ANYWHERE, -1, arrivals), initial=-1)
         exchanges[rows] = np.where(latest < 0, template.kind == RECALL, latest)
     return exchanges

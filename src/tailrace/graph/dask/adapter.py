@@ -143,10 +143,14 @@ def graph_of(name: str, tasks: Mapping[Any, Any], inputs: Iterable[Any]) -> High
     its layer would then replace the first. So each expression becomes a layer under its own name.
     """
     layered: list[Any] = [
-        Delayed(each.name, HighLevelGraph.from_collections(each.name, each.dask), layer=each.name)
-        if QUERY_PLANNING and isinstance(each, da.Array)
-        else each
-        for each in inputs
+        Delayed(
+            collection.name,
+            HighLevelGraph.from_collections(collection.name, collection.dask),
+            layer=collection.name,
+        )
+        if QUERY_PLANNING and isinstance(collection, da.Array)
+        else collection
+        for collection in inputs
     ]
     return HighLevelGraph.from_collections(name, tasks, layered)
 
@@ -177,8 +181,8 @@ def unify_chunks(*labelled: Any) -> list[da.Array]:
     """Each array is followed by labels for its axes. Axes with the same label get the same chunks."""
     if not QUERY_PLANNING:
         return list(da.unify_chunks(*labelled)[1])
-    expressions = [getattr(each, "expr", each) for each in labelled]
-    return [da.Array(each) for each in unify_chunks_expr(*expressions)[1]]  # type: ignore[call-arg]
+    expressions = [getattr(item, "expr", item) for item in labelled]
+    return [da.Array(expression) for expression in unify_chunks_expr(*expressions)[1]]  # type: ignore[call-arg]
 
 
 def is_tuple(node: Task) -> bool:
@@ -224,8 +228,8 @@ def _is_slicing(node: Any, graph: Mapping[Any, Any]) -> bool:
 def chunk_sizes(collections: Sequence[Any]) -> dict[str, ChunkSize]:
     """By name, for the arrays behind some collections whose chunks Dask knows."""
     if QUERY_PLANNING:
-        arrays = [each for each in collections if not isinstance(each, Delayed)]
-        found = {part.name: (part.chunksize, part.dtype) for each in arrays for part in each.expr.walk()}
+        arrays = [collection for collection in collections if not isinstance(collection, Delayed)]
+        found = {part.name: (part.chunksize, part.dtype) for array in arrays for part in array.expr.walk()}
     else:
         notes = {name: layer.collection_annotations or {} for name, layer in _layers(collections).items()}
         found = {

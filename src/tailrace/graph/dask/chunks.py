@@ -125,8 +125,9 @@ def _reduce(
 
 def _arguments(inputs: Sequence[Any], labels: Iterable[Any] | None, calls: int) -> list[tuple[Any, ...]]:
     columns: list[list[Any]] = [
-        [TaskRef(key) for key in adapter.keys_of(each)] * (calls if isinstance(each, Delayed) else 1)
-        for each in inputs
+        [TaskRef(key) for key in adapter.keys_of(collection)]
+        * (calls if isinstance(collection, Delayed) else 1)
+        for collection in inputs
     ]
     if labels is not None:
         columns.append([DataNode(None, label) for label in labels])

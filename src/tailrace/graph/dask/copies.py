@@ -23,8 +23,8 @@ def copying(call: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
     result = call(*args, **options)
     if not options.get("copy", True):
         return result
-    operands = {id(each) for each in nested.split((args, options), da.Array)[1]}
-    return nested.apply(lambda each: _copy(each) if id(each) in operands else each, result)
+    operands = {id(array) for array in nested.split((args, options), da.Array)[1]}
+    return nested.apply(lambda array: _copy(array) if id(array) in operands else array, result)
 
 
 def _copy(array: Any) -> Any:

@@ -43,7 +43,7 @@ class Writes:
         return {"__setitem__": self._set_item, "__dask_graph__": self._graph_of, **views, **in_place}
 
     def check(self, result: Any) -> None:
-        graphs = [each.__dask_graph__() for each in nested.split(result, LAZY)[1]]
+        graphs = [collection.__dask_graph__() for collection in nested.split(result, LAZY)[1]]
         if not self._passed_over:
             return
         # An assignment copies its value's tasks into its own layer, so the layers' names do not tell.
@@ -71,8 +71,8 @@ class Writes:
 
     def _set_item(self, array: Any, key: Any, value: Any) -> None:
         if isinstance(value, da.Array):  # `a[1:] += b` ends by storing its outcome.
-            for each in array, *self._behind(array):
-                self._unread.get(id(each), (None, set()))[1].discard(value.name)
+            for source in array, *self._behind(array):
+                self._unread.get(id(source), (None, set()))[1].discard(value.name)
         numpy_indexing.set_item(array, key, value)
         self._note(array, *self._behind(array))
 
@@ -83,5 +83,5 @@ class Writes:
         return result
 
     def _note(self, outcome: Any, *changed: Any) -> None:
-        for each in changed if numpy_indexing.is_called_by_analyst() else ():
-            self._unread.setdefault(id(each), (each, set()))[1].add(outcome.name)
+        for written in changed if numpy_indexing.is_called_by_analyst() else ():
+            self._unread.setdefault(id(written), (written, set()))[1].add(outcome.name)

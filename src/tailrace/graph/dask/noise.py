@@ -31,7 +31,7 @@ def refusing_draws(f: Callable[..., Any]) -> Iterator[None]:
     yield
     has_numpy, has_python = _numpys_states() != numpys, random.getstate() != pythons
     for name, callee in _calls(f, set()) if has_numpy or has_python else ():
-        is_pythons = any(callee is getattr(random, each) for each in random.__all__ if each.islower())
+        is_pythons = any(callee is getattr(random, name) for name in random.__all__ if name.islower())
         if (has_python and is_pythons) or (has_numpy and _draws_from_numpy(name, callee)):
             raise ValueError(
                 "this function is called only once, so its random numbers would be the same on every step: "
@@ -77,27 +77,31 @@ def _calls(f: Any, seen: set[FunctionType]) -> Iterator[tuple[str, Any]]:
 
 def _called_names(code: CodeType) -> set[str]:
     """Dotted names that the code calls, also in its comprehensions and the local functions that it calls."""
-    instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
-    starts = {_start(each) for each in instructions if each.opname.startswith("CALL")}
+    instructions = [
+        instruction for instruction in dis.get_instructions(code) if instruction.opname != "EXTENDED_ARG"
+    ]
+    starts = {_start(instruction) for instruction in instructions if instruction.opname.startswith("CALL")}
     names = set()
-    for place, each in enumerate(instructions):
+    for place, instruction in enumerate(instructions):
         # From Python 3.13 on, one instruction may load two local variables, and has the first one's place.
-        is_pair = "LOAD_FAST" in each.opname and isinstance(each.argval, tuple)
-        first = each.argval[-1] if is_pair else each.argval
+        is_pair = "LOAD_FAST" in instruction.opname and isinstance(instruction.argval, tuple)
+        first = instruction.argval[-1] if is_pair else instruction.argval
         if (
-            (is_pair or each.opname.startswith("LOAD_"))
-            and each.opname != "LOAD_CONST"
+            (is_pair or instruction.opname.startswith("LOAD_"))
+            and instruction.opname != "LOAD_CONST"
             and type(first) is str
         ):
             after = [*takewhile(lambda x: x.opname in _ATTRIBUTES, instructions[place + 1 :])]
-            name = "." * (each.opname in _ATTRIBUTES) + ".".join([first, *(part.argval for part in after)])
+            name = "." * (instruction.opname in _ATTRIBUTES) + ".".join(
+                [first, *(part.argval for part in after)]
+            )
             following = instructions[place + len(after) + 1].opname
-            is_called = not starts.isdisjoint(map(_start, [each, *after])) or (
+            is_called = not starts.isdisjoint(map(_start, [instruction, *after])) or (
                 is_pair and "NULL" in following
             )
             if is_called or ("random" in name and following.startswith("STORE_")):  # As in `rng = np.random`.
                 names.add(name)
-    for inner in (each for each in code.co_consts if isinstance(each, CodeType)):
+    for inner in (constant for constant in code.co_consts if isinstance(constant, CodeType)):
         if inner.co_name in names or inner.co_name.endswith(("comp>", "<genexpr>")):
             names |= _called_names(inner)
     return names

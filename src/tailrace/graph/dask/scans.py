@@ -17,7 +17,7 @@ from tailrace.executor.templates import Varying
 from tailrace.graph.blockwise.scans import Scan, Scanned, State, keys_of
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Trace, is_sized, lazy_leaves, stand_in, tracing
-from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.history import Ticks
 from tailrace.graph.ir.warmup import Warmup
 from tailrace.graph.templates.groups import Tasks
@@ -31,7 +31,7 @@ SPARE_TRACES = 3
 
 
 class _TracedState(State):
-    def __init__(self, initials: Trace, number: int, warmup: Warmup) -> None:
+    def __init__(self, initials: Trace, number: int, warmup: Warmup[Field]) -> None:
         super().__init__(initials.chunking(number), warmup)
         self.trace, self._number = initials, number
 
@@ -93,7 +93,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
 
 
 def _settle(
-    f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup
+    f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup[Field]
 ) -> tuple[Any, list[_TracedState], list[Any], Any]:
     """Calls a scan's function again while its state widens, as it does from `0` to an array of floats.
 
@@ -115,7 +115,9 @@ def _settle(
     raise ValueError("the state of a scan must keep its shape and type, but changes on every step")
 
 
-def _unsigned_parts(f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup) -> set[str]:
+def _unsigned_parts(
+    f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup[Field]
+) -> set[str]:
     """The keys of the parts of a state and an output that would be uint64, if the initial plain ints were.
 
     A plain int counts as int64, so that differences do not wrap. On meeting uint64 it becomes float64.

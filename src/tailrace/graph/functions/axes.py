@@ -9,8 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.dispatch import apply_elementwise
+from tailrace.graph.api.array import VirtualArray, apply_elementwise
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.chunkwise import Picked, reshaped
 from tailrace.graph.rules.calls import constant, implements, lengths_of, refuse_argument

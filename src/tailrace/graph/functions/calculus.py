@@ -83,7 +83,7 @@ def _gradient(_: Any, x: VirtualArray, *spacings: Any, axis: Any = None, edge_or
     x = x.astype(float) if x.dtype == bool else x
     timeline = common_timeline([x, *virtual_among(spacings)])
     if len(spacings) == len(axes):
-        spacings = tuple(x.aligned(each, [n]) for each, n in zip(spacings, axes, strict=True))
+        spacings = tuple(x.aligned(spacing, [n]) for spacing, n in zip(spacings, axes, strict=True))
     steps = [*map(_spacing, spacings or [1.0])]
     if len(steps) == 1 and not steps[0].shape:
         steps *= len(axes)

@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.dispatch import apply_elementwise, refuse_where, virtual_among
+from tailrace.graph.api.array import VirtualArray, apply_elementwise
+from tailrace.graph.api.dispatch import refuse_where, virtual_among
 from tailrace.graph.ir.precision import Choice, Polynomial
 from tailrace.graph.rules.calls import USE_APPLY, constant, implements, refuse_argument, refuse_writing
 

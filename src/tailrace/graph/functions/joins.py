@@ -105,7 +105,7 @@ def _pad(pad: Any, x: Any, pad_width: Any, mode: Any = "constant", **options: An
             after: list[Any] = [np.full_like(along(x, n, slice(-1, None)), values[1])] * widths[1]
             step = end_to_end([*before, x, *after], n).step
         else:
-            spread = [widths if each == spatial else (0, 0) for each in range(len(x.axes))]
+            spread = [widths if n == spatial else (0, 0) for n in range(len(x.axes))]
             step = Along(x.expression, partial(pad, pad_width=spread, mode=mode, **own), [spatial]).view()
         x = x.derive(step, labels)
     return x

@@ -153,13 +153,13 @@ def _at_points(x: VirtualArray, first: int, lists: Sequence[Any]) -> VirtualArra
     for n in reversed(range(len(lists))):
         if not np.ndim(lists[n]):
             x = along(x, first + n, int(lists[n]))
-    lists = [each for each in lists if np.ndim(each)]
+    lists = [indices for indices in lists if np.ndim(indices)]
     if len(lists) == len(shape) and all(
-        each.size == shape[n] == np.broadcast_shapes(each.shape, (1,) * len(shape))[n]
-        for n, each in enumerate(lists)
+        indices.size == shape[n] == np.broadcast_shapes(indices.shape, (1,) * len(shape))[n]
+        for n, indices in enumerate(lists)
     ):  # Each list runs along an axis of its own, as those of np.ix_ do.
-        for n, each in enumerate(lists):
-            x = _along_one_axis(x, first + n, each.ravel())
+        for n, indices in enumerate(lists):
+            x = _along_one_axis(x, first + n, indices.ravel())
         return x
     if len(lists) == 1:
         flat = _along_one_axis(x, first, lists[0].ravel())

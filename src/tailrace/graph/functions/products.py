@@ -122,8 +122,8 @@ def _contract(function: Any, operands: Sequence[Any], terms: Sequence[Term], kep
         order = sorted(range(len(term)), key=lambda n: symbols.index(term[n]))
         key = [slice(None) if symbol in term else None for symbol in symbols[any(timed) and not has_time :]]
         aligned.append(np.transpose(x.labelled(None) if isinstance(x, VirtualArray) else x, order)[*key, ...])
-    for symbol, each in lengths.items():
-        if len(set(each) - ({1} if symbol in kept or function is np.einsum else set())) > 1:
+    for symbol, found in lengths.items():
+        if len(set(found) - ({1} if symbol in kept or function is np.einsum else set())) > 1:
             raise ValueError(f"the shapes {shapes} do not line up for {name}")
     total = _sum_of_products(aligned, tuple(range(len(kept), len(symbols))))
     axes = [labelling.of_result(labels[symbol], max(lengths[symbol])) for symbol in kept[any(timed) :]]

@@ -5,8 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.dispatch import apply_elementwise
+from tailrace.graph.api.array import VirtualArray, apply_elementwise
 from tailrace.graph.api.particles import Column
 from tailrace.graph.functions.axes import one_spatial_axis
 from tailrace.graph.functions.columns import reduce_rows

@@ -10,7 +10,7 @@ from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, replace
-from functools import cache, cached_property, lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from math import prod
 from statistics import multimode
 from typing import Any, TypeAlias
@@ -20,7 +20,7 @@ import numpy as np
 from tailrace.executor.kernels import elementwise, histories
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import ALWAYS, CALL
-from tailrace.executor.templates import Varying
+from tailrace.executor.templates import RangeRows, Varying
 from tailrace.graph.ir.origins import Origin, Place
 from tailrace.graph.ir.warmup import Warmup, together
 from tailrace.graph.templates.blocks import Blocks
@@ -28,14 +28,12 @@ from tailrace.graph.templates.groups import Tasks
 from tailrace.graph.templates.indices import IndexList, Indices
 from tailrace.graph.templates.joining import join
 from tailrace.graph.templates.regions import (
-    Cutter,
     Edges,
     Parts,
     Region,
     Regions,
     cell_around,
     cells,
-    cut,
     edges_along,
 )
 from tailrace.graph.templates.tasks import SMALL_BYTES, Graph
@@ -84,6 +82,14 @@ def within(indices: range, positions: Indices) -> Indices:
     return positions.within(indices) if isinstance(positions, IndexList) else _within(indices, positions)
 
 
+def all_within(indices: range, positions: Varying[Any]) -> Varying[Indices]:
+    if type(positions.values) is not RangeRows or indices.step < 0:
+        return positions.map(partial(within, indices))
+    starts, steps, lengths = positions.values.rows.T
+    taken = indices.start + starts * indices.step, np.where(lengths > 1, steps * indices.step, 1), lengths
+    return Varying(RangeRows(np.column_stack(taken)), positions.codes)
+
+
 def index_of(region: Region, whole: Region) -> tuple[Any, ...]:
     """The NumPy index that picks a region from an array that holds `whole`, which has no other lists."""
     if IndexList not in map(type, region):
@@ -117,7 +123,7 @@ class Field(ABC):
     dtype: np.dtype[Any]
     blocks: Blocks | None = None
     """The blocks that its values lie in, if those are staggered. It is then asked for any regions."""
-    warmup = Warmup()
+    warmup: Warmup["Field"] = Warmup()
     read_bytes = 0.0
     """The size of the largest part of a changing simulation array that it is computed from."""
     replayable = True
@@ -238,10 +244,10 @@ class Field(ABC):
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         """Adds the templates that compute the regions, and returns one task for each region."""
 
-    @cached_property
-    def cutters(self) -> list[Cutter]:
-        """They cut any region into the parts that `chunks` takes."""
-        return [cache(partial(cut, (0, edges[-1]) if self.is_staggered else edges)) for edges in self.edges]
+    @property
+    def chunk_edges(self) -> Edges:
+        """The grid that cuts any region into the parts that `chunks` takes."""
+        return tuple((0, edges[-1]) for edges in self.edges) if self.is_staggered else self.edges
 
     def nbytes(self, regions: Regions) -> Integers:
         """The size of each region's value, or 0 if that is unknown."""
@@ -279,9 +285,11 @@ class Expression(Leaf, ABC):
     height = 0
 
     @property
-    def warmup(self) -> Warmup:
+    def warmup(self) -> Warmup[Field]:
         return together(
-            view.field.warmup.lagged(view.lag, view.field) if view.lag else view.field.warmup
+            view.field.warmup.lagged(view.lag, view.field.keeps_own_past, view.field.repeats)
+            if view.lag
+            else view.field.warmup
             for view in self.views
         )
 
@@ -422,11 +430,11 @@ class Selection(Expression):
         axes: list[Any] = list(self.ranges)
         for n, axis in self.varying:
             is_whole = axes[axis] == range(len(axes[axis]))
-            axes[axis] = regions.axes[n] if is_whole else regions.axes[n].map(partial(within, axes[axis]))
+            axes[axis] = regions.axes[n] if is_whole else all_within(axes[axis], regions.axes[n])
         return regions.like(axes)
 
     def chunks(self, graph: Graph, parts: Regions, lag: int) -> Tasks:
-        """Returns the tasks for `parts`, which are regions of the field as its `cutters` leave them."""
+        """Returns the tasks for `parts`, which are regions of the field within its `chunk_edges`."""
         lag = 0 if self.field.static else self.lag + lag
         field: Field = graph.substitutes.get(self.field, self.field)
         if lag and self.is_carried(graph, lag):

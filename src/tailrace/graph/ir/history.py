@@ -32,7 +32,7 @@ from tailrace.protocol.control.jobs import COORDINATOR
 LONGEST_LEASED_WINDOW = 512
 
 
-def gates(graph: Graph, warmup: Warmup) -> list[Tasks]:
+def gates(graph: Graph, warmup: Warmup[Field]) -> list[Tasks]:
     """Returns the gates' tasks. A value exists exactly when none of them gives ABSENT."""
     leases = (lag for field, lag, is_carried in warmup.gates if not (field or is_carried))
     leased = max((lag for lag in leases if lag <= graph.replayed_lag), default=0)
@@ -93,10 +93,10 @@ class Window(Passing):
     def of_operand(self, x: Expression) -> "Window":
         """A window on the same steps, which carries a part of this one's expression."""
         other = copy(self)
-        vars(other).pop("cutters", None)  # They belong to this one's grid.
         other.arguments, other._argument, other.holds_operand, other.original = [x], x, True, None
         other.edges, other.dtype, other.rounds_as_original = (self.edges[0], *x.edges), x.dtype, False
         other.blocks = other._blocks_of(x)
+        other.stage = 1 + max((view.field.stage for view in x.views), default=0)
         return other
 
     def enclosing(self, regions: Regions, lag: int) -> Regions:

@@ -31,12 +31,12 @@ class KernelCall:
         self._patched = HaloKernel(function, axes, len(views[0].shape), reducer).run
 
     def tasks(self, graph: Graph, regions: Regions, lag: int, nbytes: Integers) -> Tasks:
-        parts = [view.in_field(regions).cut(view.field.cutters) for view in self._views]
+        parts = [view.in_field(regions).cut_at(view.field.chunk_edges) for view in self._views]
         chunks = [view.chunks(graph, own.regions, lag) for view, own in zip(self._views, parts, strict=True)]
         if all(len(tasks) == len(regions) for tasks in chunks):
             return graph.add(CALL, self._details, chunks, nbytes)
         inputs = side_by_side([*map(Groups, chunks, [own.counts for own in parts])], len(regions))
-        counts = tuple([tuple([axis.map(len) for axis in own.by_axis]) for own in parts])
+        counts = tuple([tuple(own.by_axis) for own in parts])
         is_patched, tasks = inputs.sizes > len(parts), np.empty(len(regions), int)
         for rows, details in (~is_patched, self._details), (is_patched, (self._patched, counts)):
             if rows.any():
@@ -82,7 +82,7 @@ def gather(
 ) -> Tasks:
     """One array for each ascending region. One that spans several cells is computed in parts, and joined."""
     if isinstance(x, Selection) and x.plain:
-        parts = (regions := x.in_field(regions)).cut(x.field.cutters)
+        parts = (regions := x.in_field(regions)).cut_at(x.field.chunk_edges)
         tasks = x.chunks(graph, parts.regions, lag)
     else:
         parts = x.cut(regions)

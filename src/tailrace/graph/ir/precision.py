@@ -124,12 +124,12 @@ def has_double_extremes(x: Expression) -> bool:
     """
     stack, seen = [x], set()
     while stack:
-        each = stack.pop()
-        if isinstance(each, Elementwise) and each.function in _PLAIN and each not in seen:
-            if each.function in _POWERS and each.dtype.kind in "fc":
+        node = stack.pop()
+        if isinstance(node, Elementwise) and node.function in _PLAIN and node not in seen:
+            if node.function in _POWERS and node.dtype.kind in "fc":
                 return True
-            seen.add(each)
-            stack += each.operands
+            seen.add(node)
+            stack += node.operands
     return x.dtype == double(x.dtype)
 
 
@@ -147,7 +147,7 @@ def multiplies(x: Any, seen: set[int] | None = None) -> bool:
 def _is_root_of_difference(x: Elementwise) -> bool:
     """Such as `sqrt(y - y.min())`, where float32 cancels exactly and float64 may fall just below zero."""
     root = x.function is np.sqrt or (x.function is np.power and not isinstance(x.operands[1], int))
-    return root and any(each.function in (np.subtract, np.negative) for each in in_order(x))
+    return root and any(node.function in (np.subtract, np.negative) for node in in_order(x))
 
 
 def _unless_nan(wide: Any, narrow: Any) -> Any:
@@ -188,8 +188,8 @@ def _in_range(x: Any, done: dict[Expression, Expression]) -> Any:
         wide = double(x.dtype)
         if isinstance(x, Elementwise) and _is_arithmetic(x):
             types = tuple(
-                each.dtype if isinstance(each, Expression) and not is_item(each) else None
-                for each in x.operands
+                operand.dtype if isinstance(operand, Expression) and not is_item(operand) else None
+                for operand in x.operands
             )
             function = x.function if x.dtype == wide else partial(ranges.in_range, x.function, types)
             operands = [y if _is_condition(y, x) else _in_range(y, done) for y in x.operands]

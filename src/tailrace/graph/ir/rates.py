@@ -61,16 +61,16 @@ def spans_behind(x: Expression) -> set[Span]:
     stack: list[tuple[Any, int]] = [(x, 0)]
     seen = set(stack)
     while stack:
-        each, lag = stack.pop()
+        node, lag = stack.pop()
         inputs: Sequence[Any] = ()
-        if not isinstance(each, Selection):
-            if divisor := divisor_of(each):
+        if not isinstance(node, Selection):
+            if divisor := divisor_of(node):
                 ends = zip(divisor.operands[::3], divisor.operands[1::3], strict=True)
                 spans |= {Span(end.lag + lag, start.lag + lag) for end, start in ends}
             else:
-                inputs = each.operands
-        elif isinstance(field := each.field, Derived) and not (field.stateful or isinstance(field, Window)):
-            inputs, lag = field.arguments, lag + each.lag
+                inputs = node.operands
+        elif isinstance(field := node.field, Derived) and not (field.stateful or isinstance(field, Window)):
+            inputs, lag = field.arguments, lag + node.lag
         elif not field.static:
             spans.add(Span())
         found = {(y, lag) for y in inputs if isinstance(y, Expression)} - seen

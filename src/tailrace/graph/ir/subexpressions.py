@@ -49,10 +49,10 @@ class CommonSubexpressions:
     def operation(self, x: Elementwise) -> Elementwise:
         """The operation that stands for this one and all that give the same values."""
         if x not in self._operations:
-            for each in in_order(x):
-                if each not in self._operations:
-                    key = self._key((each.function, each.operands, each.dtype, each.weak))
-                    self._operations[each] = self._by_key.setdefault(key, each)
+            for node in in_order(x):
+                if node not in self._operations:
+                    key = self._key((node.function, node.operands, node.dtype, node.weak))
+                    self._operations[node] = self._by_key.setdefault(key, node)
         return self._operations[x]
 
     def _key(self, value: Any) -> Hashable:
@@ -78,7 +78,7 @@ class CommonSubexpressions:
             case methodcaller():
                 parts = value.__reduce__()
             case _ if is_dataclass(value) and type(value).__module__.startswith("tailrace."):
-                parts = [getattr(value, each.name) for each in fields(value)]
+                parts = [getattr(value, field.name) for field in fields(value)]
             case _:
                 return id(value)
         return type(value), *map(self._key, parts)

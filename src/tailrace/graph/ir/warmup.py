@@ -8,14 +8,14 @@ a scan from counting a step, since the count is not computed from the scan's inp
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from math import lcm
-from typing import TYPE_CHECKING, NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
-if TYPE_CHECKING:
-    from tailrace.graph.ir.expressions import Field
+F = TypeVar("F")
+"""The type of the fields that serve as gates."""
 
 
-class Gate(NamedTuple):
-    field: "Field | None"
+class Gate(NamedTuple, Generic[F]):
+    field: F | None
     """None for the step's time, which exists at any lag that does not reach before the first step."""
     lag: int
     is_carried: bool = False
@@ -23,8 +23,8 @@ class Gate(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Warmup:
-    gates: tuple[Gate, ...] = ()
+class Warmup(Generic[F]):
+    gates: tuple[Gate[F], ...] = ()
     first: int = 0
     """How many steps come before the first value, if none is skipped."""
     period: int = 1
@@ -33,20 +33,20 @@ class Warmup:
     """How many steps in a row its windows need."""
     windowed: bool = False
 
-    def lagged(self, lag: int, field: "Field") -> "Warmup":
-        """The warm-up of a lag of the field. One that keeps its own past has its own gate for that."""
+    def lagged(self, lag: int, keeps_own_past: bool, repeats: bool) -> "Warmup[F]":
+        """The warm-up of a lag of a field. One that keeps its own past has its own gate for that."""
         gates = [gate._replace(lag=gate.lag + lag) for gate in self.gates]
-        if not field.keeps_own_past:
-            gates.append(Gate(None, lag, not field.repeats))
+        if not keeps_own_past:
+            gates.append(Gate(None, lag, not repeats))
         stretch = self.stretch + lag * self.windowed
         return replace(self, gates=tuple(gates), first=self.first + lag, stretch=stretch)
 
 
-def together(warmups: Iterable[Warmup]) -> Warmup:
+def together(warmups: Iterable[Warmup[F]]) -> Warmup[F]:
     """Returns the warm-up of a value that is computed from several others."""
-    each = list(warmups)
+    parts = list(warmups)
     first, period = 0, 1
-    for other in each:
+    for other in parts:
         both = lcm(period, other.period)
         shared = range(first, max(first, other.first) + both, period)
         found = next((n for n in shared[max(0, other.first - first) // period :] if _is_due(other, n)), None)
@@ -56,10 +56,10 @@ def together(warmups: Iterable[Warmup]) -> Warmup:
                 "never at the same step: give windows the same n and hop, and lag them by multiples of hop"
             )
         first, period = found, both
-    gates = tuple(dict.fromkeys(gate for other in each for gate in other.gates))
-    stretch = max((other.stretch for other in each), default=1)
-    return Warmup(gates, first, period, stretch, any(other.windowed for other in each))
+    gates = tuple(dict.fromkeys(gate for other in parts for gate in other.gates))
+    stretch = max((other.stretch for other in parts), default=1)
+    return Warmup(gates, first, period, stretch, any(other.windowed for other in parts))
 
 
-def _is_due(warmup: Warmup, n: int) -> bool:
+def _is_due(warmup: Warmup[F], n: int) -> bool:
     return n >= warmup.first and (n - warmup.first) % warmup.period == 0

@@ -48,7 +48,8 @@ class Axis:
 
     def take(self, key: Any) -> "Axis":
         coords, unrolled, places = (
-            None if each is None else each[key] for each in (self.coords, self.unrolled, self.rolled_places)
+            None if values is None else values[key]
+            for values in (self.coords, self.unrolled, self.rolled_places)
         )
         stencil = tuple(term[key] for term in self.stencil)
         return Axis(self.name, coords, self.units, unrolled, places, self.whole, stencil=stencil)
@@ -59,7 +60,9 @@ class Axis:
     def rolled(self, distance: int, places: range | NDArray[Any] | None) -> "Axis":
         """`places` are the axis' indices in the simulation's array, unless it knows an earlier roll's."""
         before = places if self.rolled_places is None else self.rolled_places
-        coords, moved = (None if each is None else np.roll(each, distance) for each in (self.coords, before))
+        coords, moved = (
+            None if values is None else np.roll(values, distance) for values in (self.coords, before)
+        )
         return Axis(self.name, coords, self.units, self.at_rest, moved, self.whole, stencil=self.stencil)
 
     @property
@@ -156,7 +159,7 @@ def common(axes: Sequence[Axis]) -> Axis:
 def shared(axes: Sequence[Axis]) -> Axis:
     """The labels that those of the axes which have coordinates agree on."""
     rolls = [axis.rolled_places for axis in axes]
-    places = None if any(each is None for each in rolls) else _agreed(rolls)
+    places = None if any(roll is None for roll in rolls) else _agreed(rolls)
     name = _agreed(axis.name for axis in axes)
     located = [axis for axis in axes if axis.coords is not None]
     if name is None or len({axis.units for axis in located}) != 1:
@@ -196,7 +199,7 @@ def of_result(operands: Sequence[tuple[Axis, int, bool]], length: int) -> Axis:
 
     An axis that is broadcast does not count. Nor does a constant's, unless no other array has the axis.
     """
-    full = [(axis, is_constant) for axis, each, is_constant in operands if each == length]
+    full = [(axis, is_constant) for axis, size, is_constant in operands if size == length]
     return common([axis for axis, is_constant in full if not is_constant] or [axis for axis, _ in full])
 
 

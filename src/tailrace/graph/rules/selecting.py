@@ -129,4 +129,4 @@ def _has_to_do_with_float32(end: NDArray[Any], coords: NDArray[Any]) -> bool:
     Short decimals such as 0.1 say nothing of the declared type, so an end beside one is compared exactly.
     """
     inexact = coords[coords.astype(np.float32) != coords]
-    return bool(end.astype(np.float32) == end) or any(float(f"{each:.6g}") != each for each in inexact)
+    return bool(end.astype(np.float32) == end) or any(float(f"{value:.6g}") != value for value in inexact)

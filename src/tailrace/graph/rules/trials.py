@@ -66,7 +66,7 @@ def _depends_on_cuts(x: Elementwise, lowest: float) -> bool:
             scale = abs(np.nan_to_num(whole.astype(complex), posinf=0, neginf=0)).max()
             if not np.allclose(cut, whole, 1e-3, 1e-6 * scale, equal_nan=True):
                 again = (_whole_and_cut(x, operands, axis) for _ in range(REPEATS))
-                return all(np.array_equal(each, both, equal_nan=True) for each in again)
+                return all(np.array_equal(result, both, equal_nan=True) for result in again)
     return False
 
 
@@ -75,7 +75,7 @@ def _whole_and_cut(x: Elementwise, operands: Sequence[Any], axis: Any) -> tuple[
         return np.broadcast_to(x.function(*parts), np.broadcast_shapes(*map(np.shape, parts)))
 
     halves = [
-        np.array_split(each, 2, axis) if np.ndim(each) and each.shape[axis] > 1 else [each] * 2
-        for each in operands
+        np.array_split(operand, 2, axis) if np.ndim(operand) and operand.shape[axis] > 1 else [operand] * 2
+        for operand in operands
     ]
     return answer(operands), np.concatenate([*map(answer, zip(*halves, strict=True))], axis)

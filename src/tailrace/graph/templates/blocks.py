@@ -7,22 +7,24 @@ the chunks of those fields that need a grid, such as Dask's. The other fields wo
 
 from collections.abc import Iterable, Sequence
 from functools import cached_property, lru_cache, partial
-from math import prod
-from operator import attrgetter
+from itertools import chain, compress
+from math import ceil, prod
 from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor.templates import Varying
+from tailrace.executor.templates import Varying, start_of, stop_of
 from tailrace.graph.templates.groups import Groups
 from tailrace.graph.templates.indices import IndexList, Indices, ascending
 from tailrace.graph.templates.regions import Edges, Parts, Ranges, Regions, has_lists, positions_between
 from tailrace.protocol.arrays.decomposition import Decomposition
-from tailrace.protocol.arrays.integers import Integers, in_runs, number_rows
+from tailrace.protocol.arrays.integers import Integers, distinct, in_runs, number_rows
 
 FEW_CELLS = 1024
 CELLS_A_BLOCK = 2
 """Blocks count as staggered if the grid of their edges has more than `FEW_CELLS`, and this many for each."""
+REGIONS_A_BATCH = 2048
+"""A region is compared with some thirty blocks, and the pairs of this many regions stay in the cache."""
 Bounds: TypeAlias = list[tuple[Integers, Integers]]
 """For each axis: where each of some boxes starts, and where it stops."""
 
@@ -52,42 +54,64 @@ class Blocks:
         if len(regions) == 1 and regions.sizes()[0] == prod(axis[-1] for axis in self.edges):
             return Parts(self.regions, np.array([len(self.regions)])), np.arange(len(self.regions))
         if self._are_cells:
-            parts = regions.cut_at(self.edges)
-            return parts, self._by_cell.tasks[parts.regions.cell_numbers(self.edges)]
-        if len(regions) == len(self.regions) and not len(regions.differ_from(self.regions)):
+            parts = regions.cut_at(self._index_edges)
+            return parts, self._by_cell.tasks[parts.regions.cell_numbers(self._index_edges)]
+        bounds = _bounds_of(regions)
+        if all(map(np.array_equal, chain(*bounds), chain(*self._bounds))):
             return Parts(regions, np.ones(len(regions), int)), np.arange(len(regions))
-        rows, numbers = self._near(regions)
-        by_axis = zip(regions.axes, self._bounds, strict=True)
-        axes = [_overlaps(axis, rows, lows[numbers], highs[numbers]) for axis, (lows, highs) in by_axis]
+        batches = np.array_split(np.arange(len(regions)), ceil(len(regions) / REGIONS_A_BATCH))
+        rows, numbers = np.hstack([self._near(bounds, batch) for batch in batches])
+        axes = [
+            _overlaps(axis, rows, lows[numbers], highs[numbers]) if lows.any() else axis.take(rows)
+            for axis, (lows, highs) in zip(regions.axes, self._bounds, strict=True)
+        ]
         shared = Regions(axes, len(rows))
         if len(kept := shared.sizes().nonzero()[0]) < len(rows):  # A thinned region can step over a block.
             shared, rows, numbers = shared.take(kept), rows[kept], numbers[kept]
         return Parts(shared, np.bincount(rows)), numbers
 
-    def _near(self, regions: Regions) -> tuple[Integers, Integers]:
-        """The pairs of a region and a block whose bounds overlap, by their positions."""
-        rows, cells = self._cells_meeting(bounds := _bounds_of(regions))
+    def _near(self, bounds: Bounds, rows: Integers) -> tuple[Integers, Integers]:
+        """The pairs of one of these regions and a block whose bounds overlap, by their positions."""
+        rows, cells = self._cells_meeting(bounds, rows)
         numbers, sizes = self._by_cell.take(cells)
         rows = rows.repeat(sizes)
-        for (starts, stops), (lows, highs) in zip(bounds, self._bounds, strict=True):
+        for (starts, stops), (lows, highs) in compress(
+            zip(bounds, self._bounds, strict=True), self._straddle
+        ):
             meets = ((starts[rows] < highs[numbers]) & (lows[numbers] < stops[rows])).nonzero()[0]
             rows, numbers = rows[meets], numbers[meets]
         firsts, _ = number_rows([rows, numbers], len(rows))
         return rows[firsts], numbers[firsts]
 
-    def _cells_meeting(self, bounds: Bounds) -> tuple[Integers, Integers]:
-        """The pairs of a box and a cell that overlap: the box's position, and the cell's number."""
-        rows = np.arange(len(bounds[0][0]) if bounds else 1)
+    def _cells_meeting(self, bounds: Bounds, rows: Integers) -> tuple[Integers, Integers]:
+        """The pairs of one of these boxes and a cell that overlap, by their numbers."""
         cells = np.zeros_like(rows)
-        for (starts, stops), edges in zip(bounds, self.edges, strict=True):
-            firsts = np.searchsorted(edges, starts, side="right") - 1
-            counts = (np.searchsorted(edges[:-1], stops) - firsts)[rows]
-            rows, cells = rows.repeat(counts), in_runs(cells * (len(edges) - 1) + firsts[rows], counts)
+        for (starts, stops), edges in zip(bounds, self._index_edges, strict=True):
+            firsts = np.searchsorted(edges, starts[rows], side="right") - 1
+            counts = np.searchsorted(edges[:-1], stops[rows]) - firsts
+            rows, cells = rows.repeat(counts), in_runs(cells * (len(edges) - 1) + firsts, counts)
         return rows, cells
 
     @cached_property
     def _bounds(self) -> Bounds:
         return _bounds_of(self.regions)
+
+    @cached_property
+    def _index_edges(self) -> Edges:
+        """The grid by which blocks are looked up. It has their own edges on each axis where those are few."""
+        own = (distinct(lows)[0].tolist() for lows, _ in self._bounds)
+        return tuple(
+            (*starts, edges[-1]) if len(starts) < CELLS_A_BLOCK * len(edges) else edges
+            for starts, edges in zip(own, self.edges, strict=True)
+        )
+
+    @cached_property
+    def _straddle(self) -> list[bool]:
+        """For each axis, whether some blocks end inside a cell. If not, all that meet in a cell overlap."""
+        return [
+            not np.isin(lows, edges).all()
+            for (lows, _), edges in zip(self._bounds, self._index_edges, strict=True)
+        ]
 
     @cached_property
     def _are_cells(self) -> bool:
@@ -97,11 +121,11 @@ class Blocks:
     @cached_property
     def _by_cell(self) -> Groups:
         """For each cell of the grid, the numbers of the blocks that meet it."""
-        return Groups.by_number(*self._cells_meeting(self._bounds))
+        return Groups.by_number(*self._cells_meeting(self._bounds, np.arange(len(self.regions))))
 
 
 def _bounds_of(regions: Regions) -> Bounds:
-    return [(axis.integers(attrgetter("start")), axis.integers(attrgetter("stop"))) for axis in regions.axes]
+    return [(axis.integers(start_of), axis.integers(stop_of)) for axis in regions.axes]
 
 
 def _overlaps(axis: Varying[Any], rows: Integers, lows: Integers, highs: Integers) -> Varying[Indices]:
@@ -124,10 +148,12 @@ def are_staggered(blocks: Decomposition) -> bool:
 @lru_cache(8)
 def blocks_of(decomposition: Decomposition, is_staggered: bool) -> Blocks:
     """The ranks' blocks, in the decomposition's order, on the grid that suits them."""
-    regions, edges = Regions.between(decomposition.starts, decomposition.stops), decomposition.edges
-    if is_staggered:
-        edges = tuple(map(_even_edges, edges, (decomposition.stops - decomposition.starts).mean(axis=0)))
-    return Blocks(regions, edges)
+    starts, stops = decomposition.starts, decomposition.stops
+    if not is_staggered:
+        return Blocks(Regions.between(starts, stops), decomposition.edges)
+    axes = map(Ranges.as_axis, map(Ranges, starts.T, np.ones_like(starts.T), (stops - starts).T))
+    edges = tuple(map(_even_edges, decomposition.edges, (stops - starts).mean(axis=0)))
+    return Blocks(Regions(axes, len(starts)), edges)
 
 
 def _even_edges(edges: tuple[int, ...], width: float) -> tuple[int, ...]:

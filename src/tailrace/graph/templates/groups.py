@@ -33,7 +33,18 @@ class Groups(NamedTuple):
     @property
     def owners(self) -> Integers:
         """For each of the tasks, the number of its group."""
-        return np.arange(len(self.sizes)).repeat(self.sizes)
+        return self.spread(np.arange(len(self.sizes)))
+
+    @property
+    def are_single(self) -> bool:
+        """Whether each group has one task."""
+        return len(self.tasks) == len(self.sizes) == np.count_nonzero(self.sizes)
+
+    def spread(self, values: Integers) -> Integers:
+        """Takes a value for each group, and returns one for each of the tasks. That may be a view."""
+        if not len(self.tasks) or self.are_single:
+            return values[: len(self.tasks)]
+        return values.repeat(self.sizes)
 
     @property
     def firsts(self) -> Tasks:
@@ -53,7 +64,7 @@ class Groups(NamedTuple):
     def reduce(self, ufunc: np.ufunc, values: Integers, initial: int = 0) -> Integers:
         """Reduces the values, one for each of the tasks, within each group."""
         totals = np.full(len(self.sizes), initial, values.dtype)
-        if len(values) == len(totals) and self.sizes.all():  # Each group has one task.
+        if self.are_single:
             ufunc(totals, values, out=totals)
         else:
             ufunc.at(totals, self.owners, values)

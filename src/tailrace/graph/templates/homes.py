@@ -1,17 +1,15 @@
 """The partitions that tasks run at."""
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.template import Template
 from tailrace.protocol.arrays.integers import Integers, number_rows, starts_of
 from tailrace.protocol.control.jobs import COORDINATOR
-
-if TYPE_CHECKING:
-    from tailrace.graph.templates.tasks import Template
 
 ANYWHERE = -2
 """The partition of a task with no inputs that every worker can run for itself: a time or a constant."""
@@ -38,7 +36,7 @@ class Homes:
         it thins out where several partitions' values merge. So a piece outweighs a global mean of any size.
         """
 
-    def add(self, template: "Template", nbytes: Integers | int, partitions: Integers | int) -> None:
+    def add(self, template: Template, nbytes: Integers | int, partitions: Integers | int) -> None:
         rows = template.rows
         if rows.stop > len(self.kinds):
             for name, filled in vars(self).items():
@@ -60,7 +58,7 @@ class Homes:
         """The partitions of those tasks that are pinned, and NOWHERE for the others."""
         return np.where(self.is_pinned[tasks], self.partitions[tasks], NOWHERE)
 
-    def follow_moved(self, templates: Sequence["Template"], has_moved: Integers) -> None:
+    def follow_moved(self, templates: Sequence[Template], has_moved: Integers) -> None:
         """Lets the tasks that depend on those of the mask follow them, and adds them to it."""
         for template in templates:
             if has_moved[template.inputs.tasks].any():
@@ -69,11 +67,12 @@ class Homes:
                 self.follow_inputs(template)
                 has_moved[rows] |= (self.partitions[rows] != partitions) | (self._pulls[rows] != pulls)
 
-    def follow_inputs(self, template: "Template") -> None:
+    def follow_inputs(self, template: Template) -> None:
         """Moves each task that is not pinned to the partition whose inputs pull it most."""
-        inputs, users = template.inputs.tasks, template.tasks.repeat(template.inputs.sizes)
+        inputs, users = template.inputs.tasks, template.inputs.spread(template.tasks)
         counts = (self.partitions[inputs] >= COORDINATOR) & ~self.is_pinned[users]
-        inputs, users = inputs[counts], users[counts]
+        if not counts.all():
+            inputs, users = inputs[rows := counts.nonzero()[0]], users[rows]
         partitions, pulls, shares = self.partitions[inputs], self._pulls[inputs], 1.0
         if (users[1:] == users[:-1]).any():
             firsts, numbers = number_rows([users, partitions - COORDINATOR], len(users))
@@ -86,7 +85,7 @@ class Homes:
         pulls = np.where(nbytes, np.minimum(pulls, nbytes), pulls)
         self.partitions[users], self._pulls[users] = partitions, np.maximum(pulls * shares, LEAST_PULL)
 
-    def _choose(self, template: "Template", rows: Integers, pulls: Integers) -> Integers:
+    def _choose(self, template: Template, rows: Integers, pulls: Integers) -> Integers:
         """Picks one of each task's candidates. Those are given by the task's row and their pull on it."""
         candidates = Groups(np.arange(len(rows)), np.bincount(rows, minlength=len(template.inputs.sizes)))
         joins = self.joins(template)
@@ -97,7 +96,7 @@ class Homes:
         chosen: Integers = equals[places[counts > 0]]
         return chosen
 
-    def joins(self, template: "Template") -> Integers:
+    def joins(self, template: Template) -> Integers:
         """For each task, whether its value is larger than any input, as when chunks are joined."""
         inputs = template.inputs
         is_larger: Integers = self.nbytes[template.rows] > inputs.reduce(

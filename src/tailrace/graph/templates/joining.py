@@ -1,6 +1,5 @@
 """The tasks that put regions together from their parts."""
 
-from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -8,13 +7,13 @@ import numpy as np
 from tailrace.executor import templates
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.program import CALL
-from tailrace.executor.templates import Several, Varying
+from tailrace.executor.templates import Several, Slices, Varying, start_of
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import NOWHERE
 from tailrace.graph.templates.indices import Indices
 from tailrace.graph.templates.regions import Parts, Ranges, Regions, has_lists, positions_between
 from tailrace.graph.templates.tasks import Graph
-from tailrace.protocol.arrays.integers import Integers
+from tailrace.protocol.arrays.integers import Integers, number_rows
 
 
 def join(
@@ -30,8 +29,8 @@ def join(
     if len(tasks) == len(regions):
         return tasks
     chunks, several = Groups(tasks, parts.counts), (parts.counts > 1).nonzero()[0]
-    places = places_in(regions.take(chunks.owners), parts.regions)
-    details = templates.take((elementwise.join, regions.shapes(), Several.of(parts.counts, places)), several)
+    places = Several.of(parts.counts, places_in(regions.repeat(parts.counts), parts.regions))
+    details = templates.take((elementwise.join, regions.shapes(), places), several)
     nbytes, turns = regions.sizes() * dtype.itemsize, np.broadcast_to(turns, len(regions))
     joined = chunks.firsts
     joined[several] = graph.add(
@@ -48,8 +47,9 @@ def places_in(wholes: Regions, parts: Regions) -> tuple[Varying[slice], ...]:
 def _places(wholes: Varying[Any], parts: Varying[Any]) -> Varying[slice]:
     if has_lists(wholes):
         return wholes.beside(parts).map(_place)
-    firsts = Ranges.of(wholes).count_below(parts.integers(attrgetter("start")))
-    return Varying.of_rows(slice, firsts, firsts + parts.integers(len))
+    firsts = Ranges.of(wholes).count_below(parts.integers(start_of))
+    rows, codes = number_rows([firsts, lengths := parts.integers(len)], len(firsts))
+    return Varying(Slices(np.column_stack([firsts[rows], firsts[rows] + lengths[rows]])), codes)
 
 
 def _place(pair: tuple[Indices, Indices]) -> slice:

@@ -5,13 +5,12 @@ from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import chain, pairwise, repeat
 from math import prod
-from operator import attrgetter, itemgetter
 from typing import Any, NamedTuple, TypeAlias, TypeVar, cast
 
 import numpy as np
 
-from tailrace.executor.templates import IntegerTuples, Varying
-from tailrace.graph.templates.indices import IndexList, Indices
+from tailrace.executor.templates import IntegerTuples, RangeRows, Varying, start_of, step_of
+from tailrace.graph.templates.indices import IndexList, Indices, ascending
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.integers import Integers, in_runs, number_rows, starts_of
 
@@ -19,8 +18,6 @@ T = TypeVar("T")
 Region: TypeAlias = tuple[Indices, ...]
 Edges: TypeAlias = tuple[tuple[int, ...], ...]
 """A grid: where its cells start on each axis, and then the axis' length."""
-Cutter: TypeAlias = Callable[[Any], Sequence[Indices]]
-"""It cuts the indices along one axis into parts."""
 
 
 def cells(edges: Sequence[int]) -> list[range]:
@@ -38,6 +35,13 @@ def with_axis(items: Sequence[T], axis: int, item: T) -> tuple[T, ...]:
     return (*items[:axis], item, *items[axis + 1 :])
 
 
+def measure(extents: Sequence[Any], *functions: Callable[[Any], int]) -> Iterator[Integers]:
+    """For each function, its results for all of the extents."""
+    if type(extents) is RangeRows:
+        return map(extents.measures().__getitem__, functions)
+    return (np.fromiter(map(function, extents), int) for function in functions)
+
+
 def cell_number(edges: Sequence[int], indices: Indices) -> int:
     """That of the cell in which ascending indices start."""
     return bisect_right(edges, indices.start) - 1
@@ -45,7 +49,7 @@ def cell_number(edges: Sequence[int], indices: Indices) -> int:
 
 def cell_numbers(edges: Sequence[int], axis: Varying[Indices]) -> Integers:
     """`cell_number` for each task."""
-    starts = np.fromiter(map(attrgetter("start"), axis.values), int)
+    (starts,) = measure(axis.values, start_of)
     return (np.searchsorted(edges, starts, side="right") - 1)[axis.codes]
 
 
@@ -58,10 +62,10 @@ def cut(edges: Sequence[int], indices: Indices) -> tuple[Indices, ...]:
     """The indices in ascending order, for each cell that holds any."""
     if isinstance(indices, IndexList):
         return indices.cut(edges)
-    ascending = indices if indices.step > 0 else indices[::-1]
-    if ascending[-1] < edges[bisect_right(edges, ascending.start)]:
-        return (ascending,)
-    return tuple(ascending[start:stop] for start, stop in pairwise(edges_along(ascending, edges)))
+    forwards = indices if indices.step > 0 else indices[::-1]
+    if forwards[-1] < edges[bisect_right(edges, forwards.start)]:
+        return (forwards,)
+    return tuple(forwards[start:stop] for start, stop in pairwise(edges_along(forwards, edges)))
 
 
 def edges_along(indices: range, edges: Sequence[int]) -> tuple[int, ...]:
@@ -92,8 +96,7 @@ class Ranges(NamedTuple):
     @staticmethod
     def of(axis: Varying[range]) -> "Ranges":
         """Descending ranges are turned round."""
-        readers: list[Callable[[range], int]] = [attrgetter("start"), attrgetter("step"), len]
-        starts, steps, lengths = (np.fromiter(map(read, axis.values), int) for read in readers)
+        starts, steps, lengths = measure(axis.values, start_of, step_of, len)
         return Ranges(starts + (lengths - 1) * steps.clip(max=0), abs(steps), lengths).take(axis.codes)
 
     def take(self, rows: Integers) -> "Ranges":
@@ -101,7 +104,9 @@ class Ranges(NamedTuple):
 
     def count_below(self, limits: Integers) -> Integers:
         """How many indices of each range are less than its limit."""
-        counts: Integers = -((self.starts - limits) // self.steps)
+        counts: Integers = limits - self.starts
+        if (self.steps > 1).any():
+            counts = -(-counts // self.steps)
         return counts.clip(0, self.lengths)
 
     def between(self, lows: Integers, highs: Integers) -> "Ranges":
@@ -111,15 +116,48 @@ class Ranges(NamedTuple):
         return Ranges(self.starts + skipped * self.steps, np.where(lengths > 1, self.steps, 1), lengths)
 
     def as_axis(self) -> Varying[range]:
-        return Varying.of_rows(range, self.starts, self.starts + self.lengths * self.steps, self.steps)
+        firsts, codes = number_rows(self, len(self.starts))
+        return Varying(RangeRows(np.column_stack(self.take(firsts))), codes)
 
 
 def has_lists(axis: Varying[Indices]) -> bool:
-    return IndexList in map(type, axis.values)
+    return type(axis.values) is not RangeRows and IndexList in map(type, axis.values)
+
+
+def _cut_each(edges: Sequence[int], extents: Sequence[Any]) -> tuple[Varying[Indices], Integers]:
+    """`cut` for each of the extents. Returns all the parts end to end, and how many each extent has."""
+    if type(extents) is not RangeRows:
+        parts = [cut(edges, indices) for indices in extents]
+        return Varying.of(chain.from_iterable(parts)), np.array([*map(len, parts)])
+    ranges, bounds = Ranges(*extents.rows.T), np.array(edges)
+    ends = ranges.starts, ranges.starts + (ranges.lengths - 1) * ranges.steps
+    firsts, lasts = bounds.searchsorted(ends, side="right") - 1
+    if (firsts == lasts).all():
+        return Varying.listed(extents), np.ones(len(extents), int)
+    owners, numbers = np.arange(len(extents)).repeat(counts := lasts - firsts + 1), in_runs(firsts, counts)
+    inside = ranges.take(owners).between(bounds[numbers], bounds[numbers + 1])
+    filled = inside.lengths.nonzero()[0]  # A thinned range can step over a cell.
+    return inside.take(filled).as_axis(), np.bincount(owners[filled])
+
+
+def _unions(axis: Varying[Any], edges: Sequence[int]) -> Varying[Indices]:
+    """Indices that skip some of the others' stay as they are, since no slice would give them back."""
+    is_used = np.zeros(edges[-1], bool)
+    for own in axis.values:
+        is_used[own.values if isinstance(own, IndexList) else slice(own.start, own.stop, own.step)] = True
+    by_cell = {cell_number(edges, union): union for union in cut(edges, ascending(is_used.nonzero()[0]))}
+
+    def grown(own: Indices) -> Indices:
+        union = by_cell[cell_number(edges, own)]
+        return union if len(positions_between(union, own)) == len(own) else own
+
+    return axis.map(grown)
 
 
 def _spans(axis: Varying[Any]) -> Varying[boxes.Span]:
-    ranges = [range(x.start, x.start + len(x)) if type(x) is IndexList else x for x in axis.values]
+    ranges = axis.values
+    if has_lists(axis):
+        ranges = [range(x.start, x.start + len(x)) if type(x) is IndexList else x for x in ranges]
     starts, steps, lengths = Ranges.of(Varying.listed(ranges))
     spans = starts, starts + (lengths - 1) * steps + 1, np.where(lengths > 1, steps, 1)
     return Varying(IntegerTuples(np.array(spans).T), axis.codes)
@@ -178,6 +216,10 @@ class Regions:
         """The regions at these positions."""
         return Regions([axis.take(rows) for axis in self.axes], len(rows))
 
+    def repeat(self, counts: Integers) -> "Regions":
+        """Each region so many times, which must be once at least."""
+        return Regions([Varying(axis.values, axis.codes.repeat(counts)) for axis in self.axes], counts.sum())
+
     def with_axis(self, axis: int, indices: Varying[Any] | Indices) -> "Regions":
         return self.like(with_axis(self.axes, axis, indices))
 
@@ -195,10 +237,10 @@ class Regions:
         return tuple([axis.map(function) for axis in self.axes])
 
     def shapes(self) -> tuple[Varying[int], ...]:
-        return self.per_axis(len)
+        return tuple([Varying.of_integers(axis.integers(len)) for axis in self.axes])
 
     def starts(self) -> tuple[Varying[int], ...]:
-        return self.per_axis(attrgetter("start"))
+        return self.per_axis(start_of)
 
     def spans(self) -> tuple[Varying[boxes.Span], ...]:
         """As details of a template: each ascending region's box. A list's span is as in a `Read`."""
@@ -233,28 +275,41 @@ class Regions:
 
     def distinct(self) -> tuple["Regions", Integers]:
         """The different regions, and each region's position among those."""
-        codes = (Varying.of(axis.values).codes[axis.codes] for axis in self.axes)
+        codes = (
+            axis.codes if type(axis.values) is RangeRows else Varying.of(axis.values).codes[axis.codes]
+            for axis in self.axes
+        )
         firsts, positions = number_rows(codes, self._count)
         return self if len(firsts) == self._count else self.take(firsts), positions
 
-    def cut(self, cutters: Sequence[Cutter]) -> "Parts":
-        """Cuts each region along each axis."""
-        by_axis = [axis.map(cutter) for axis, cutter in zip(self.axes, cutters, strict=True)]
-        counts = np.ones(self._count, int)
-        if all(len(parts) == 1 for axis in by_axis for parts in axis.values):
-            return Parts(self.like([axis.map(itemgetter(0)) for axis in by_axis]), counts, by_axis)
-        counts = prod((axis.integers(len) for axis in by_axis), start=counts)
-        # A part's number within its region has one digit for each axis, of which the last counts fastest.
-        numbers, axes = in_runs(0, counts), []
-        for axis in reversed(by_axis):
-            lengths, codes = np.array([*map(len, axis.values)]), axis.codes.repeat(counts)
-            numbers, digits = np.divmod(numbers, lengths[codes])
-            flat = Varying.of(chain.from_iterable(axis.values))
-            axes.append(Varying(flat.values, flat.codes[starts_of(lengths)[codes] + digits]))
-        return Parts(Regions(reversed(axes), len(numbers)), counts, by_axis)
+    def unions(self, edges: Sequence[Sequence[int]]) -> "Regions":
+        """Grows each region, axis by axis, by all indices that any region has there in the same cell."""
+        return self.like(map(_unions, self.axes, edges))
 
     def cut_at(self, edges: Sequence[Sequence[int]]) -> "Parts":
-        return self.cut([partial(cut, axis) for axis in edges])
+        """Cuts each region into its ascending parts in the cells of a grid."""
+        cuts = [_cut_each(own, axis.values) for own, axis in zip(edges, self.axes, strict=True)]
+        by_axis = [
+            Varying(counts.tolist(), axis.codes) for (_, counts), axis in zip(cuts, self.axes, strict=True)
+        ]
+        if all(len(parts) == len(counts) for parts, counts in cuts):
+            axes = [
+                Varying(parts.values, parts.codes[axis.codes])
+                for (parts, _), axis in zip(cuts, self.axes, strict=True)
+            ]
+            return Parts(self.like(axes), np.ones(self._count, int), by_axis)
+        totals = np.prod(
+            [counts[axis.codes] for (_, counts), axis in zip(cuts, self.axes, strict=True)], axis=0
+        )
+        # A part's number within its region has one digit for each axis, of which the last counts fastest.
+        numbers, axes = in_runs(0, totals), []
+        for (parts, counts), axis in zip(reversed(cuts), reversed(self.axes), strict=True):
+            positions = starts_of(counts)[codes := axis.codes.repeat(totals)]
+            if len(parts) > len(counts):
+                numbers, digits = np.divmod(numbers, counts[codes])
+                positions += digits
+            axes.append(Varying(parts.values, parts.codes[positions]))
+        return Parts(Regions(reversed(axes), len(numbers)), totals, by_axis)
 
 
 class Parts(NamedTuple):
@@ -264,8 +319,8 @@ class Parts(NamedTuple):
     """The parts of the first region in C order, then those of the second, and so on."""
     counts: Integers
     """How many parts each region has."""
-    by_axis: Sequence[Varying[Sequence[Indices]]] = ()
-    """If a grid has cut them: for each axis, what each region's indices on it have been cut into."""
+    by_axis: Sequence[Varying[int]] = ()
+    """If a grid has cut them: for each axis, how many parts each region has along it."""
 
 
 SCALAR = Regions((), 1)

@@ -12,7 +12,6 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import repeat
 from typing import Any, Literal, TypeAlias
 
 import numpy as np
@@ -20,10 +19,12 @@ import numpy as np
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.program import CALL, LITERAL, RECALL, STEPS
 from tailrace.executor.templates import Varying
+from tailrace.graph.templates.by_region import TasksByRegion
 from tailrace.graph.templates.draws import Draws
 from tailrace.graph.templates.groups import Groups, Inputs, Tasks, length_of, side_by_side
 from tailrace.graph.templates.homes import ANYWHERE, NOWHERE, Homes
 from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.template import Template
 from tailrace.protocol.arrays.integers import Integers, in_runs, number_rows
 from tailrace.protocol.control.jobs import COORDINATOR
 
@@ -45,26 +46,6 @@ def without_collecting() -> Iterator[None]:
     finally:
         if enabled:
             gc.enable()
-
-
-@dataclass(eq=False, slots=True)
-class Template:
-    """Tasks with consecutive numbers, none of which is an input of another."""
-
-    kind: int
-    details: Any
-    """As `executor.templates` describes them."""
-    inputs: Groups
-    rows: slice
-    turns: Integers | int
-    """They choose among partitions that pull about equally, so that an all-to-all does not pile up at one."""
-
-    @property
-    def tasks(self) -> Tasks:
-        return np.arange(self.rows.start, self.rows.stop)
-
-    def calls(self, function: Callable[..., Any]) -> bool:
-        return self.kind == CALL and self.details[0] is function
 
 
 @dataclass(eq=False)
@@ -92,36 +73,6 @@ class Slots:
         return self.find_updates()
 
 
-class _Made:
-    """The tasks that have been made for the regions of one array."""
-
-    def __init__(self) -> None:
-        self._unindexed: list[tuple[Regions, Tasks]] = []
-        """Most arrays are asked for their regions once, so these are indexed only when they are looked up."""
-        self._numbers: dict[Hashable, int] = {}
-        """A number for the indices of any region on any axis."""
-        self._by_key: dict[bytes, int] = {}
-
-    def add(self, regions: Regions, tasks: Tasks) -> None:
-        self._unindexed.append((regions, tasks))
-
-    def find(self, regions: Regions) -> Tasks:
-        """Each region's task, or -1."""
-        while self._unindexed:
-            made_for, tasks = self._unindexed.pop()
-            self._by_key.update(zip(self._keys(made_for), tasks.tolist(), strict=True))
-        if not self._by_key:
-            return np.full(len(regions), -1)
-        return np.fromiter(map(self._by_key.get, self._keys(regions), repeat(-1)), int)
-
-    def _keys(self, regions: Regions) -> list[bytes]:
-        numbers, table = self._numbers, np.zeros((len(regions), 1 + len(regions.axes)), np.int32)
-        for column, axis in enumerate(regions.axes):
-            table[:, column] = axis.integers(lambda indices: numbers.setdefault(indices, len(numbers)))
-        keys: list[bytes] = table.view(f"V{table[0].nbytes}").ravel().tolist()
-        return keys
-
-
 class Graph:
     """Templates in an order where each comes after its inputs."""
 
@@ -134,6 +85,8 @@ class Graph:
         """Values up to this lag are computed again from leased pieces, whatever their size."""
         self.is_resumable = False
         """Whether small earlier values are always carried as state, so that they can go with a checkpoint."""
+        self.is_saved = False
+        """Whether those values may be saved in files, and so must keep the form of earlier releases."""
         self.scanned_lags: dict[Hashable, float] = {}
         """By `Field.identity`: up to which lag scans take a field in, if any of them looks back in time.
 
@@ -161,7 +114,7 @@ class Graph:
         """By digest: the lists that pieces are read by."""
         self.calls: dict[Hashable, Callable[..., Tasks]] = {}
         """What makes each expression's tasks."""
-        self._made: dict[Hashable, _Made] = defaultdict(_Made)
+        self._made: dict[Hashable, TasksByRegion] = defaultdict(TasksByRegion)
 
     @property
     def replayed_lag(self) -> int:
@@ -278,8 +231,7 @@ class Graph:
         """The mask of those tasks and of all that they depend on."""
         mask = mask.copy()
         for template in reversed(self.templates):
-            tasks, sizes = template.inputs
-            mask[tasks[mask[template.rows].repeat(sizes)]] = True
+            mask[template.inputs.tasks[template.inputs.spread(mask[template.rows])]] = True
         return mask
 
     def after(self, mask: Integers) -> Integers:

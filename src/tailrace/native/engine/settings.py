@@ -28,6 +28,9 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     moving: str = ""
     time: str | None = None
     first_wait: Seconds = 60.0
+    # With a wait, no step is skipped while the analysis is less than that long behind. It is off because the
+    # simulation then runs at the pace of the analysis. Turn it on if every step matters more than speed, as
+    # with `wait` of `put`. See journal/accepted.md.
     step_wait: Seconds = 0.0
     first_step: int | None = None
     interval: Count | None = None

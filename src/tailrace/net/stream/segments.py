@@ -22,6 +22,7 @@ from typing import NamedTuple
 from xxhash import xxh3_64, xxh3_64_digest
 
 from tailrace.errors import ClusterError
+from tailrace.net.stream import known_checksums
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.protocol.state_machine import Payload
 
@@ -48,6 +49,10 @@ checksum = xxh3_64_digest
 
 def take_bodies(parts: list[Payload]) -> list[Payload]:
     """Removes up to `MAX_BODY_BYTES` from the front of the list. Each run of small parts becomes one body."""
+    if sum(map(len, parts)) <= COPIED_BYTES:  # Nearly all writes are a few small frames.
+        body = b"".join(parts)
+        parts.clear()
+        return [body]
     bodies: list[Payload] = []
     run: list[Payload] = []
     count, room_bytes = 0, MAX_BODY_BYTES
@@ -165,6 +170,7 @@ class Segments(Reader):
         if not self._accept(len(body), running_checksum.digest(), expected):
             return
         if is_in_place:
+            known_checksums.remember(body, expected)
             self._reader.filled(len(body))
         else:
             self._reader.feed(body)

@@ -1,11 +1,8 @@
-"""Choosing the host name or address to give to others, and looking up those that others gave."""
+"""Choosing the host name or address to give to others."""
 
-import asyncio
 import ipaddress
 import os
 import socket
-import threading
-from concurrent.futures import Future
 from contextlib import suppress
 
 import psutil
@@ -28,11 +25,11 @@ def advertised(host: str, candidate: str) -> str:
             if kind in families and _is_outward(str(target[0])):
                 return candidate
     up = {name for name, state in psutil.net_if_stats().items() if state.isup}
-    addresses = [each for name, listed in psutil.net_if_addrs().items() if name in up for each in listed]
+    addresses = [entry for name, listed in psutil.net_if_addrs().items() if name in up for entry in listed]
     for family in families:
-        for each in addresses:
-            if each.family == family and _is_outward(each.address):
-                return each.address
+        for entry in addresses:
+            if entry.family == family and _is_outward(entry.address):
+                return entry.address
     return "127.0.0.1"
 
 
@@ -47,31 +44,6 @@ def route_to(host: str, port: int) -> str:
     with socket.socket(family, socket.SOCK_DGRAM) as probe:
         probe.connect(target)
         return str(probe.getsockname()[0])
-
-
-async def resolve(host: str) -> list[str]:
-    """The addresses of a host. A name is looked up in a thread that ends with the look-up.
-
-    uvloop's `getaddrinfo` leaves a pool of threads behind, which crashes every forked child at its exit.
-    asyncio's executor takes no work once Python is exiting, when a bridge may still have to dial.
-    """
-    with suppress(ValueError):
-        return [str(ipaddress.ip_address(host))]
-    found = Future[list[str]]()
-    found.set_running_or_notify_cancel()  # A dial that gives up can then no longer cancel it.
-
-    def look_up() -> None:
-        try:
-            targets = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
-            found.set_result([str(target[0]) for *_, target in targets])
-        except (OSError, UnicodeError) as error:
-            found.set_exception(error)
-
-    try:
-        threading.Thread(target=look_up, name="tailrace-resolve", daemon=True).start()
-    except RuntimeError as error:
-        raise OSError(None, str(error)) from None
-    return await asyncio.wrap_future(found)
 
 
 def _is_outward(address: str) -> bool:

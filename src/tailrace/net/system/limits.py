@@ -52,7 +52,7 @@ def free_bytes() -> int:
     """About how much more memory this process can use."""
     own_bytes: int = psutil.Process().memory_info().rss
     return max(
-        0, min([psutil.virtual_memory().available, *(each - own_bytes for each in ceilings().values())])
+        0, min([psutil.virtual_memory().available, *(ceiling - own_bytes for ceiling in ceilings().values())])
     )
 
 

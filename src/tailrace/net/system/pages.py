@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 
 BORROW_BYTES = 4 << 20
 """For a smaller payload, the copy costs less than the peer's answer."""
+TINY_BYTES = 16 << 10
+"""Allocating such a buffer costs far less than the turn of a rank's loop that would ask for the next."""
 HUGE_PAGE_BYTES = 2 << 20
 MADV_WIPEONFORK, MADV_KEEPONFORK = 18, 19
 """Linux has these, but `mmap` does not name them."""
@@ -50,10 +52,12 @@ def allocate_in_a_hurry(size_bytes: int) -> NDArray[np.uint8]:
 
 
 def allocate_some(size_bytes: int, most: int) -> list[NDArray[np.uint8]]:
-    """Allocates `most` buffers side by side if that gets them huge pages, and otherwise one.
+    """Allocates `most` buffers if they are tiny, or if side by side they get huge pages. Otherwise it is one.
 
     Looking up small pages takes a quarter of the time of a copy with cold caches.
     """
+    if size_bytes <= TINY_BYTES:
+        return [allocate(size_bytes) for _ in range(max(1, most))]
     stride = size_bytes + -size_bytes % mmap.PAGESIZE
     if size_bytes >= BORROW_BYTES or most * stride < HUGE_PAGE_BYTES:
         return [allocate(size_bytes)]

@@ -48,7 +48,10 @@ class Pool:
         self.idle.appendleft(buffer)
 
     def take(self, size_bytes: int) -> memoryview:
-        buffer = self.idle.pop() if self.idle else self._make(self.size_bytes)
+        try:
+            buffer = self.idle.pop()
+        except IndexError:  # A look beforehand would not do, since two threads may take buffers.
+            buffer = self._make(self.size_bytes)
         if len(buffer) != self.size_bytes:  # Another thread gave it back during a `resize`.
             return self.take(size_bytes)
         lease = buffer[:size_bytes]

@@ -127,7 +127,7 @@ def _apart(boxes: Collection[Box], axis: int = 0) -> list[Collection[Box]]:
             groups.append([])
         groups[-1].append(box)
         reach = max(reach, box[axis][1])
-    return [each for group in groups for each in _apart(group, axis + 1)]
+    return [box for group in groups for box in _apart(group, axis + 1)]
 
 
 def coalesce(boxes: Iterable[Box]) -> list[Box]:
@@ -141,7 +141,7 @@ def coalesce(boxes: Iterable[Box]) -> list[Box]:
                 row[-1] = (row[-1][0], max(stop, row[-1][1]), 1)
             else:
                 row.append(box[axis])
-        merged = [(*rest[:axis], each, *rest[axis:]) for rest, row in rows.items() for each in row]
+        merged = [(*rest[:axis], indices, *rest[axis:]) for rest, row in rows.items() for indices in row]
     return merged
 
 

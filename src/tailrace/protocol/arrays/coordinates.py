@@ -86,7 +86,7 @@ def own_share(name: str, given: Any, length: int, span: slice) -> Coordinates:
 def canonical(given: Any) -> np.ndarray[Any, Any]:
     """Coordinates in the form in which they are kept: text as `str`, and floats as float64."""
     values = np.asarray(given)
-    if values.dtype.kind in "SOT" and all(isinstance(each, str | bytes) for each in values):
+    if values.dtype.kind in "SOT" and all(isinstance(value, str | bytes) for value in values):
         return np.array(values.tolist(), str)
     if values.dtype.kind == "f" and values.itemsize != 8:
         return values.astype(str).astype(float)  # A float32 0.9 must match the 0.9 that an analyst writes.
@@ -94,7 +94,7 @@ def canonical(given: Any) -> np.ndarray[Any, Any]:
 
 
 def digest(share: Sequence[Any]) -> Digest:
-    numbers = [crc32(each.encode(errors="replace")) if isinstance(each, str) else each for each in share]
+    numbers = [crc32(value.encode(errors="replace")) if isinstance(value, str) else value for value in share]
     weights = np.exp(1j * np.arange(1.0, len(share) + 1) ** 2) / (2 * np.sqrt(len(share)))
     total = complex((np.array(numbers, float) * weights).sum())
     return float(numbers[0]), float(numbers[-1]), total.real, total.imag

@@ -95,7 +95,7 @@ class Block(Struct):
             self.moving = (self.moving,) if isinstance(self.moving, str) else tuple(self.moving)
             if not set(self.moving) <= set(self.dims or ()):
                 raise ValueError(f"`moving` must name some of the axes {self.dims}, not {self.moving}")
-        words = [each for share in (self.coords or {}).values() for each in share if isinstance(each, str)]
+        words = [value for share in (self.coords or {}).values() for value in share if isinstance(value, str)]
         for text in [*(self.dims or ()), *(self.units or ()), *(self.units or {}).values(), *words]:
             check_name(text, "a label")
 

@@ -14,24 +14,46 @@ Integers: TypeAlias = NDArray[Any]
 
 def starts_of(counts: Integers) -> Integers:
     """Where each of some runs starts, if they have these lengths and lie end to end."""
-    starts: Integers = counts.cumsum() - counts
+    starts = counts.cumsum()
+    starts -= counts
     return starts
 
 
 def in_runs(starts: Integers | int, counts: Integers) -> Integers:
     """The numbers from each start on, as many as its count, end to end."""
-    shifts: Integers = (starts - starts_of(counts)).repeat(counts)
-    return shifts + np.arange(len(shifts))
+    numbers: Integers = (starts - starts_of(counts)).repeat(counts)
+    numbers += np.arange(len(numbers))
+    return numbers
+
+
+def in_parts(numbers: Integers, counts: Integers) -> Iterator[Integers]:
+    """Cuts an array into views of these lengths."""
+    return (numbers[start:stop] for start, stop in pairwise(accumulate(counts.tolist(), initial=0)))
 
 
 def distinct(numbers: Integers) -> tuple[Integers, Integers]:
     """The different numbers in ascending order, and each number's position among them. None is negative."""
     if len(numbers) < 2:
         return numbers, np.zeros(len(numbers), int)
-    if numbers.max() > 4 * len(numbers) + 1024:  # Sorting is then quicker than counting.
+    if (bound := int(numbers.max()) + 1) <= 4 * len(numbers) + 1024:  # Marking is then quicker than sorting.
+        is_used, positions = np.zeros(bound, bool), np.empty(bound, int)
+        is_used[numbers] = True
+        used = is_used.nonzero()[0]
+        positions[used] = np.arange(len(used))
+        return used, positions[numbers]
+    if bound << (row_bits := len(numbers).bit_length()) >= 1 << 63:
         return np.unique(numbers, return_inverse=True)
-    is_used = np.bincount(numbers) > 0
-    return is_used.nonzero()[0], (is_used.cumsum() - 1)[numbers]
+    # Sorting numbers with their rows in the low bits is several times as quick as `argsort`.
+    tagged = np.sort(np.left_shift(numbers, row_bits, dtype=int) | np.arange(len(numbers)))
+    ascending, positions = tagged >> row_bits, np.empty(len(numbers), int)
+    firsts, positions[tagged & (1 << row_bits) - 1] = _number_runs(ascending)
+    return ascending[firsts], positions
+
+
+def _number_runs(numbers: Integers) -> tuple[Integers, Integers]:
+    """Where each run of equal numbers starts, and which run each number lies in."""
+    firsts = (is_first := np.append(True, numbers[1:] != numbers[:-1])).nonzero()[0]
+    return firsts, firsts.copy() if len(firsts) == len(numbers) else is_first.cumsum() - 1
 
 
 def number_rows(columns: Iterable[Integers], count: int) -> tuple[Integers, Integers]:
@@ -51,8 +73,7 @@ def number_rows(columns: Iterable[Integers], count: int) -> tuple[Integers, Inte
         keys += column
         bound *= width
     if (keys[1:] >= keys[:-1]).all():  # Tables are often in order already.
-        is_first = np.append(True, keys[1:] != keys[:-1])
-        return is_first.nonzero()[0], is_first.cumsum() - 1
+        return _number_runs(keys)
     used, codes = distinct(keys)
     firsts = np.full(len(used), count)
     np.minimum.at(firsts, codes, np.arange(count))

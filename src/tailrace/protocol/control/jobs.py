@@ -3,7 +3,7 @@
 import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import zip_longest
 from typing import Any, Literal, TypeAlias
 
@@ -102,6 +102,7 @@ class Reads(ByPartition[list[Read]]):
         """As in `BoxTable`."""
         return tuple(self.contents[1])
 
+    @lru_cache(2)  # noqa: B019 (A job's reads are opened to be checked, and then again to be weighed.)
     def table(self) -> BoxTable[Read]:
         return BoxTable.of_columns(self.forms, self.columns())
 
@@ -264,7 +265,7 @@ def in_double(described: str) -> str:
 
 def only_widens(old: str, new: str) -> bool:
     """Whether two descriptions of a state's arrays are the same, but for floats that are now wider."""
-    bits = ([*map(int, re.findall(r"(?:float|complex)(\d+)", each))] for each in (old, new))
+    bits = ([*map(int, re.findall(r"(?:float|complex)(\d+)", dtype))] for dtype in (old, new))
     return in_double(old) == in_double(new) and all(a <= b for a, b in zip(*bits, strict=True))
 
 
@@ -384,9 +385,9 @@ class JobSpec(Struct, frozen=True):
     def by_name(self) -> dict[str, AnalysisSpec]:
         """Each analysis' pipeline, with the analysis' own name and labels."""
         found = {pipeline.name: pipeline for pipeline in self.analyses} | {
-            each.name: replace(pipeline, **asdict(each))
+            sharer.name: replace(pipeline, **asdict(sharer))
             for pipeline in self.analyses
-            for each in pipeline.sharers
+            for sharer in pipeline.sharers
         }
         return {name: found[name] for name in self.order or found}
 

@@ -11,9 +11,6 @@ from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving, surviving_in
 
-ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
-"""A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
-
 
 class Member(Struct, frozen=True):
     """One worker, as the scheduler and the other workers know it."""
@@ -114,9 +111,9 @@ class Watermark(Struct, frozen=True, array_like=True):
     @property
     def state_versions(self) -> set[int]:
         """The versions of the states that the analysis still needs."""
-        versions = [self.state_version, *(each.state_version for each in self.checkpoints)]
+        versions = [self.state_version, *(checkpoint.state_version for checkpoint in self.checkpoints)]
         versions += [self.new_clock.state_version] if self.new_clock else []
-        return {each for each in versions if each is not None}
+        return {version for version in versions if version is not None}
 
 
 class Live(Struct, frozen=True, tag=True, array_like=True):
@@ -270,7 +267,9 @@ class JobEntry(Struct, frozen=True):
     @property
     def has_served(self) -> bool:
         """Whether it is over, and is known to have begun. A cancelled job that has no result may not have."""
-        has_results = any(each.ended and each.ended.first < each.ended.end for each in self.pipelines)
+        has_results = any(
+            pipeline.ended and pipeline.ended.first < pipeline.ended.end for pipeline in self.pipelines
+        )
         return self.state == "finished" or has_results
 
     @property
@@ -459,15 +458,18 @@ class Placement(Struct, frozen=True):
         """
         jobs = [job for job in self.jobs if not job.campaign]
         stopped: list[JobEntry | Campaign] = [job for job in jobs if job.is_over]
-        stopped += [each for each in self.campaigns if not each.is_active]
-        active = [each for each in self.campaigns if each.is_active]
+        stopped += [campaign for campaign in self.campaigns if not campaign.is_active]
+        active = [campaign for campaign in self.campaigns if campaign.is_active]
         listed = [
-            *sorted(stopped, key=lambda each: each.revision),
+            *sorted(stopped, key=lambda job: job.revision),
             *(job for job in jobs if not job.is_over),
             *active,
         ]
         replaced = {job.replaces for job in self.jobs if job.has_served}
-        return sorted(listed, key=lambda each: each.id not in replaced)
+        return sorted(listed, key=lambda job: job.id not in replaced)
+
+    def job(self, job_id: int) -> JobEntry | None:
+        return next((job for job in self.jobs if job.id == job_id), None)
 
     def campaign(self, campaign_id: int) -> Campaign | None:
         return next((campaign for campaign in self.campaigns if campaign.id == campaign_id), None)
@@ -477,23 +479,25 @@ class Placement(Struct, frozen=True):
 
     def recorded_pipelines(self, ended: Set[str]) -> dict[int, int]:
         """The priority of each pipeline whose results wait for a recorder that is not among the `ended`."""
-        followed = (each for each in self.campaigns if each.is_active and each.recorder not in ended)
-        recipes = {recipe for each in followed for recipe in each.recorded}
+        followed = (
+            campaign for campaign in self.campaigns if campaign.is_active and campaign.recorder not in ended
+        )
+        recipes = {recipe for campaign in followed for recipe in campaign.recorded}
         return {n.id: job.priority for job in self.jobs if job.campaign in recipes for n in job.pipelines}
 
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
         return (named - {""}) | {
-            each.document for each in self.campaigns if each.is_active or each.may_return
+            campaign.document for campaign in self.campaigns if campaign.is_active or campaign.may_return
         }
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""
         pipelines = [pipeline for job in self.jobs if not job.is_over for pipeline in job.pipelines]
         origins = [pipeline.past.origin for pipeline in pipelines if pipeline.past and pipeline.past.origin]
-        kept = [each for campaign in self.campaigns for each in campaign.history.snapshots]
-        return [each for each in (*origins, *kept) if each.held]
+        kept = [state for campaign in self.campaigns for state in campaign.history.snapshots]
+        return [state for state in (*origins, *kept) if state.held]
 
     def holders(self, partition: int, pipeline: Pipeline | None = None) -> list[int]:
         """The one or two workers that hold a partition's data, the primary first."""

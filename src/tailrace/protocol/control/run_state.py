@@ -277,5 +277,6 @@ class RunState(Message):
 
     def is_needed(self, step: int, pipelines: Iterable[int]) -> bool:
         """Whether any of these pipelines may still read the step's pieces. Once false, it stays false."""
-        cursors = filter(None, map(self.cursors.get, pipelines))
-        return not self.schedule.is_past(step) or any(step in cursor.leased for cursor in cursors)
+        if not self.schedule.is_past(step):
+            return True
+        return any(step in cursor.leased for cursor in filter(None, map(self.cursors.get, pipelines)))

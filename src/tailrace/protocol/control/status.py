@@ -6,6 +6,9 @@ from msgspec import Struct
 
 from tailrace.protocol.control.jobs import Steps
 
+NAMED_WORKERS = 4
+"""The most workers that one line for an operator names."""
+
 
 class WorkerStatus(Struct, frozen=True):
     name: str
@@ -29,6 +32,8 @@ class WorkerStatus(Struct, frozen=True):
     received_bytes_per_s: float = 0.0
     receiving_share: float = 0.0
     """The share of the time in which some piece was on its way to the worker."""
+    share: float = 1.0
+    """How much of its usual share of the ranks it gets. It is less once the worker has been slow or hung."""
 
 
 class AnalysisStatus(Struct, frozen=True):
@@ -153,6 +158,13 @@ class Status(Struct, frozen=True):
         if slow:
             headline = f"Slow: job {slow.job!r}" + (f", on worker {slow.worker}" if slow.worker else "")
             lines += [headline, f"Why: {slow.finding}", slow.advice and f"What to do: {slow.advice}"]
+        relieved = [worker.name for worker in self.workers if worker.share < 1]
+        if relieved and self.run and self.run.state == "running":
+            names = ", ".join(relieved[:NAMED_WORKERS]) + " and others" * (len(relieved) > NAMED_WORKERS)
+            lines += [
+                f"Slow or hung: worker {names}",
+                "Ranks have moved away from there, until it is tried again.",
+            ]
         if self.bottleneck and not (slow and slow.finding == self.bottleneck):
             lines.append(f"Steps are being skipped: {self.bottleneck}")
         return [line for line in lines if line]

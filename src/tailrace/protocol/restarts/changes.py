@@ -65,8 +65,8 @@ def signature_so_far(past: RestoreSource, own_reads: bytes) -> Signature:
 def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str, ...]]) -> bool:
     """Whether some scan's call, input or function has left its place in `Signature.order` for another."""
     for before, now in zip(zip(*old, strict=True), zip(*new, strict=True), strict=False):
-        changed = [(was, each) for was, each in zip(before, now, strict=False) if was != each]
-        if {was for was, _ in changed} & {each for _, each in changed}:
+        changed = [(was, new) for was, new in zip(before, now, strict=False) if was != new]
+        if {was for was, _ in changed} & {new for _, new in changed}:
             return True
     return False
 
@@ -79,7 +79,7 @@ def _have_changed_uses(old: Signature, new: Signature) -> bool:
     def is_known(place: int) -> bool:
         """Its call is the same, or else its input or its function is, and no other scan has had that."""
         before, now = old.order[place], new.order[place]
-        same = [n for n, each in enumerate(before) if each == now[n]]
+        same = [n for n, was in enumerate(before) if was == now[n]]
         return 0 in same or any([call[n] for call in old.order].count(before[n]) == 1 for n in same)
 
     unknown = {place for place in range(len(old.order)) if not is_known(place)}

@@ -24,14 +24,19 @@ MAX_SMALL_EVENTS = 128
 """A recipe's small captures may be this many, since its recorder may be away for a while."""
 
 
+class KeptArray(Struct, frozen=True):
+    dtype: str
+    labels: Labels
+
+
 class ShardPlan(Struct, frozen=True):
     """What an analysis captures."""
 
     before: int
     after: int
     shape: tuple[int, ...]
-    dtype: str
-    labels: Labels
+    arrays: dict[str, KeptArray]
+    """The columns of a table, or the arrays of a stream. A single captured array has the empty name."""
     cell: tuple[int, ...]
     """The shape of the array's largest chunk."""
     size_bytes: dict[int, int]
@@ -39,7 +44,7 @@ class ShardPlan(Struct, frozen=True):
     spans: list[dict[int, tuple[int, int]]] = []
     """For each reader of a stream, by partition: where the bytes that it reads start and stop in the shard.
 
-    A stream may have several arrays. The shape, type, labels and cell are then those of the first.
+    A stream's arrays may differ in shape. The shape and the cell are then those of the first.
     """
 
     @property

@@ -40,8 +40,8 @@ def new_segment(
 
 def lacks_restart(segments: Sequence[Segment], launch: str, first_step: int) -> bool:
     """Whether there are earlier runs, but none that notes where this launch of the simulation began."""
-    own = [each for each in segments if each.launch == launch]
-    is_noted = any(not each.unserved or each.first_step == first_step for each in own)
+    own = [segment for segment in segments if segment.launch == launch]
+    is_noted = any(not segment.unserved or segment.first_step == first_step for segment in own)
     return len(own) < len(segments) and not is_noted
 
 
@@ -51,24 +51,24 @@ def was_restarted(history: History, sequel: Segment, first_step: int) -> bool:
     They were then given up for dead, and must not undo that. `first_step` is where they were launched.
     A run that counted from 0, while they had begun later, is taken for another simulation.
     """
-    others = [each for each in history.segments if each.run != sequel.run]
+    others = [segment for segment in history.segments if segment.run != sequel.run]
     count = next((n + 1 for n in reversed(range(len(others))) if others[n].launch == sequel.launch), 0)
     return bool(count) and any(
-        (not each.unserved or each.arrays == sequel.arrays)
-        and (each.first_step or not first_step)
-        and not parents.is_empty(history, each)
-        for each in others[count:]
+        (not segment.unserved or segment.arrays == sequel.arrays)
+        and (segment.first_step or not first_step)
+        and not parents.is_empty(history, segment)
+        for segment in others[count:]
     )
 
 
 def with_run(history: History, new: Segment) -> History:
     """Adds a run after the one that it restarted from. A run that a job has served keeps its place."""
-    known = next((each for each in history.segments if each.run == new.run), None)
+    known = next((segment for segment in history.segments if segment.run == new.run), None)
     # A directory does not keep the candidates of a run that has yet to put a step.
     is_undecided = known and known is history.segments[-1] and parents.is_empty(history, known)
     if known and not (known.unserved or is_undecided):
         return history
-    earlier = [each for each in history.segments if each is not known]
+    earlier = [segment for segment in history.segments if segment is not known]
     new = _linked(History(earlier, history.snapshots), _merged(known, new) if known else new)
     return History([*earlier, new], history.snapshots)
 
@@ -132,10 +132,10 @@ def beside_directory(saved: History, held: Sequence[Segment], saved_run: str) ->
 
 def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
     """The runs of both, in order. One that was noted without the older ones in view is linked to them."""
-    known = {each.run: each for each in older.segments}
-    by_run = known | {each.run: _merged(known.get(each.run, each), each) for each in newer}
+    known = {segment.run: segment for segment in older.segments}
+    by_run = known | {segment.run: _merged(known.get(segment.run, segment), segment) for segment in newer}
     merged: list[Segment] = []
-    for run in interleaved(list(known), [each.run for each in newer]):
+    for run in interleaved(list(known), [segment.run for segment in newer]):
         segment = by_run[run]
         is_unlinked = segment.unserved and not segment.follows
         merged.append(_linked(History(merged, older.snapshots), segment) if is_unlinked else segment)
@@ -161,13 +161,13 @@ def recent(segments: Sequence[Segment], in_use: Set[str] = frozenset()) -> list[
     """
     ancestors = [run for run in surviving(segments) if not legs.is_later_leg(run)]
     ancestry = set(ancestors[:RECENT_SEGMENTS]) | in_use
-    older = [each for each in segments[:-RECENT_SEGMENTS] if each.run in ancestry]
+    older = [segment for segment in segments[:-RECENT_SEGMENTS] if segment.run in ancestry]
     return [*older, *segments[-RECENT_SEGMENTS:]]
 
 
 def back_to_served(segments: Sequence[Segment]) -> dict[str, int]:
     """As `surviving`, for the runs before the latest, as far back as the first that a job has served."""
-    unserved, stops = {each.run for each in segments if each.unserved}, {}
+    unserved, stops = {segment.run for segment in segments if segment.unserved}, {}
     first_steps = {segment.run: segment.first_step for segment in segments}
     for run, stop in list(surviving(segments).items())[1:]:
         if legs.is_later_leg(run) and stop <= first_steps[run]:
@@ -185,7 +185,7 @@ def without_strangers(segments: Sequence[Segment], arrays: str = "") -> list[Seg
     """
     count = next((n + 1 for n in reversed(range(len(segments))) if not segments[n].unserved), 0)
     arrays = arrays or (segments[count - 1].arrays if count else "")
-    return [*segments[:count], *(each for each in segments[count:] if arrays in ("", each.arrays))]
+    return [*segments[:count], *(segment for segment in segments[count:] if arrays in ("", segment.arrays))]
 
 
 def _merged(older: Segment, newer: Segment) -> Segment:

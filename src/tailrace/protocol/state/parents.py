@@ -11,7 +11,7 @@ the last word. If that leaves none or several, the restart is an orphan, and its
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from tailrace.protocol.state.run_times import Fit, fit, moments_of
+from tailrace.protocol.state.run_times import Fit, fit, is_even, moments_of
 from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
 
 
@@ -54,7 +54,7 @@ def choose(history: History, new: Segment, first: Moment | None) -> str:
     found = list(new.candidates)
     if first:
         runs = (*new.candidates, *new.long_shots)
-        fits = {run: fit(moments_of(history, run), new.first_step, first) for run in runs}
+        fits = _fits(history, runs, new.first_step, first)
         least = Fit.UNKNOWN if Fit.EXACT in fits.values() else Fit.DIFFERS
         reached = {s.run for s in history.segments if s.end >= new.first_step}
         found = [run for run in found if fits[run] >= least] or [
@@ -65,6 +65,27 @@ def choose(history: History, new: Segment, first: Moment | None) -> str:
             # that is known to have got there.
             found += [run for run in new.candidates if run in reached and fits[run] >= Fit.DIFFERS]
     return found[0] if len(found) == 1 else ""
+
+
+def _fits(history: History, runs: Sequence[str], step: int, first: Moment) -> dict[str, Fit]:
+    """By run: how the first time of a restart at this step fits.
+
+    With uneven time steps, a pace misses or fits by chance. A miss then counts only beside an exact fit of a
+    run that is known to have had another time at the checkpoint. So an uneven run whose own time there is
+    forgotten is never ruled out by a miss.
+    """
+    moments = {run: moments_of(history, run) for run in runs}
+    fits = {run: fit(moments[run], step, first) for run in runs}
+    times = {run: dict(moments[run]).get(step - 1) for run in runs}
+    segments = [segment for segment in history.segments if segment.run in fits]
+    even = {s.run for s in segments if is_even([m for m in moments[s.run] if m.step >= s.first_step])}
+    exact = [segment.run for segment in segments if segment.end >= step and fits[segment.run] is Fit.EXACT]
+    for run in runs if exact else ():
+        is_time_known = times[run] is not None or run in even
+        has_rival = any({run, other} <= even or times[other] not in (None, times[run]) for other in exact)
+        if fits[run] is Fit.DIFFERS and not (is_time_known and has_rival):
+            fits[run] = Fit.UNKNOWN
+    return fits
 
 
 def roots(segments: Sequence[Segment]) -> dict[str, str]:

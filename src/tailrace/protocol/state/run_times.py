@@ -24,7 +24,7 @@ class Fit(IntEnum):
 
 def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
     """`moments` are the earlier run's, and `first` is the first that is known of the restart."""
-    paces = [(b.time - a.time) / (b.step - a.step) for a, b in pairwise(moments)]
+    paces = _paces(moments)
     before = [moment for moment in moments if moment.step < first_step]
     if not before or min(paces, default=0) < 0:  # A clock that runs backwards tells nothing.
         return Fit.UNKNOWN
@@ -41,6 +41,16 @@ def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
         return Fit.EXACT
     # With uneven time steps the pace misleads, and the run may itself have put that step at that time.
     return Fit.DIFFERS if error > CLEAR_MISS * pace and first not in moments else Fit.UNKNOWN
+
+
+def is_even(moments: Sequence[Moment]) -> bool:
+    """Whether one time step leads through all of these."""
+    paces = _paces(moments)
+    return not paces or max(paces) - min(paces) <= ROUNDING * max(paces)
+
+
+def _paces(moments: Sequence[Moment]) -> list[float]:
+    return [(b.time - a.time) / (b.step - a.step) for a, b in pairwise(moments)]
 
 
 def moments_of(history: History, run: str) -> list[Moment]:

@@ -3,6 +3,7 @@
 Memory has room for a few of them, and a directory keeps them all.
 """
 
+from collections.abc import Sequence
 from operator import attrgetter
 
 from tailrace.protocol.state import parents
@@ -10,6 +11,7 @@ from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     Clock,
     History,
+    Segment,
     Snapshot,
     furthest,
     surviving,
@@ -81,7 +83,19 @@ def _of_other_simulations(history: History) -> list[Snapshot]:
         for analysis in dict.fromkeys(state.analysis for state in own):
             *marked, end = furthest((state for state in own if state.analysis == analysis), KEPT_CHECKPOINTS)
             ranked += enumerate([*marked[-1:], end, *marked[:-1]])
-    return [state for _, state in sorted(ranked, key=lambda pair: pair[0])]
+            # A run that was never restarted may itself be the mistake, so it leaves the others a place.
+            if _is_furthest(head, [segment for segment in segments if segment.run in heads]):
+                ranked += [
+                    (-1, state) for state in (end, *reversed(marked)) if state.is_checkpoint or len(stops) > 1
+                ]
+    return [*{id(state): state for _, state in sorted(ranked, key=lambda pair: pair[0])}.values()]
+
+
+def _is_furthest(run: str, heads: Sequence[Segment]) -> bool:
+    """Whether a run has come further than its namesakes, which may then all have forgotten `first_step`."""
+    own = next(head for head in heads if head.run == run)
+    ends = [head.end for head in heads if head is not own and head.simulation == own.simulation]
+    return own.end > max(ends, default=own.end)
 
 
 def _true_origins(history: History) -> list[Snapshot]:

@@ -6,7 +6,6 @@ link. The receiver takes the others from the states that it holds. So a blob liv
 it.
 """
 
-from collections import ChainMap
 from collections.abc import Iterable, Iterator
 from typing import TypeAlias
 
@@ -41,5 +40,7 @@ class Incoming:
         """The blobs of a state that has now come, or None if some are neither here nor `held`."""
         if not names:
             return {}
-        known, self._blobs = ChainMap(*held, self._blobs), {}
+        known, self._blobs = self._blobs, {}
+        for blobs in reversed([*held]):  # The copy that has been here longest is the one to keep.
+            known |= blobs
         return {name: known[name] for name in names} if all(name in known for name in names) else None

@@ -124,13 +124,13 @@ def outline(job: JobSpec) -> JobSpec:
     """What is still read of a job once it is over: no program, and only the last index of each list."""
     analyses = [
         replace(
-            each,
+            analysis,
             program=Program({}, {}, {}),
             index_lists={
-                name: packed[-index_lists.DTYPE.itemsize :] for name, packed in each.index_lists.items()
+                name: packed[-index_lists.DTYPE.itemsize :] for name, packed in analysis.index_lists.items()
             },
         )
-        for each in job.analyses
+        for analysis in job.analyses
     ]
     return replace(job, analyses=analyses, transcript=b"")
 
@@ -188,7 +188,7 @@ def bytes_by_rank(
     """
 
     def total(rank: int) -> int:
-        reads = (read for each in analyses for read in each.reads.get(rank, ()))
+        reads = (read for analysis in analyses for read in analysis.reads.get(rank, ()))
         return sum(bytes_by_form(map(plain, reads) if as_read else reads, layouts, rank).values())
 
     return list(map(total, ranks))

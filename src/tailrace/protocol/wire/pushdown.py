@@ -65,7 +65,9 @@ def choose(
     anyway: set[Read] = set()
     for _, level in groupby(ordered, attrgetter("priority")):
         pipelines = list(level)
-        anyway.update(sent[read] for each in pipelines for read in each.reads if not sent[read].summary)
+        anyway.update(
+            sent[read] for pipeline in pipelines for read in pipeline.reads if not sent[read].summary
+        )
         leaving = documents.ReadIndex(anyway if lent else ())
         for pipeline, _, reads in pipelines:
             forms = [in_place_of(sent[read], leaving) if read.array in lent else sent[read] for read in reads]

@@ -5,7 +5,7 @@ move on (`leases`). `publish` makes a round of new offers (`offering`), and says
 out (`batching`). `invariants` states what must hold from one run state to the next.
 """
 
-from collections.abc import Collection, Iterable, Sequence, Set
+from collections.abc import Collection, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -198,11 +198,8 @@ class Admission:
     def steer(self, name: str, numbers: Numbers) -> None:
         self._run_state = steering.with_values(self.run_state, {name: numbers})
 
-    def hold_states(self, pipelines: Iterable[int]) -> None:
-        self._run_state = leases.hold_states(self.run_state, self._jobs, pipelines)
-
-    def release_states(self, *, keep: Collection[int]) -> None:
-        self._run_state = leases.release_states(self.run_state, keep)
+    def hold_states(self, states: Collection[tuple[int, int]]) -> None:
+        self._run_state = leases.hold_states(self.run_state, states)
 
     def _with_ranks(self, run_state: RunState, progress: ProgressReport) -> RunState:
         """Takes in how far the ranks have come, and whether the run is ending."""
@@ -291,6 +288,11 @@ class Admission:
         run_state, pace, offering = self.run_state, self._pace, self._new_round()
         ahead = pace.ahead(run_state.accepted, now)
         found = levels(run_state, self._running, self.budget, ahead, pace.behind(now))
+        found = [
+            level
+            for level in found
+            if not self.newcomers.holds_priority(level.priority, run_state, self._running)
+        ]
         if self.newcomers.is_inviting:  # Further promises would leave the invitation behind.
             found = [level._replace(ahead=level.near) for level in found]
         refusals = [(level, offering.serve(level, pace.lead(level.priority, now))) for level in found]

@@ -57,11 +57,12 @@ class Account:
         self.room = plan.steps.get(holders[0].job.name, plan.nothing)
         kept, moving = self._holdings(halted), self._holdings(active.values())
         self.holdings = self._holdings(holders) if halted else moving
+        self.halted_load = self._sum(kept)
 
         # The active pipelines' lags come first, and then a least window. The halted ones may fill the rest.
         window, lag_room = plan.demand.window_of(claims), plan.total(lags_of(claims))
         least_window = min(window.steps, STEPS_BESIDE_A_HANG) * plan.price(active)
-        left = self.room - lag_room - self._sum(kept)
+        left = self.room - lag_room - self.halted_load
         window_room = np.clip(left, least_window, plan.total([window]))
         # Only the newest steps are in that room, or a small pipeline could fill it and then hang. What a step
         # takes beyond its present price is a loan too.
@@ -91,7 +92,14 @@ class Account:
         for holder in holders:
             for step in holder.lagged_steps + holder.open_steps:
                 by_step.setdefault((holder.job.run, step), []).append(holder.pipeline)
-        return [Holding(run, step, *self._price(step, by_step[run, step])) for run, step in sorted(by_step)]
+        holdings, prices = [], {}
+        for (run, step), pipelines in sorted(by_step.items()):
+            # Most steps are alike, and a price takes a pass over all ranks.
+            kind = step == STATES, self._cut_for.get(step), *(pipeline.id for pipeline in pipelines)
+            if kind not in prices:
+                prices[kind] = self._price(step, pipelines)
+            holdings.append(Holding(run, step, *prices[kind]))
+        return holdings
 
     def _price(self, step: int, pipelines: Sequence[Pipeline]) -> tuple[Load, Load]:
         plan, of_ranks = self._plan, self._plan.loads.of_ranks
@@ -191,7 +199,7 @@ class Books:
     def _with(self, steps: list[int], pipelines: Collection[int]) -> "Books":
         """The books as they would be if these pipelines got these steps."""
         books = Books(self.holders.values(), self._plan, self._cut_for, self._waiting)
-        books._known = dict(self._known)
+        books._known, books._halted_load = dict(self._known), self._halted_load
         for holder in map(self.holders.__getitem__, pipelines):
             books.holders[holder.pipeline.id] = replace(
                 holder, open_steps=sorted({*holder.open_steps, *steps})
@@ -200,12 +208,23 @@ class Books:
         return books
 
     def _is_ample(self) -> bool:
-        """A quick answer for the usual case: the floating memory alone would hold every step twice."""
-        plan, holders = self._plan, self.holders.values()
-        if self._cut_for or any(holder.is_halted for holder in holders):
+        """A quick answer for the usual case: the floating memory alone would hold every step twice.
+
+        What halted pipelines hold counts three times, which is the most that `_allows` makes of it.
+        """
+        plan, halted_load = self._plan, self._halted_load
+        present = (holder for holder in self.holders.values() if not holder.pipeline.draining)
+        steps = {step for holder in present for step in holder.lagged_steps + holder.open_steps}
+        free = plan.lendable - plan.reserved - 3 * halted_load
+        if self._cut_for or ((free < 0) & (halted_load > 0)).any():
             return False
-        steps = {step for holder in holders for step in holder.lagged_steps + holder.open_steps}
-        return 2 * len(steps) <= plan.steps_in(plan.lendable - plan.reserved, AFTER_LOSS)
+        return 2 * len(steps) <= plan.steps_in(free, AFTER_LOSS)
+
+    @cached_property
+    def _halted_load(self) -> Load:
+        """What the halted pipelines held as the round began."""
+        names = {holder.job.name for holder in self.holders.values() if holder.is_halted}
+        return sum((self.account(name).halted_load for name in names), self._plan.nothing)
 
     def _allows(self, pipelines: Collection[int], before: "Books") -> bool:
         """Whether these pipelines may have what the books now give them."""

@@ -187,24 +187,15 @@ def suspend(
     return summarise(replace(run_state, cursors=run_state.cursors | cursors), running, budget)
 
 
-def hold_states(run_state: RunState, jobs: Sequence[JobEntry], pipelines: Iterable[int]) -> RunState:
-    """Has the workers keep these pipelines' present states, even once the pipelines move on."""
-    cursors, wanted = dict(run_state.cursors), run_state.cursors.keys() & pipelines
-    for pipeline in (pipeline for job in jobs for pipeline in job.pipelines if pipeline.id in wanted):
-        versions = {*cursors[pipeline.id].held, *run_state.watermark_of(pipeline).state_versions}
-        cursors[pipeline.id] = replace(cursors[pipeline.id], held=sorted(versions))
-    return replace(run_state, cursors=cursors)
-
-
-def release_states(run_state: RunState, keep: Collection[int]) -> RunState:
-    """Ends `hold_states` for every pipeline but those in `keep`."""
-    holding = (pipeline for pipeline, cursor in run_state.cursors.items() if cursor.held)
-    freed = {
-        pipeline: replace(run_state.cursors[pipeline], held=[])
-        for pipeline in holding
-        if pipeline not in keep
-    }
-    return replace(run_state, cursors=run_state.cursors | freed) if freed else run_state
+def hold_states(run_state: RunState, states: Collection[tuple[int, int]]) -> RunState:
+    """Has the workers keep just these states for saves. Each is given by its pipeline and its version."""
+    changed, versions = {}, dict[int, list[int]]()
+    for pipeline, version in sorted(states):
+        versions.setdefault(pipeline, []).append(version)
+    for pipeline, cursor in run_state.cursors.items():
+        if (held := versions.get(pipeline, [])) != cursor.held:
+            changed[pipeline] = replace(cursor, held=held)
+    return replace(run_state, cursors=run_state.cursors | changed) if changed else run_state
 
 
 def _ending(cursors: Mapping[int, Cursor], pipelines: Iterable[int], end: int) -> dict[int, Cursor]:

@@ -90,14 +90,17 @@ class Ledger:
                 apart = sum(by_rank(backlog.pieces) for backlog in backlogs)
                 sizes = np.minimum(apart, by_rank(backlogs[0].run_pieces))
             else:
-                sizes = self._demand_of(step).pinned_by([holder.pipeline.id for holder in holders])
+                pipelines = [holder.pipeline.id for holder in holders]
+                sizes = self._demand_of(step, pipelines).pinned_by(pipelines)
             by_run[run] = by_run.get(run, 0) + sizes
         return list(by_run.values())
 
     def pieces_of(self, pipelines: Collection[int], run_state: RunState) -> Pieces:
         """The most that any step of these pipelines takes. They note it as they begin to drain."""
-        demands = {self._demand_of(step) for pipeline in pipelines for step in run_state.steps_of(pipeline)}
-        sizes = np.max([demand.pinned_by(pipelines) for demand in demands or [self._demand_of(0)]], axis=0)
+        steps = {step for pipeline in pipelines for step in run_state.steps_of(pipeline)}
+        demands = {self._demand_of(step, pipelines) for step in steps or [0]}
+        demands |= {self._cut_for[step] for step in steps & self._cut_for.keys()}
+        sizes = np.max([demand.pinned_by(pipelines) for demand in demands], axis=0)
         starts = np.flatnonzero(np.diff(sizes, prepend=-1))
         counts = np.diff(starts, append=len(sizes))
         return tuple(zip(sizes[starts].astype(int).tolist(), counts.tolist(), strict=True))
@@ -137,9 +140,11 @@ class Ledger:
             if is_entitled and not self.books(run_state).lend(FOREVER, window.pipelines):
                 yield f"job {claims[0].job_name!r} cannot have a step that it has reserved"
 
-    def _demand_of(self, step: int) -> Demand:
+    def _demand_of(self, step: int, pipelines: Collection[int]) -> Demand:
+        """The demand that prices a step for these pipelines. One that they joined later is cut again."""
         assert self._plan
-        return self._cut_for.get(step, self._plan.demand)
+        earlier = self._cut_for.get(step)
+        return earlier if earlier and earlier.pipelines.issuperset(pipelines) else self._plan.demand
 
     def _books(self, holders: Sequence[Holder], waiting: Set[int]) -> Books:
         assert self._plan

@@ -55,6 +55,10 @@ class Newcomers:
         awaited = self.unready(run_state, running) if self._may_wait else []
         return not started or any(priority >= max(started) for priority in awaited)
 
+    def holds_priority(self, priority: int, run_state: RunState, running: Sequence[JobEntry]) -> bool:
+        """Whether its jobs get no offer yet, because an equal or higher recipe is about to start too."""
+        return self._is_any_on_its_way and any(own >= priority for own in self.unready(run_state, running))
+
     def is_preparing(self, run_state: RunState, running: Sequence[JobEntry], now: float) -> bool:
         """As `Schedule.preparing`. It holds back no offer, so a higher job gets whatever is put meanwhile."""
         if run_state.next_offer and self._first_offer_at is None:

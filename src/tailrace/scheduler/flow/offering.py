@@ -65,12 +65,16 @@ class Round:
         bulky = (held for pipeline, held in self._held.items() if pipeline not in budget.summarised)
         slotted = {step for held in bulky for step in held if step >= self._reached}
         most_slotted = budget.slots // 2 if slotted else budget.slots  # Steps in progress need some too.
+        # A larger contract leaves fewer slots, so an open offer may get none until further steps are put.
+        unslotted = {offer.step for offer in self._run_state.schedule.offers} - {
+            *sorted(slotted)[: budget.slots]
+        }
         invited: list[Offer] = []
         for step in sorted(shared, reverse=True):
             if not (readers := [pipeline.id for pipeline in job.pipelines if step in pipeline.steps]):
                 continue
             has_slot = budget.summarised.issuperset(readers) or (
-                len(invited) < budget.slots and (step in slotted or len(slotted) < most_slotted)
+                len(invited) < budget.slots and (step in slotted - unslotted or len(slotted) < most_slotted)
             )
             if not (has_slot and self.books.lend(step, readers)):
                 break

@@ -87,6 +87,7 @@ class StepTable:
             for step in schedule.admitted
         }
         self._delivered: Set[int] = frozenset()
+        self._inherited = {offer.id for offer in schedule.offers}
         for offer in schedule.offers:
             self.add(offer)
 
@@ -149,8 +150,9 @@ class StepTable:
         return offer.id in (progress.votes.yes or ()) or (record.state is State.INHERITED and has_evidence)
 
     def _is_declined(self, offer: Offer, progress: ProgressReport) -> bool:
-        """A rank that leaves declines all, once the others have said what they know of earlier verdicts."""
-        return offer.id in progress.votes.no or (progress.ranks.left and progress.present)
+        """A rank that leaves declines all. An inherited offer first waits for what the others know of it."""
+        is_known_open = progress.present or offer.id not in self._inherited
+        return offer.id in progress.votes.no or (progress.ranks.left and is_known_open)
 
     def _steps_in(self, *states: State) -> list[int]:
         return [step for step, record in self._records.items() if record.state in states]

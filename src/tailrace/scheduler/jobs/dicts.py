@@ -1,4 +1,4 @@
-"""Turns a submitted dict into a recipe for the rest of its run, when its ranks redistribute.
+"""Turns a submitted dict or a stream into a recipe for the rest of its run, when its ranks redistribute.
 
 The recipe is the job's transcript, and has the job's id. Until then the job is like any other.
 """
@@ -42,6 +42,14 @@ def make_recipe(registry: JobRegistry, job: JobEntry) -> None:
     pipelines = list(map(_with_past, job.pipelines, spec.analyses))
     holders = tuple(pipeline.id for pipeline in pipelines)
     registry.table.put(replace(job, campaign=job.id, pipelines=pipelines, state_holders=holders))
+
+
+def is_unread(registry: JobRegistry, campaign: Campaign) -> bool:
+    """Whether it is a stream whose readers have yet to finish an earlier leg, which has all of its memory."""
+    earlier = (job for job in registry.jobs.values() if registry.run and job.run != registry.run.id)
+    return campaign.is_dict and any(
+        job.campaign == campaign.id and job.is_stream and not job.is_recorded for job in earlier
+    )
 
 
 def finish_recipes(registry: JobRegistry, leg: str) -> None:

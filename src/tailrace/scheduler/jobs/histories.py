@@ -3,7 +3,7 @@
 The placement lists the states of the jobs that are over. Those of running jobs are read from the run state.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -51,10 +51,8 @@ class Histories:
             c for c in self._registry.table.campaigns.values() if c.awaits(run.id) and c.joined != run.id
         ]:
             if all(segment.run != run.id for segment in campaign.history.segments):
-                history = lineage.with_run(
-                    self.with_live_states(campaign, 0),
-                    lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation),
-                )
+                segment = lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation)
+                history = lineage.with_run(self.with_live_states(campaign, 0), segment)
                 history = History(
                     lineage.recent(history.segments, campaign.runs_in_use()), campaign.history.snapshots
                 )
@@ -99,20 +97,20 @@ class Histories:
             return self._registry.admission.run_state.end
         campaign = self._registry.table.active_campaign(job.name)
         segments = campaign.history.segments if campaign else []
-        return next((each.end for each in segments if each.run == job.run), FOREVER)
+        return next((segment.end for segment in segments if segment.run == job.run), FOREVER)
 
     def with_live_states(self, campaign: Campaign, reached: int) -> History:
         """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""
         run, history = self._registry.run, campaign.history
         pipelines = self.live_pipelines(campaign)
         live = [
-            each
+            state
             for job, pipeline in pipelines
-            for each in self.states_of(job, pipeline, self.watermark(pipeline))
+            for state in self.states_of(job, pipeline, self.watermark(pipeline))
         ]
         states = [*history.snapshots, *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
-        marked = [each for each in (states if reached else history.snapshots) if each.is_checkpoint]
+        marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress = self._registry.admission.progress
         clock = progress.clock if reached and progress and progress.clock else Clock()
         segments = [
@@ -121,9 +119,9 @@ class Histories:
             else segment
             for segment in history.segments
         ]
-        with_marks = {each.run for each in marked}
+        with_marks = {state.run for state in marked}
         segments = [
-            segment.with_checkpoints(each.step for each in marked if each.run == segment.run)
+            segment.with_checkpoints(state.step for state in marked if state.run == segment.run)
             if segment.run in with_marks
             else segment
             for segment in segments
@@ -142,7 +140,7 @@ class Histories:
             worthy = [
                 s for n, past in pasts.items() for s in side_states.worth_keeping(whole, n, past.checkpoints)
             ]
-            kept = [each for each in dict.fromkeys(kept) if each in worthy]
+            kept = [state for state in dict.fromkeys(kept) if state in worthy]
         return History(whole.segments, kept)
 
     def take_final_states(self) -> None:
@@ -154,14 +152,13 @@ class Histories:
         for job in [job for job in self._registry.jobs.values() if job.state_holders and job.is_over]:
             holders = [pipeline for pipeline in job.pipelines if pipeline.id in job.state_holders]
             waiting = tuple(pipeline.id for pipeline in holders if pipeline.past and pipeline.past.awaits)
-            campaign = self._registry.table.active_campaign(job.name)
             self._registry.table.put(replace(job, state_holders=waiting))
-            if campaign and self.is_inherited(job, campaign):
-                ended = [
-                    state
-                    for pipeline in holders
-                    if pipeline.id not in waiting
-                    for state in self.states_of(job, pipeline, pipeline.resume)
-                ]
-                history = History(campaign.history.segments, [*campaign.history.snapshots, *ended])
-                self._registry.table.put_campaign(replace(campaign, history=history))
+            ended = [pipeline for pipeline in holders if pipeline.id not in waiting]
+            states = (state for pipeline in ended for state in self.states_of(job, pipeline, pipeline.resume))
+            self.bequeath(job, states)
+
+    def bequeath(self, job: JobEntry, states: Iterable[Snapshot]) -> None:
+        """Gives the states to the active recipe that inherits the job's, if there is one."""
+        heir = self._registry.table.active_campaign(job.name)
+        if heir and self.is_inherited(job, heir):
+            self._registry.table.keep_states(heir, states)

@@ -1,10 +1,15 @@
 """Peeks and streams last only while their clients hold them, so that one which dies leaves no job behind."""
 
+from collections import defaultdict
 from math import inf
 
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state_machine import Machine
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.placement import quotas
 
 HOLD_TICKS = 50
 """How long a `Hold` lasts. A restarted scheduler gives each job this long for its client to come back."""
@@ -13,14 +18,19 @@ STREAM_HOLD_TICKS = 300
 
 
 class Holds:
+    """A stream has a job for each leg of its run. All are held together, by the id of the first."""
+
     def __init__(self, machine: Machine, registry: JobRegistry) -> None:
         self._machine, self._registry = machine, registry
         self._heard_at: dict[int, dict[int, float]] = {}
         """By job and reader: the tick of its latest `Hold`, or minus infinity once it has let go."""
+        self._finished: dict[int, dict[int, int]] = {}
+        """By job and reader: `Hold.finished`."""
 
     def hold(self, hold: m.Hold) -> None:
         if hold.reader in (readers := self._heard_at.get(hold.job, {})):
             readers[hold.reader] = self._machine.ticks if hold.keep else -inf
+            self._finished[hold.job][hold.reader] = hold.finished
 
     def renew(self, job_id: int) -> None:
         """An open `Submit` holds its job for each reader that has not let go."""
@@ -28,22 +38,47 @@ class Holds:
             self.hold(m.Hold(job_id, heard_at > -inf, reader))
 
     def sweep(self) -> None:
-        """Cancels a job that lacks a reader. Forgets it once it has none, and all workers know of its end."""
-        registry, ticks, progress = self._registry, self._machine.ticks, self._registry.admission.progress
-        held = [job for job in registry.jobs.values() if job.is_peek or job.is_stream]
+        held: dict[int, list[JobEntry]] = defaultdict(list)
+        for job in self._registry.jobs.values():
+            if job.is_peek or job.is_stream:
+                held[job.campaign or job.id].append(job)
         self._heard_at = {
-            job.id: self._heard_at.get(job.id) or dict.fromkeys(range(job.pipelines[0].readers or 1), ticks)
-            for job in held
+            first: self._heard_at.get(first)
+            or dict.fromkeys(range(jobs[0].pipelines[0].readers or 1), self._machine.ticks)
+            for first, jobs in held.items()
         }
-        for job in held:
-            since = ticks - (HOLD_TICKS if job.is_peek else STREAM_HOLD_TICKS)
-            is_present = [heard_at >= since for heard_at in self._heard_at[job.id].values()]
-            if not job.is_over and not all(is_present):
-                registry.cancel(job.id)
-            elif not any(is_present) and progress and progress.revision >= job.revision:
-                registry.discard(job.id)
+        self._finished = {first: self._finished.get(first, {}) for first in held}
+        for first, jobs in held.items():
+            self._free_finished(first, jobs)
+            self._end_if_deserted(first, jobs)
 
-    def has_ended(self, job_id: int) -> bool:
-        """Whether the job is forgotten, or is over and only kept for readers that have yet to let go."""
-        job, readers = self._registry.jobs.get(job_id), self._heard_at.get(job_id)
-        return job is None or readers is None or (job.is_over and max(readers.values()) > -inf)
+    def _free_finished(self, first: int, jobs: list[JobEntry]) -> None:
+        """Drops the steps of a job that every reader has finished, which lets the stream's next job start."""
+        finished = {self._finished[first].get(reader) for reader in self._heard_at[first]}
+        for job in (job for job in jobs if job.is_over and finished == {job.id}):
+            self._registry.table.put(replace(next(quotas.emptied([job]), job), is_recorded=True))
+
+    def _end_if_deserted(self, first: int, jobs: list[JobEntry]) -> None:
+        """Cancels what lacks a reader. Forgets it once it has none, and all workers know of its end."""
+        registry, progress = self._registry, self._registry.admission.progress
+        since = self._machine.ticks - (HOLD_TICKS if jobs[0].is_peek else STREAM_HOLD_TICKS)
+        is_present = [heard_at >= since for heard_at in self._heard_at[first].values()]
+        if all(is_present):
+            return
+        if (campaign := registry.table.campaigns.get(first)) and campaign.is_active:
+            registry.table.retire_campaign(campaign.name, "cancelled")
+        for job in jobs:
+            registry.cancel(job.id)
+        have_ended = progress and all(job.is_over and progress.revision >= job.revision for job in jobs)
+        if have_ended and not any(is_present):
+            for job in jobs:
+                registry.discard(job.id)
+            if campaign:
+                registry.table.remove_campaign(first)
+
+    def has_ended(self, first: int) -> bool:
+        """Whether its jobs are forgotten, or are over and only kept for readers that have yet to let go."""
+        jobs = [job for job in self._registry.jobs.values() if first in (job.id, job.campaign)]
+        if not jobs or (readers := self._heard_at.get(first)) is None:
+            return True
+        return all(job.is_over for job in jobs) and max(readers.values()) > -inf

@@ -1,7 +1,7 @@
 """Which earlier state each pipeline of a recipe's job goes on from, and when that is settled.
 
-A pipeline may have to wait for its origin: for the job that it replaces, for a job of the run before, or for
-its run's first time. `restore_sources` makes the choice itself, and words it.
+A pipeline may have to wait for its origin: for the job that it replaces, for a job of the run before, for its
+run's first time, or for its own first step. `restore_sources` makes the choice itself, and words it.
 """
 
 from collections.abc import Iterable
@@ -17,7 +17,7 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.state import legs, lineage
-from tailrace.protocol.state.snapshots import FIRST_TIME, History, RestoreSource, Snapshot
+from tailrace.protocol.state.snapshots import FIRST_STEP, FIRST_TIME, History, RestoreSource, Snapshot
 from tailrace.protocol.wire import documents
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.histories import Histories
@@ -65,30 +65,33 @@ class Origins:
             past.awaits or (past.origin and RESUMED not in self._histories.watermark(pipeline).state_versions)
         ):
             return
-        registry, settled = self._registry, replace(past, origin=None, awaits=0)
+        job = self._registry.jobs[job_id]
+        if settled := self._settled(job, pipeline, past):
+            pipelines = [
+                replace(own, past=settled) if own.id == pipeline.id else own for own in job.pipelines
+            ]
+            self._registry.table.put_pipelines(job_id, pipelines)
+
+    def _settled(self, job: JobEntry, pipeline: Pipeline, past: RestoreSource) -> RestoreSource | None:
+        """The pipeline's next restore source, or None while it has to go on waiting."""
         if past.awaits == FIRST_TIME:
-            if (chosen := self._after_first_time(registry.jobs[job_id], past)) is None:
-                return
-            settled = chosen
-        for job in registry.jobs.values():
-            for old in (each for each in job.pipelines if each.id == past.awaits):
-                if job.run != registry.jobs[job_id].run:
-                    if (resumed := self._after_wait(registry.jobs[job_id], pipeline, job, old)) is None:
-                        return
-                    settled = resumed
-                    continue
-                if (taken := self._taken_over(registry.jobs[job_id], pipeline, job, old)) is None:
-                    return
-                settled = taken
-        pipelines = registry.jobs[job_id].pipelines
-        self._registry.table.put_pipelines(
-            job_id, [replace(n, past=settled) if n.id == pipeline.id else n for n in pipelines]
-        )
+            return self._after_first_time(job, past)
+        if past.awaits == FIRST_STEP:
+            if (first_step := self._first_step(job, pipeline)) is None:
+                return None
+            analysis = self._analysis(job, pipeline)
+            return restore_sources.beginning_at(replace(past, awaits=0), pipeline.id, analysis, first_step)
+        for earlier in self._registry.jobs.values():
+            for old in earlier.pipelines:
+                if old.id == past.awaits:
+                    go_on = self._taken_over if earlier.run == job.run else self._after_wait
+                    return go_on(job, pipeline, earlier, old)
+        return replace(past, origin=None, awaits=0)
 
     def note_unreadable(self, pipeline_id: int, error: str) -> None:
         """Has a pipeline start afresh, because its saved state is damaged and its job cannot start."""
         registry = self._registry
-        for job in (each for each in registry.unfinished() if not registry.has_started(each)):
+        for job in (job for job in registry.unfinished() if not registry.has_started(job)):
             for pipeline in job.pipelines:
                 if pipeline.id == pipeline_id and pipeline.past and pipeline.past.origin:
                     analysis = self._analysis(job, pipeline)
@@ -97,7 +100,7 @@ class Origins:
                         past=restore_sources.without_state(pipeline.id, analysis, error),
                         resume=Watermark(),
                     )
-                    pipelines = [fresh if each is pipeline else each for each in job.pipelines]
+                    pipelines = [fresh if other is pipeline else other for other in job.pipelines]
                     self._registry.table.put(replace(job, pipelines=pipelines), is_new=True)
 
     def _restore_sources(
@@ -143,10 +146,20 @@ class Origins:
             )
             for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]
+        if is_replacement or campaign.joined == segment.run:  # Its first step above is only an estimate.
+            pasts = [past and restore_sources.awaiting_first_step(past) for past in pasts]
         return [
-            restore_sources.awaiting(past, late[each.name]) if past and each.name in late else past
-            for past, each in zip(pasts, spec.analyses, strict=True)
+            restore_sources.awaiting(past, late[analysis.name]) if past and analysis.name in late else past
+            for past, analysis in zip(pasts, spec.analyses, strict=True)
         ]
+
+    def _first_step(self, job: JobEntry, pipeline: Pipeline) -> int | None:
+        """Where the pipeline's results begin, or end if it gets no step. None until its job has started."""
+        run_state = self._registry.admission.run_state
+        if (first := run_state.first_of(pipeline)) is None:
+            return None
+        end = min(run_state.end_of(pipeline), self._histories.end_of_run(job))
+        return min(max(first, pipeline.steps.start), end)
 
     def _taken_over(
         self, job: JobEntry, pipeline: Pipeline, earlier: JobEntry, old: Pipeline
@@ -158,13 +171,10 @@ class Origins:
         hangs = watermark.step < run_state.end_of(old)
         if (old.past and old.past.awaits) or (hangs and old.id not in admission.hung - admission.held_up):
             return None
-        if (first := run_state.first_of(pipeline)) is None:
+        if (first_step := self._first_step(job, pipeline)) is None:
             return None
         # The old one may have been cancelled, or its steps may have ended long before.
-        stop = min(
-            max(first, pipeline.steps.start), run_state.end_of(pipeline), self._histories.end_of_run(job)
-        )
-        has_gap = hangs or self._analysis(job, pipeline).steps.between(watermark.step, stop)
+        has_gap = hangs or self._analysis(job, pipeline).steps.between(watermark.step, first_step)
         fate = "hangs" if hangs else "has ended" if has_gap else ""
         return restore_sources.taking_over(pipeline.past, earlier, old, watermark, fate)
 
@@ -173,16 +183,12 @@ class Origins:
         campaign = self._registry.table.campaigns.get(job.campaign)
         segments = campaign.history.segments if campaign else []
         likeliest = next(iter(past.by_predecessor.values()))
-        if (own := next((each for each in segments if each.run == job.run), None)) is None:
+        if (own := next((segment for segment in segments if segment.run == job.run), None)) is None:
             return likeliest
         if own.awaits_time and own is segments[-1]:
             return None
         chosen = past.by_predecessor.get(own.parent, likeliest)
-        if (heir := self._registry.table.active_campaign(job.name)) and self._histories.is_inherited(
-            job, heir
-        ):
-            kept = [*heir.history.snapshots, *restart_points([chosen], job.run, own.first_step)]
-            self._registry.table.put_campaign(replace(heir, history=History(heir.history.segments, kept)))
+        self._histories.bequeath(job, restart_points([chosen], job.run, own.first_step))
         return chosen
 
     def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:
@@ -201,24 +207,23 @@ class Origins:
         """
         past, admission, watermark = pipeline.past, self._registry.admission, self._histories.watermark(old)
         assert past
-        assert job.due_from is not None
+        is_joining = job.due_from is None or job.replaces is not None
+        if (due := self._first_step(job, pipeline) if is_joining else job.due_from) is None:
+            return None
         is_behind = not earlier.is_over and watermark.step < admission.run_state.end_of(old)
-        if self._owes_state(earlier, old, job.due_from) or (is_behind and old.id not in admission.hung):
+        if self._owes_state(earlier, old, due) or (is_behind and old.id not in admission.hung):
             return None
         campaign = self._registry.table.campaigns.get(job.campaign)
-        runs = [each.run for each in campaign.history.segments] if campaign else []
+        runs = [segment.run for segment in campaign.history.segments] if campaign else []
         analysis = self._analysis(job, pipeline)
         if campaign is None or job.run not in runs:
             return restore_sources.without_state(pipeline.id, analysis, "its campaign's history is gone")
         states = [*filter(None, [past.origin]), *self._histories.states_of(earlier, old, watermark)]
         history = History(campaign.history.segments[: runs.index(job.run) + 1], states)
-        first_step = _begins_at(pipeline, analysis, job.due_from)
+        first_step = _begins_at(pipeline, analysis, due)
         resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, first_step)
-        if campaign.is_active:
-            kept = [*campaign.history.snapshots, *restart_points([resumed], job.run, job.due_from)]
-            self._registry.table.put_campaign(
-                replace(campaign, history=History(campaign.history.segments, kept))
-            )
+        if campaign.is_active and job.due_from is not None:
+            self._registry.table.keep_states(campaign, restart_points([resumed], job.run, job.due_from))
         return resumed
 
     def _analysis(self, job: JobEntry, pipeline: Pipeline) -> AnalysisSpec:

@@ -27,13 +27,12 @@ from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import dicts, restore_sources, submission, validation
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
+from tailrace.scheduler.jobs.pins import Pins
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 
 RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
-PIN_TICKS = 50
-"""A save has this long to reach the workers, before the states that it has named may be dropped."""
 COMPILE_WAIT_TICKS = 300
 """The longest that a run's first step waits for a recipe to be compiled."""
 OUTDATED = "these ranks come from an earlier run, and the simulation has been restarted since. Stop them."
@@ -79,8 +78,7 @@ class Campaigns:
         self._offers: dict[int, _Offer] = {}
         self._last_saves: dict[str, list[tuple[int, int]]] = {}
         """By name: the states of a recipe's latest save. Workers hear of a job's only once it is over."""
-        self._held_until: dict[int, int] = {}
-        """By pipeline: the tick at which the states that were held for a save are let go."""
+        self._pins = Pins(registry, self._histories)
         self._wanted_since: dict[str, int] = {}
         """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
         self._unfinished: set[int] = set()
@@ -98,7 +96,7 @@ class Campaigns:
         if (old or self._registry.running(request.name)) and not request.replace:
             return NAME_TAKEN
         others = [c for c in self._table.campaigns.values() if c.is_active and c is not old]
-        kept_bytes = sum(len(registry.documents[each.document]) for each in others)
+        kept_bytes = sum(len(registry.documents[other.document]) for other in others)
         if refusal := validation.why_recipe_too_large(len(recipe), kept_bytes, placement.members):
             return refusal
         new = Campaign(
@@ -173,7 +171,7 @@ class Campaigns:
     def _settle_replacements(self) -> None:
         """Lets go of each replaced recipe whose replacement can no longer be refused for this run."""
         registry, run = self._registry, self._registry.open_run
-        for old in [each for each in self._table.campaigns.values() if each.may_return]:
+        for old in [campaign for campaign in self._table.campaigns.values() if campaign.may_return]:
             new = self._table.active_campaign(old.name)
             is_compiling = run and new and new.awaits(run.id)
             if not is_compiling and all(map(registry.has_started, registry.running(old.name))):
@@ -181,7 +179,11 @@ class Campaigns:
 
     def _retry_refused(self, run: str, memory_bytes: float) -> None:
         """A lack of room is not final: workers may join, a job may end, or a recorder may free captures."""
-        for campaign in [each for each in self._table.campaigns.values() if each.is_active and each.attempts]:
+        for campaign in [
+            campaign
+            for campaign in self._table.campaigns.values()
+            if campaign.is_active and campaign.attempts
+        ]:
             *earlier, last = campaign.attempts
             if last.run == run and 0 < last.refused_at_bytes < memory_bytes:
                 self._table.put_campaign(replace(campaign, attempts=[*earlier, replace(last, is_due=True)]))
@@ -197,10 +199,11 @@ class Campaigns:
                 self._last_saves[campaign.name] = request.states
                 self._table.put_campaign(self._with_saved_states(replace(saved, saved_states=[])))
             return Pinned(History())
-        self._pin_states(campaign, ticks)
-        return Pinned(
-            self._histories.with_live_states(campaign, self._registry.admission.run_state.schedule.reached)
+        kept = self._pins.begin_save(campaign, ticks)
+        history = self._histories.with_live_states(
+            campaign, self._registry.admission.run_state.schedule.reached
         )
+        return Pinned(History(history.segments, [*kept, *history.snapshots]))
 
     def _with_saved_states(self, campaign: Campaign) -> Campaign:
         saved = {*campaign.saved_states, *self._last_saves.get(campaign.name, ())}
@@ -219,12 +222,6 @@ class Campaigns:
             self._retry_refused(self._registry.run.id if self._registry.run else "", inf)
         return self._table.campaigns[active.id].revision
 
-    def _pin_states(self, campaign: Campaign, ticks: int) -> None:
-        """Keeps the present states of the campaign's pipelines for a short time, even if those move on."""
-        pipelines = [pipeline.id for _, pipeline in self._histories.live_pipelines(campaign)]
-        self._registry.admission.hold_states(pipelines)
-        self._held_until |= dict.fromkeys(pipelines, ticks + PIN_TICKS)
-
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns a compiled recipe into a job, and lets go of what is no longer needed."""
         registry, admission = self._registry, self._registry.admission
@@ -234,7 +231,9 @@ class Campaigns:
         run = registry.run.id
         dicts.finish_recipes(registry, run)
         is_early = any(
-            self._is_catching_up(each) for each in self._table.campaigns.values() if each.awaits(run)
+            self._is_catching_up(campaign)
+            for campaign in self._table.campaigns.values()
+            if campaign.awaits(run)
         )
         self._wanted_since = {run: ticks if is_early else self._wanted_since.get(run, ticks)}
         may_wait = ticks - self._wanted_since[run] < COMPILE_WAIT_TICKS
@@ -245,10 +244,10 @@ class Campaigns:
         if registry.open_run:
             self._retry_refused(run, inf if has_job_ended else _memory_bytes(placement))
         self._drop_orphans(placement)
-        self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
-        admission.release_states(keep=self._held_until.keys())
+        self._pins.advance(ticks)
         due = [campaign for campaign in self._table.campaigns.values() if campaign.joined != run]
-        may_wait &= admission.run_state.schedule.reached <= registry.run.first_step
+        # Jobs that ran together in the leg before go on together, even if the ranks do not wait for them.
+        may_wait &= legs.is_later_leg(run) or admission.run_state.schedule.reached <= registry.run.first_step
         compiling = [campaign.priority for campaign in due if campaign.awaits(run)]
         is_any_on_its_way = may_wait and any(self._is_on_its_way(campaign, run) for campaign in due)
         admission.newcomers.await_recipes(compiling, may_wait=may_wait, is_any_on_its_way=is_any_on_its_way)
@@ -259,9 +258,10 @@ class Campaigns:
         for offer in list(self._offers.values()):
             campaign = self._table.campaigns.get(offer.compiled.campaign)
             if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
-                if self._histories.first_step() is None or self._is_catching_up(campaign):
+                is_behind = self._is_catching_up(campaign) or dicts.is_unread(registry, campaign)
+                if self._histories.first_step() is None or is_behind:
                     continue
-                self._pin_states(campaign, ticks)
+                self._pins.pin_present(campaign, ticks)
                 self._start(campaign, offer, placement)
             del self._offers[offer.compiled.campaign]
             if len(registry.jobs) > job_count:
@@ -273,8 +273,11 @@ class Campaigns:
         That takes longer in a large or busy run, but it ends. Compiling a recipe without a past may not,
         and nor may the wait for a backlog, or for memory that an earlier job holds.
         A redistribution should cost no step, so there the backlog is waited for, unless it hangs.
+        So are a stream's readers, unless they are a whole leg behind.
         """
         registry = self._registry
+        if dicts.is_unread(registry, campaign):
+            return not any(segment.unserved for segment in campaign.history.segments[-2:-1])
         if campaign.awaits(run):
             has_past = campaign.saved or any(not segment.unserved for segment in campaign.history.segments)
             return bool(has_past) and (legs.is_later_leg(run) or not self._is_catching_up(campaign))
@@ -316,13 +319,13 @@ class Campaigns:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
         registry = self._registry
         self._settle_replacements()
-        for known in [each for each in self._table.campaigns.values() if each.history.segments]:
+        for known in [campaign for campaign in self._table.campaigns.values() if campaign.history.segments]:
             self._histories.settle_predecessor(known)
         for job in [job for job in registry.jobs.values() if job.campaign]:
             for pipeline in job.pipelines:
                 self.origins.settle_origin(job.id, pipeline)
         self._histories.take_final_states()
-        for campaign in [each for each in self._table.campaigns.values() if each.is_active]:
+        for campaign in [campaign for campaign in self._table.campaigns.values() if campaign.is_active]:
             pruned = replace(campaign, history=self._histories.pruned(campaign))
             self._table.put_campaign(self._with_saved_states(pruned))
         in_use = {job.campaign for job in registry.unfinished()}
@@ -336,7 +339,7 @@ class Campaigns:
         for campaign in list(self._table.campaigns.values()):
             for attempt in campaign.attempts[-1:]:
                 if self._registry.awaits_upload(attempt.job) and all(
-                    each.id != attempt.compiler for each in placement.members
+                    member.id != attempt.compiler for member in placement.members
                 ):
                     self._withdraw(self._registry.jobs[attempt.job])
 
@@ -384,7 +387,9 @@ class Campaigns:
                 error = submission.take_on(registry, request, spec, offer.packed, placement, campaign.id)
         segments = lineage.recent(history.segments, campaign.runs_in_use())
         if not error:
-            segments = [replace(each, unserved=False) if each.run == run.id else each for each in segments]
+            segments = [
+                replace(segment, unserved=False) if segment.run == run.id else segment for segment in segments
+            ]
             segments = lineage.adopting(segments, {state.run for state in adopted.values()})
             job = registry.jobs[job_id]
             pasts = self.origins.possible_sources(campaign, job_id, registry.specs[job_id], history, adopted)

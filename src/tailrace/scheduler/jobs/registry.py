@@ -130,8 +130,7 @@ class JobRegistry:
                 draining, its_cursors = drain.start_draining(
                     job, run_state, self.demand(), self.admission.ledger
                 )
-                goes_on = job.campaign or job.is_stream  # A stream's readers submit it again.
-                if run.earlier_legs and not goes_on and job.asks_from(run.first_step):
+                if run.earlier_legs and not job.campaign and job.asks_from(run.first_step):
                     draining = replace(draining, aborted=endings.left_behind(run.first_step))
                 self.table.put(draining)
                 cursors |= its_cursors
@@ -183,7 +182,7 @@ class JobRegistry:
 
     def why_not_steer(self, names: Sequence[str]) -> str:
         """Why the run cannot take these steering names too. Empty if it can."""
-        taken = [each.steers for spec in self.specs.values() for each in spec.analyses]
+        taken = [analysis.steers for spec in self.specs.values() for analysis in spec.analyses]
         return steering.why_too_many({*names, *taken, *self.admission.run_state.schedule.steering} - {""})
 
     def cancel(self, job_id: int) -> None:
@@ -212,7 +211,9 @@ class JobRegistry:
                 if not self.has_started(job):
                     self._end(job, "cancelled", watermarks)
                 elif stopped:  # A cursor may still be behind the step at which this epoch resumed.
-                    self._end(job, "cancelled", [run_state.watermark_of(each) for each in job.pipelines])
+                    self._end(
+                        job, "cancelled", [run_state.watermark_of(pipeline) for pipeline in job.pipelines]
+                    )
             elif self.ended and job.id in self.admission.ledger.waiting and not job.campaign:
                 self._end(job, "finished", watermarks)  # No step is left for it, so it needs no memory.
             elif all(cursors) and all(
@@ -265,11 +266,17 @@ class JobRegistry:
         better, then = self.preview(placement)
         if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
             return then if better.weights == placement.weights else self._plan(placement)
-        if not is_busy or (now := self._plan(placement)).shortfall or 2 * now.credits < then.credits:
+        is_restart = all(self.has_predecessor(job.id, job.campaign) for job in new)
+        if not (is_busy or is_restart):
             return None
-        loads = self.demand().loads()
-        most, least = (np.bincount(option.primaries, loads).max() for option in (placement, better))
-        return None if most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most) else now
+        if (now := self._plan(placement)).shortfall or 2 * now.credits < then.credits:
+            return None
+        demand = self.demand()
+        most, least = (np.bincount(option.primaries, demand.loads()).max() for option in (placement, better))
+        if is_busy or all(demand.is_light(job.id) for job in new):
+            return None if most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most) else now
+        # Before a restart's first step, a move costs no work in progress, but the states have to follow it.
+        return None if most - least > assignment.TOLERANCE * most else now
 
     def follow_memory(self, placement: Placement) -> None:
         """Hands on the memory that has come free, and plans again if the results take more of it, or less."""

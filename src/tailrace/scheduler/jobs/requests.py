@@ -64,7 +64,9 @@ class RequestHandler:
     def is_pending(self, job_id: int) -> bool:
         """Whether an analyst can still be told that the job is refused, as a recipe's always can."""
         job = self._registry.jobs[job_id]
-        asked = any(isinstance(each, m.Submit) and each.job == job_id for each, _ in self._requests.values())
+        asked = any(
+            isinstance(request, m.Submit) and request.job == job_id for request, _ in self._requests.values()
+        )
         return (asked or bool(job.campaign)) and job.state == "running"
 
     def refuse(self, job: JobEntry, reason: str) -> None:

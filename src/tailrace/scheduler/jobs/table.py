@@ -1,14 +1,14 @@
 """The jobs and the recipes that the placement lists."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.state import legs
-from tailrace.protocol.state.snapshots import History
+from tailrace.protocol.state.snapshots import History, Snapshot
 
 NUMBER_TAKEN = "its number is taken. Submit it again."
 NAME_TAKEN = "a job of that name is running. Cancel it, choose another name, or pass replace=True."
@@ -54,14 +54,17 @@ class JobTable:
 
         To an analyst the legs of a job are one job. So they count as one, and the last few of them stay.
         """
-        living = {each.cluster for each in self._campaigns.values() if each.is_active or each.may_return}
+        living = {
+            campaign.cluster
+            for campaign in self._campaigns.values()
+            if campaign.is_active or campaign.may_return
+        }
         stopped = [job for job in self._jobs.values() if job.is_over and not job.is_peek]
-        by_owner: dict[int, dict[tuple[int | str, str], list[int]]] = defaultdict(dict)
+        by_owner: dict[int, dict[tuple[int, str], list[int]]] = defaultdict(dict)
         for job in reversed(stopped):
             campaign = self._campaigns.get(job.campaign)
             owner = campaign.cluster if campaign and campaign.cluster in living else 0
-            submitted = job.name if job.is_stream else job.campaign or job.id
-            by_owner[owner].setdefault((submitted, legs.whole_run(job.run)), []).append(job.id)
+            by_owner[owner].setdefault((job.campaign or job.id, legs.whole_run(job.run)), []).append(job.id)
         retained = (ids[:most] for own in by_owner.values() for ids in [*own.values()][:most])
         return {job.id for job in stopped}.difference(*retained, self.unrecorded_jobs())
 
@@ -96,6 +99,10 @@ class JobTable:
         if campaign != self._campaigns.get(campaign.id):
             self._revision += 1
             self._campaigns[campaign.id] = replace(campaign, revision=self._revision)
+
+    def keep_states(self, campaign: Campaign, states: Iterable[Snapshot]) -> None:
+        history = History(campaign.history.segments, [*campaign.history.snapshots, *states])
+        self.put_campaign(replace(campaign, history=history))
 
     def retire_campaign(self, name: str, state: Literal["replaced", "cancelled", "finished"]) -> None:
         """The recipe of that name serves no more runs. Its running job is left as it is."""

@@ -55,7 +55,7 @@ def why_recipe_too_large(size_bytes: int, others_bytes: int, workers: Iterable[M
     Every worker keeps every recipe, and compiling one takes several copies. So the recipes get only as much
     room as the results do.
     """
-    room_bytes = min((memory.divide(each.memory_limit_bytes).result_bytes for each in workers), default=0)
+    room_bytes = min((memory.divide(worker.memory_limit_bytes).result_bytes for worker in workers), default=0)
     most_bytes = max(SMALL_RECIPE_BYTES, room_bytes - others_bytes)
     if size_bytes <= most_bytes:
         return ""
@@ -69,7 +69,7 @@ def why_recipe_too_large(size_bytes: int, others_bytes: int, workers: Iterable[M
 def why_too_many_listed(jobs: Iterable[JobSpec]) -> str:
     """Why some rank could not be sent the lists of all these jobs. Empty if each can."""
     sizes: defaultdict[int, dict[str, int]] = defaultdict(dict)
-    for analysis in (each for job in jobs for each in job.analyses if each.index_lists):
+    for analysis in (analysis for job in jobs for analysis in job.analyses if analysis.index_lists):
         for rank, reads in analysis.reads.items():
             sizes[rank] |= {digest: len(analysis.index_lists[digest]) for digest in documents.lists_of(reads)}
     listed = max((sum(own.values()) for own in sizes.values()), default=0) // index_lists.DTYPE.itemsize

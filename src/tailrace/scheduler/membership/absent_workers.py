@@ -151,7 +151,10 @@ class AbsentWorkers:
 
 def departed_workers(before: Placement, after: Placement) -> list[str]:
     """The names for `Placement.departed`. A new worker replaces its namesake, or else the first to go."""
-    old, new = ({member.id: member for member in each.members + each.benched} for each in (before, after))
+    old, new = (
+        {member.id: member for member in placement.members + placement.benched}
+        for placement in (before, after)
+    )
     departed = list(before.departed) if before.run in ("", after.run) else []
     departed += [member.name for member_id, member in old.items() if member_id not in new]
     joined = [member.name for member_id, member in new.items() if member_id not in old]

@@ -1,10 +1,11 @@
 """Which of the waiting ranks belong together, and whether they make a run."""
 
 from collections import defaultdict
-from collections.abc import Iterable
-from itertools import islice
+from collections.abc import Collection, Iterable
+from functools import cached_property
+from itertools import filterfalse, islice, starmap
 from operator import attrgetter
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.arrays.assembly import assemble_packed
 from tailrace.protocol.arrays.declaration import name_ranks
@@ -18,6 +19,8 @@ _MUST_AGREE = {
     "leg_end": "the step before which they call redistribute",
 }
 """Attributes of a `Join`, each with the words for it."""
+Listings: TypeAlias = dict[tuple[str, int | None], Join]
+"""By simulation and first process: a join that lists the processes of that communicator."""
 
 
 class Origin(NamedTuple):
@@ -29,20 +32,51 @@ class Origin(NamedTuple):
     first_process: int | None
 
 
+class Roll(NamedTuple):
+    """What some ranks say, as sets. Those merge far more quickly than their joins can be read again."""
+
+    ranks: set[int]
+    questions: set[tuple[int, str, int, int | None]]
+    """What a verdict depends on: each rank's number and instance, its redistributions and its leg's end."""
+    opinions: set[tuple[int | None, ...]]
+    """The values of the attributes that they must agree on."""
+
+    @staticmethod
+    def of(joins: Collection[Join]) -> "Roll":
+        return Roll(
+            {join.rank for join in joins},
+            {(join.rank, join.instance, join.redistributions, join.leg_end) for join in joins},
+            set(map(attrgetter(*_MUST_AGREE), joins)),
+        )
+
+    @staticmethod
+    def merged(rolls: Iterable["Roll"]) -> "Roll":
+        return Roll(*starmap(set.union, zip(*rolls, strict=True)))
+
+
+def listings_of(joins: Iterable[Join]) -> Listings:
+    return {(join.simulation, join.place.first): join for join in joins if join.place.strides}
+
+
 class Communicators:
     """The communicators that some ranks have given. A rank that gave none goes with the one that lists it."""
 
-    def __init__(self, joins: Iterable[Join]) -> None:
-        listing = {(join.simulation, join.place.first): join for join in joins if join.place.strides}
-        self._firsts: dict[tuple[str, int, int | None], int | None] = {
+    def __init__(self, listings: Listings) -> None:
+        self._listings = listings
+        self.outline = {key: (join.place.strides, join.size) for key, join in listings.items()}
+        """Communicators with the same outline sort any ranks in the same way."""
+
+    @cached_property
+    def _firsts(self) -> dict[tuple[str, int, int | None], int | None]:
+        return {
             (launch, rank, process): first
-            for (launch, first), join in listing.items()
+            for (launch, first), join in self._listings.items()
             for rank, process in enumerate(islice(join.place.processes(), join.size))
         }
 
     def by_origin(self, joins: dict[Link, Join]) -> dict[Origin, dict[Link, Join]]:
         claimed = set(map(attrgetter("cohort", "simulation", "place.first"), joins.values()))
-        if len(claimed) == 1 and not (self._firsts and any(first is None for _, _, first in claimed)):
+        if len(claimed) == 1 and not (self._listings and any(first is None for _, _, first in claimed)):
             return {Origin(*claimed.pop()): joins}  # This usual case is several times as quick.
         found: dict[Origin, dict[Link, Join]] = defaultdict(dict)
         for link, join in joins.items():
@@ -51,25 +85,29 @@ class Communicators:
         return found
 
 
-def line_up(joins: list[Join]) -> list[Join] | Wait:
-    """Returns one join for each rank, in their order, or why these are not a whole simulation."""
-    by_rank = {join.rank: join for join in sorted(joins, key=attrgetter("redistributions"))}
-    for join in joins if len(by_rank) < len(joins) else ():
-        if by_rank[join.rank].instance != join.instance:
+def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
+    """Returns one join for each rank, in their order, or why these are not a whole simulation.
+
+    While the ranks are arriving and nothing is wrong, their roll alone gives the answer.
+    """
+    instances: dict[int, str] = {}
+    for join in joins if len(roll.ranks) < len(roll.questions) else ():
+        if instances.setdefault(join.rank, join.instance) != join.instance:
             return Wait(
                 f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
             )
-    for attribute, words in _MUST_AGREE.items():
+    for attribute, words in _MUST_AGREE.items() if len(roll.opinions) > 1 else ():
         if sides := _disagreement(joins, attribute):
             return Wait(f"the ranks disagree on {words}: {sides}", fatal=True)
     size = joins[0].size
-    if max(by_rank) >= size:
-        return Wait(f"rank {max(by_rank)} is not one of {size} ranks", fatal=True)
-    if len(by_rank) < size:
+    if max(roll.ranks) >= size:
+        return Wait(f"rank {max(roll.ranks)} is not one of {size} ranks", fatal=True)
+    if len(roll.ranks) < size:
         action = (
             "join" if joins[0].leg_end is None else "call redistribute, and hand over the steps before it"
         )
-        return Wait(f"{name_ranks(rank for rank in range(size) if rank not in by_rank)} to {action}")
+        return Wait(f"{name_ranks(filterfalse(roll.ranks.__contains__, range(size)))} to {action}")
+    by_rank = {join.rank: join for join in sorted(joins, key=attrgetter("redistributions"))}
     ordered = [by_rank[rank] for rank in range(size)]
     if sides := _disagreement(ordered, "redistributions"):  # The slower ranks may yet catch up.
         return Wait(f"all ranks to call redistribute equally often; the count is {sides}")

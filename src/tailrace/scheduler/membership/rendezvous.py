@@ -9,7 +9,7 @@ until all of its lobbies have answered a roll call that began after the cohort's
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain
 
 from msgspec.structs import replace
@@ -19,11 +19,26 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.membership import cohorts
-from tailrace.scheduler.membership.cohorts import Origin
+from tailrace.scheduler.membership.cohorts import Communicators, Origin, Roll
 
 MOST_LOBBIES = 256
 """Ranks are told of this many workers. With 65,536 ranks, each of those then has as many links as that."""
 _OTHER_LAUNCH = f"(if those that were launched apart belong to it, give all the same {m.SIMULATION_VARIABLE})"
+
+
+class _Census:
+    """The ranks in reach at one lobby. They are looked at once, and again only if that lobby changes."""
+
+    def __init__(self, joins: dict[Link, m.Join]) -> None:
+        self.listings = cohorts.listings_of(joins.values())
+        self.machines = {join.machine for join in joins.values()}
+        self.by_origin = lru_cache(1)(partial(_by_origin, joins))
+
+
+def _by_origin(
+    joins: dict[Link, m.Join], communicators: Communicators
+) -> list[tuple[Origin, dict[Link, m.Join], Roll]]:
+    return [(origin, own, Roll.of(own.values())) for origin, own in communicators.by_origin(joins).items()]
 
 
 @dataclass(eq=False)
@@ -43,27 +58,30 @@ class _Lobby:
     owes_answer_since: int | None = None
     is_silent: bool = False
     """Whether that answer is overdue, so that its ranks count as unanswered."""
+    census: _Census | None = None
+    """None if the lobby has changed since its ranks were sorted into cohorts."""
 
-    def in_reach(self) -> dict[Link, m.Join]:
-        joins = self.joins.copy()
-        for link in self.unanswered:
-            joins.pop(link, None)
-        return joins
+    def take_census(self) -> _Census:
+        if self.census is None:
+            in_reach = {} if self.is_silent else self.joins.copy()
+            for link in self.unanswered:
+                in_reach.pop(link, None)
+            self.census = _Census(in_reach)
+        return self.census
 
 
 @dataclass
 class _Cohort:
-    joins: list[m.Join] = field(default_factory=list)
-    links: dict[_Lobby, list[Link]] = field(default_factory=dict)
-    questions: set[tuple[str, int, int | None]] = field(default_factory=set)
-    """What the verdict depends on: each rank's instance, with its redistributions and its leg's end."""
+    joins: list[m.Join]
+    links: dict[_Lobby, dict[Link, m.Join]]
+    roll: Roll
     verdict: Run | m.Wait | None = None
     """None while the declarations are being checked."""
     changed_at: int = 0
 
     def judge(self, machine: Machine) -> None:
         """The declarations are checked in the background, since each decomposition takes its time."""
-        self.changed_at, ordered = machine.ticks, cohorts.line_up(self.joins)
+        self.changed_at, ordered = machine.ticks, cohorts.line_up(self.joins, self.roll)
         if isinstance(ordered, m.Wait):
             self.verdict = ordered
         else:
@@ -90,6 +108,7 @@ class Rendezvous:
         self._instances: set[str] | None = None
         """Those of all ranks in the lobbies. They are gathered on demand."""
         self._machines: set[str] = set()
+        self._communicators = Communicators({})
 
     def has_rival(self, run: Run | None) -> bool:
         """Whether another whole simulation is waiting. The run's own ranks come here too, if lost.
@@ -121,7 +140,8 @@ class Rendezvous:
             for by_link in (lobby.joins, lobby.directed, lobby.told):
                 by_link.pop(link, None)
         lobby.joins |= joins
-        self._has_news |= bool(joins or report.left) or report.unanswered != lobby.unanswered
+        if joins or report.left or report.unanswered != lobby.unanswered:
+            self._note_change(lobby)
         lobby.unanswered = report.unanswered
         if report.roll_call is not None:
             lobby.answered_call, lobby.owes_answer_since = report.roll_call, None
@@ -143,7 +163,7 @@ class Rendezvous:
                 answer = directions(join)
                 answers.setdefault(id(answer), (answer, []))[1].append(link)
             if answers:
-                self._has_news = True
+                self._note_change(lobby)
                 self._send(lobby, list(answers.values()))
 
     def is_redistributing(self, run: Run) -> bool:
@@ -187,31 +207,38 @@ class Rendezvous:
         ticks = self._machine.ticks
         for lobby in self._lobbies.values():
             is_silent = ticks - (lobby.owes_answer_since or ticks) > TIMEOUTS.suspect
-            self._has_news |= is_silent != lobby.is_silent
+            if is_silent != lobby.is_silent:
+                self._note_change(lobby)
             lobby.is_silent = is_silent
             if ticks % TIMEOUTS.reminder == 0:
                 lobby.told.clear()
 
+    def _note_change(self, lobby: _Lobby) -> None:
+        lobby.census, self._has_news = None, True
+
     def _sort_into_cohorts(self) -> None:
-        lobbies = self._lobbies.values()
-        in_reach = {lobby: lobby.in_reach() for lobby in lobbies if not lobby.is_silent}
-        joins = list(chain.from_iterable(map(dict.values, in_reach.values())))
-        communicators, found = cohorts.Communicators(joins), defaultdict[Origin, _Cohort](_Cohort)
-        for lobby, waiting in in_reach.items():
-            for origin, members in communicators.by_origin(waiting).items():
-                found[origin].joins += members.values()
-                found[origin].links[lobby] = list(members)
-        before = self._cohorts
-        self._cohorts = {origin: found[origin] for origin in (*before, *found) if origin in found}
-        for origin, cohort in self._cohorts.items():
-            cohort.questions = {(join.instance, join.redistributions, join.leg_end) for join in cohort.joins}
-            known = before.get(origin)
-            if known and known.questions == cohort.questions:  # Some ranks may have moved to other lobbies.
-                known.joins, known.links, self._cohorts[origin] = cohort.joins, cohort.links, known
+        censuses = {lobby: lobby.take_census() for lobby in self._lobbies.values()}
+        listings = {key: join for census in censuses.values() for key, join in census.listings.items()}
+        if (communicators := Communicators(listings)).outline != self._communicators.outline:
+            self._communicators = communicators
+        links: dict[Origin, dict[_Lobby, dict[Link, m.Join]]] = defaultdict(dict)
+        rolls: dict[Origin, list[Roll]] = defaultdict(list)
+        for lobby, census in censuses.items():
+            for origin, members, roll in census.by_origin(self._communicators):
+                links[origin][lobby] = members
+                rolls[origin].append(roll)
+        before, self._cohorts = self._cohorts, {}
+        for origin in dict.fromkeys(origin for origin in (*before, *links) if origin in links):
+            joins = list(chain.from_iterable(map(dict.values, links[origin].values())))
+            roll, cohort = Roll.merged(rolls[origin]), before.get(origin)
+            if cohort and cohort.roll.questions == roll.questions:  # Some may have moved to other lobbies.
+                cohort.joins, cohort.links = joins, links[origin]
             else:
+                cohort = _Cohort(joins, links[origin], roll)
                 cohort.judge(self._machine)
-        self._machines, self._has_news = {join.machine for join in joins}, False
-        self._instances = None
+            self._cohorts[origin] = cohort
+        self._machines = {machine for census in censuses.values() for machine in census.machines}
+        self._instances, self._has_news = None, False
 
     def _tell(self, cohort: _Cohort, wait: m.Wait) -> None:
         self.state = wait

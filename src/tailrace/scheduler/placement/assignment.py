@@ -117,6 +117,14 @@ def arrange_for_backlog(
             relieved = _arrange_by(weights, before, members, demand, barred)
             if exposure(relieved) <= exposure(usual):
                 yield relieved
+        # Copies that lie together may fit apart on the roomiest workers, though not on all of them.
+        limits = np.array([member.memory_limit_bytes or 0 for member in members])
+        roomiest = set(np.flatnonzero(limits == limits.max()).tolist())
+        if exposure(before) and 1 < len(roomiest) < len(members):
+            weights = [float(worker in roomiest) for worker in range(len(members))]
+            apart = _spread(before, members, demand, barred, weights, roomiest)
+            if exposure(apart) < exposure(before):
+                yield apart
         yield from _as_reserved(before, members, demand, barred)
 
     tried = []
@@ -253,6 +261,10 @@ def _spread(
     if demand is None:
         return placement
     run = demand.run
+    has_same_workers = (moved, before.weights) == ([*range(len(members))], weights) and not barred
+    if before.run != run.id and len(before.primaries) == run.size and has_same_workers:
+        # A new run has no jobs to weigh its ranks by, and the states that it may go on from lie here.
+        return replace(placement, run=run.id, primaries=before.primaries)
     places = np.array([UNPLACED if place is None else place for place in moved], int)
     old = places[before.primaries] if before.run == run.id else np.full(run.size, UNPLACED)
     machines = enumerate(run.machines) if barred else ()

@@ -67,7 +67,15 @@ class Demand:
         )
         known = earlier._kinds if earlier else None
         self._kinds: RankKinds = RankKinds((claim.spec for claim in claims), run.layouts, run.size, known)
-        efforts, by_rank = [_effort(run, claims, rank) for rank in self._kinds.alike], self._kinds.by_rank
+        efforts, totals = (
+            [_effort(run, claims, rank) for rank in self._kinds.alike],
+            cache(self._kinds.by_rank),
+        )
+
+        def by_rank(sizes: Iterable[_Sizes]) -> Bytes:
+            """Most pipelines read the same, and so share one array."""
+            return totals(tuple(map(tuple, sizes)))
+
         self.static = {job: by_rank(effort.static[job] for effort in efforts) for job in self.by_job()}
         """By job: its own copy of the static arrays that it reads, which it keeps until it is over."""
         self._read = {n: by_rank(effort.read[n] for effort in efforts) for n in self.pipelines}
@@ -100,9 +108,9 @@ class Demand:
         self._tile_totals = {readers: float(sizes.sum()) for readers, sizes in self._tiles.items()}
         self.whole = self.pinned_by(self.pipelines)
         """By rank, `piece` plus the separate copies that some pipelines get."""
-        self.most_parts = max(each.parts for each in efforts)
+        self.most_parts = max(effort.parts for effort in efforts)
         """The most boxes that one rank cuts out of its blocks."""
-        self.most_listed = max(each.listed for each in efforts)
+        self.most_listed = max(effort.listed for effort in efforts)
         """The most elements that one rank picks by lists of indices."""
 
     def piece_from(self, priority: int) -> Bytes:

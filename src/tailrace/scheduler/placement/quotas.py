@@ -53,7 +53,9 @@ class Quotas:
         for job in jobs:
             if any(pipeline.room and pipeline.id not in known for pipeline in job.pipelines):
                 spec = documents.unpack(packed[job.outline], JobSpec)
-                known |= {job.id + n: (job.outline, each.shards) for n, each in enumerate(spec.analyses)}
+                known |= {
+                    job.id + n: (job.outline, analysis.shards) for n, analysis in enumerate(spec.analyses)
+                }
             for pipeline in job.pipelines:
                 if pipeline.room and (shards := known[pipeline.id][1]):
                     steps = _captured_steps(pipeline) if job.is_over else _most_steps(shards, pipeline.room)

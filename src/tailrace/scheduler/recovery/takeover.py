@@ -66,8 +66,8 @@ class Takeover:
         """Returns the workers' placement and run state if those are newer, once it has opened their jobs."""
         source, newest, its_run_state = newest_of(reports, entry.cluster)
         if newest.epoch == placement.epoch:  # What an earlier report has taught may be the newer half.
-            newest = max(placement, newest, key=lambda each: each.revision)
-            its_run_state = max(run_state, its_run_state, key=lambda each: each.schedule.version)
+            newest = max(placement, newest, key=lambda known: known.revision)
+            its_run_state = max(run_state, its_run_state, key=lambda known: known.schedule.version)
         own_age = age(placement, run_state.schedule.serial, entry.cluster)
         if age(newest, its_run_state.schedule.serial, entry.cluster) <= own_age:
             self._asked, self._restoration = {}, None

@@ -45,7 +45,7 @@ class Peers:
     def early(self) -> Iterator[tuple[Link, Message, Payload]]:
         """Returns and forgets the messages that arrived before this worker had their epoch's placement."""
         early, self._early = self._early, {}
-        return ((link, *each) for link, (_, held) in early.items() for each in held)
+        return ((link, *message) for link, (_, held) in early.items() for message in held)
 
     def link(self, worker: int, payload: Payload = b"") -> Link:
         """Returns the link for a message with this payload, which is not a tile."""

@@ -14,7 +14,8 @@ class SchedulerLink:
         Behind a deep queue, TCP sends nothing new on a link whose last message is still unacknowledged.
         """
         self._reach = Reach()
-        """What the scheduler was last told."""
+        self._reach_went_on: Link | None = None
+        """What the scheduler was last told, and the link that this took."""
         self.stale_ticks = 0
         """The ticks since the worker last ran an epoch with a scheduler that had answered it."""
         self._machine = machine
@@ -71,16 +72,22 @@ class SchedulerLink:
         """Replaces `reach_link`, or without an address just drops it."""
         if self.reach_link is not None:
             self._machine.hangup(self.reach_link)
+            self.reach_link_closed()
         self.reach_link = self._machine.dial(address) if address else None
 
+    def reach_link_closed(self) -> None:
+        if self._reach_went_on == self.reach_link:  # It may not have arrived.
+            self.tell(self._reach)
+        self.reach_link = None
+
     def report(self, report: Report) -> None:
-        self._reach = report.reach
+        self._reach, self._reach_went_on = report.reach, self.link
         self.tell(report)
 
     def tell_reach(self, reach: Reach) -> None:
         """Tells the scheduler if this is news. Who is heard matters only while somebody is not."""
         if _gist(reach) != _gist(self._reach) and (link := self.reach_link or self.link) and self._answered:
-            self._reach = reach
+            self._reach, self._reach_went_on = reach, link
             self._machine.send(link, reach)
 
     def tell_once(self, message: Message) -> None:

@@ -55,7 +55,7 @@ def demotions(contenders: Sequence[Contender]) -> list[int]:
         gaps_above[lower] = gaps_above[upper] + (1 if upper[0] == lower[0] else LEVEL_GAPS)
     gap = min(COSTLY_DEMOTION, MOST_DEMOTION / max([1, *gaps_above.values()]))
     places = (
-        classes.get(contender) or next((each for each in order if each[0] > -contender.priority), None)
+        classes.get(contender) or next((entry for entry in order if entry[0] > -contender.priority), None)
         for contender in contenders
     )
     return [round(gap * gaps_above[place]) if place else MOST_DEMOTION for place in places]

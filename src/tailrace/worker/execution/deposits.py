@@ -21,14 +21,21 @@ class Deposits:
         self._allocated: list[tuple[Executor, int, memoryview]] = []
         """Each buffer that an executor may be writing to, with its offset."""
 
-    def allocate(self, executor: Executor, request: tasks.Allocate) -> tasks.Allocated:
+    async def allocate(self, executor: Executor, request: tasks.Allocate) -> tasks.Allocated:
         offsets = []
         for size_bytes in request.sizes_bytes:
-            buffer = self._take(size_bytes)
+            buffer = await self._take_resident(size_bytes)
             offsets.append(offset := self._arena.offset(buffer))
             if offset != INLINE:
                 self._allocated.append((executor, offset, buffer))
         return tasks.Allocated(offsets)
+
+    async def _take_resident(self, size_bytes: int) -> memoryview:
+        """The executor's own write would give a fresh buffer small pages."""
+        is_fresh, buffer = not self._arena.has_idle(size_bytes), self._take(size_bytes)
+        if is_fresh:
+            await self._arena.fault_in(buffer)
+        return buffer
 
     def collect(self, executor: Executor, offset: int, size_bytes: int) -> memoryview:
         """Returns a buffer that the executor says it has filled, or else one that it was given.

@@ -28,12 +28,12 @@ def of(pid: int) -> Iterator[psutil.Process]:
 def private_bytes(pid: int) -> int:
     """The memory that the descendants share with no other process and no file. It can take long to count."""
     size_bytes = 0
-    pids = {each.pid for each in of(pid)}
+    pids = {process.pid for process in of(pid)}
     if pids or _has_reaped_children(pid):  # Otherwise it has never had a child, and so there is no orphan.
         pids.update(_group_of(pid))
-    for each in pids - {pid}:
+    for child in pids - {pid}:
         with suppress(OSError):
-            maps = Path(f"/proc/{each}/smaps_rollup").read_text()
+            maps = Path(f"/proc/{child}/smaps_rollup").read_text()
             sizes_kb = re.findall(r"^(?:Private_Dirty|Anonymous): +(\d+)", maps, re.MULTILINE)
             size_bytes += 1024 * min(map(int, sizes_kb), default=0)
     return size_bytes

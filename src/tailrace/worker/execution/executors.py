@@ -35,7 +35,7 @@ KEEP_FREED_MEMORY = {
 Without them it returns each task's temporaries to the system, and faulting them in again takes most of the
 task's time.
 """
-SIGNALS = {each.value: each.name for each in signal.Signals}
+SIGNALS = {known.value: known.name for known in signal.Signals}
 MODULE = "tailrace.executor.process"
 """The executor's module. It is given by name, because importing it would load Dask into the store."""
 HELPER_MODULE = "tailrace.campaign.process"
@@ -47,10 +47,10 @@ _counter = ThreadPoolExecutor(1, "tailrace-counter")
 """It counts the memory of the executors' children, which would take the store's own thread too long."""
 
 
-def prepare() -> None:
-    """Returns once executors can be forked without delay."""
+def prepare(*modules: str) -> None:
+    """Returns once executors can be forked without delay, and with these further modules imported."""
     os.environ.update(KEEP_FREED_MEMORY)
-    starting.preload([MODULE, HELPER_MODULE, *PRELOADED, __name__])
+    starting.preload([MODULE, HELPER_MODULE, *PRELOADED, __name__, *modules])
     first = starting.context.Process(target=int)
     try:
         starting.start(first)

@@ -82,9 +82,11 @@ class HelperManager:
         self._own_recipes: list[tuple[Campaign, int]] = []
         self._recipes_of: Placement | None = None
         """`_recipes_to_compile`, and the placement for which that was worked out."""
+        self._seeded: set[int] = set()
+        """The pipelines that are known to lack no starting state here, under the present placement."""
 
     def install(self, view: View, documents: Mapping[str, Payload]) -> None:
-        self._view, self._documents = view, documents
+        self._view, self._documents, self._seeded = view, documents, set()
 
     def owns(self, link: Link) -> bool:
         return link < 0 and self._find(link) is not None
@@ -152,7 +154,7 @@ class HelperManager:
     def write(self, link: Link, write: cm.Write) -> None:
         view = self._view
         if write.attempt not in self._saves:
-            wanted = {each.id for each in write.snapshots}
+            wanted = {state.id for state in write.snapshots}
             states = {
                 key: item.parts
                 for key, item in self._replicas.items.items()
@@ -216,7 +218,7 @@ class HelperManager:
 
     def _find(self, link: Link) -> _HelperProcess | None:
         helpers = chain(self._helpers.values(), self._saves.values())
-        return next((each for each in helpers if each.link == link and not each.outcome), None)
+        return next((helper for helper in helpers if helper.link == link and not helper.outcome), None)
 
     def _launch(self, order: cm.Order) -> Link:
         link = self._machine.dial(cm.HELPER)
@@ -251,7 +253,10 @@ class HelperManager:
         """The job that was made of what the helper process compiled, if that has yet to start."""
         view, order = self._view, helper.order
         attempts = (
-            a for each in view.placement.campaigns if each.id == order.campaign for a in each.attempts
+            a
+            for campaign in view.placement.campaigns
+            if campaign.id == order.campaign
+            for a in campaign.attempts
         )
         ids = {a.job for a in attempts if a.run == order.run and a.compiler == view.workers[view.me].id}
         jobs = (job for job in view.placement.running() if job.id in ids)
@@ -347,7 +352,10 @@ class HelperManager:
                     )
 
     def _lacks_a_seed(self, analysis: Analysis) -> bool:
-        return next(self._unseeded(analysis), None) is not None
+        pipeline = analysis.pipeline.id
+        if pipeline not in self._seeded and next(self._unseeded(analysis), None) is None:
+            self._seeded.add(pipeline)
+        return pipeline not in self._seeded
 
     def _unseeded(self, analysis: Analysis) -> Iterator[int]:
         """The partitions here that lack their starting state. The last comes first, as it is seeded last."""
@@ -394,8 +402,10 @@ def _compiler(campaign: Campaign, workers: list[str]) -> str:
     """
     if not campaign.attempts:
         return workers[campaign.id % len(workers)]
-    able = {each.compiler for each in campaign.attempts if not each.error or each.refused_at_bytes}
-    tried = {each.compiler for each in campaign.attempts}
+    able = {
+        attempt.compiler for attempt in campaign.attempts if not attempt.error or attempt.refused_at_bytes
+    }
+    tried = {attempt.compiler for attempt in campaign.attempts}
     return min(workers, key=lambda worker: (worker not in able, worker in tried))
 
 

@@ -17,7 +17,7 @@ class Usage(NamedTuple):
 def victims(usages: Mapping[Process, Usage], room_bytes: int) -> list[Process]:
     """The processes to kill, so that the rest fit. Each priority has the room that the higher ones leave."""
     killed = []
-    for process in sorted(usages, key=lambda each: (-usages[each].priority, usages[each].size_bytes)):
+    for process in sorted(usages, key=lambda user: (-usages[user].priority, usages[user].size_bytes)):
         if usages[process].size_bytes <= room_bytes:
             room_bytes -= usages[process].size_bytes
         else:
@@ -27,8 +27,8 @@ def victims(usages: Mapping[Process, Usage], room_bytes: int) -> list[Process]:
 
 def priority_of(order: cm.Order, placement: Placement) -> int:
     """A helper process has the priority of the recipe that it works for."""
-    priorities = {each.id: each.priority for each in placement.jobs}
-    priorities |= {each.id: each.priority for each in placement.campaigns}
+    priorities = {job.id: job.priority for job in placement.jobs}
+    priorities |= {campaign.id: campaign.priority for campaign in placement.campaigns}
     match order:
         case cm.Compile():
             owners = [order.campaign]
@@ -36,4 +36,4 @@ def priority_of(order: cm.Order, placement: Placement) -> int:
             owners = [order.job]
         case cm.Dump():
             owners = [snapshot.job for snapshot in order.snapshots]
-    return max((priorities[each] for each in owners if each in priorities), default=0)
+    return max((priorities[owner] for owner in owners if owner in priorities), default=0)

@@ -1,7 +1,7 @@
-"""Lends a worker's free memory to its executors, for the temporary values of one batch of tasks at a time.
+"""Lends a worker's free memory to its executors, for the temporary values of a few tasks at a time.
 
 No plan knows what an analyst's function allocates, so each executor measures its own peak. One that needs
-more than an equal part of the executors' share asks before each batch. Executors whose peaks would not fit
+more than an equal part of the executors' share asks before it runs them. Executors whose peaks would not fit
 together therefore take turns, in place of being killed.
 
 A step also takes memory between its batches, while its values travel or wait for others. So it has a claim
@@ -20,8 +20,11 @@ FIRST_STEP_PARTS = 16
 """A first step is taken to need this many equal parts, so hundreds of them still run in a few turns."""
 GROWING_S = 0.5
 """A task has this long to take its memory before it is measured. Its waits for a core do not count."""
-CLAIMED_PEAKS = 2
-"""The store holds a copy of each value that enters or leaves an executor."""
+CLAIMED_PEAKS = 4
+"""The store holds a copy of each value that enters or leaves an executor, which makes two.
+
+The rest is a measured margin. See journal/bugs/3585-a-worker-passes-its-least-limit.md.
+"""
 
 
 class Turn(NamedTuple):

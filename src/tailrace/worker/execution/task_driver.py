@@ -125,7 +125,7 @@ class TaskDriver:
             return
         if self._first is None:
             self._first = cursor.first
-            for turn in max(cursor.watermark, pipeline.resume, key=lambda each: each.step).turns:
+            for turn in max(cursor.watermark, pipeline.resume, key=lambda watermark: watermark.step).turns:
                 self._machine.send(self.link, Timestamp(turn.step, turn.time))
             for timestamp in self._timestamps.values():
                 self.on_timestamp(timestamp)
@@ -187,7 +187,7 @@ class TaskDriver:
 
     def start_from(self, watermark: Watermark) -> None:
         """Takes the coordinator's word on which state the next step starts from."""
-        self._starts_from = max(self._starts_from, watermark, key=lambda each: each.step)
+        self._starts_from = max(self._starts_from, watermark, key=lambda mark: mark.step)
         self._carry()
         self._report_lost_state()
 
@@ -316,11 +316,11 @@ class TaskDriver:
     def _inputs(self, step: int) -> Iterator[m.Key]:
         layouts, steps = self._view.run_of(self._pipeline).layouts, (step, *self._windows[step])
         if self._view.me == self._view.primary(0, self._pipeline):
-            yield from (m.Key(m.Kind.TIMESTAMP, each, 0) for each in steps)
+            yield from (m.Key(m.Kind.TIMESTAMP, step, 0) for step in steps)
         for rank, reads in self._reads.items():
             static = {layouts[read.array].static for read in reads}
             if False in static:
-                yield from (m.Key(m.Kind.PIECE, each, rank) for each in steps)
+                yield from (m.Key(m.Kind.PIECE, step, rank) for step in steps)
             if True in static:
                 yield m.Key(m.Kind.PIECE, self.analysis.static_step, rank)
 
@@ -400,8 +400,8 @@ class TaskDriver:
             []
             if state_version is None
             else [
-                m.Key(m.Kind.STATE, state_version, each, self.state_pipeline)
-                for each in self._state_partitions
+                m.Key(m.Kind.STATE, state_version, partition, self.state_pipeline)
+                for partition in self._state_partitions
             ]
         )
 
@@ -503,7 +503,7 @@ class PeekDriver(TaskDriver):
 
     def _lags_as_lender(self, step: int, leased: list[int]) -> bool:
         """Whether it lags to the lender's steps. Before those that the lender leases, it may miss none."""
-        lenders = [each for each in leased if each < step]
+        lenders = [earlier for earlier in leased if earlier < step]
         for earlier in self._windows[step]:
             if earlier != (lenders.pop() if lenders else step - self._pipeline.steps.stride):
                 return False

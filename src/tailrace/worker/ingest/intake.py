@@ -86,7 +86,7 @@ class Intake:
         )
         if size_bytes >= LARGE_BYTES:
             self._throttle()
-            self._limit_windows([link])
+            self._limit_windows({link} - self._held)  # Holding a link has limited its window already.
 
     def hold_until(self, link: Link, ready: Future[None]) -> None:
         """Reads nothing from the link, whatever it is bringing, until its buffer is ready."""

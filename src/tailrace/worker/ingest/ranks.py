@@ -36,6 +36,14 @@ NOTICE_STEPS = 2
 
 An earlier admission is not worth waking it for, and so goes with the next schedule that has other news.
 """
+_KIND_BY_TYPE = {
+    m.TileCopy: m.Kind.PIECE,
+    m.TimestampCopy: m.Kind.TIMESTAMP,
+    m.EndMarkerCopy: m.Kind.END_MARKER,
+    m.Copy: m.Kind.EMPTY,
+}
+_KINDS_OF_FIRST_RANK = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.TIMESTAMP)
+_KINDS_OF_OTHER_RANKS = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.EMPTY)
 
 
 class Ranks:
@@ -116,6 +124,9 @@ class Ranks:
         attach = self._bulk.get(link) or self._control_links.attached[link]
         session = self._sessions.get(attach.rank) if attach.run == self._view.placement.run else None
         match message:
+            case m.Copy() if session and not session.gone and _is_well_formed(attach.rank, message):
+                self._take(session, message, payload)
+                self._send_schedule_if_due(attach.rank, session)
             case m.Detach(epoch) if not attach.bulk:
                 self._control_links.note_moved(link, epoch)
                 self._control_links.detach(link)
@@ -140,9 +151,6 @@ class Ranks:
                 before, session.status = session.status, message
                 self.has_changed = True
                 self.has_news = self.has_news or is_news(self._sessions, before, message)
-                self._send_schedule_if_due(attach.rank, session)
-            case m.Copy() if _is_well_formed(attach.rank, message):
-                self._take(session, message, payload)
                 self._send_schedule_if_due(attach.rank, session)
             case m.Have() if not self._view.is_sealed:
                 if message.excess:
@@ -293,7 +301,7 @@ class Ranks:
         """
         machines = self._view.run.machines if self._view.run else []
         reachable = {machines[rank] for rank in self._heard & self._sessions.keys()}
-        awake = (rank for rank, each in self._sessions.items() if each.silent_ticks < TIMEOUTS.failover)
+        awake = (rank for rank, session in self._sessions.items() if session.silent_ticks < TIMEOUTS.failover)
         envoy = min(awake, default=0)
         for rank, session in self._sessions.items():
             is_queued = session.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable
@@ -314,8 +322,8 @@ class Ranks:
         """
         view, reports = self._view, self._link_reports.values()
         if view.run_state.ranks_given_up is GivenUp.NONE:
-            return session.disconnected and not any(rank in each.open for each in reports)
-        is_reached = any(rank in each.open and rank not in each.unanswered for each in reports)
+            return session.disconnected and not any(rank in report.open for report in reports)
+        is_reached = any(rank in report.open and rank not in report.unanswered for report in reports)
         return not (is_reached or self._control_links.reaches(rank))
 
     def _find_disconnected(self, ranks: Iterable[int]) -> None:
@@ -326,7 +334,7 @@ class Ranks:
             )
             session.disconnected = closed and self._control_links.of(rank) is None
             session.was_cut_off = self._control_links.was_closed_in_silence(rank) or any(
-                rank in each.closed and rank in each.unanswered for each in self._link_reports.values()
+                rank in report.closed and rank in report.unanswered for report in self._link_reports.values()
             )
 
     def _detach_session(self, link: Link, rank: int) -> bool:
@@ -370,7 +378,7 @@ class Ranks:
         brought: set[str] = set()
         for pipeline, spec, static_step, _, priority in view.fed:
             if reads := spec.reads.get(rank):
-                lists = {each: spec.index_lists[each] for each in sorted(documents.lists_of(reads) - brought)}
+                lists = {key: spec.index_lists[key] for key in sorted(documents.lists_of(reads) - brought)}
                 brought.update(lists)
                 clauses.append(
                     Clause(pipeline.id, static_step, pipeline.steps, reads, priority, pipeline.depth, lists)
@@ -425,19 +433,13 @@ class Ranks:
 
 def _is_well_formed(rank: int, copy: m.Copy) -> bool:
     """Whether the copy is one that this rank could have made."""
-    match copy:
-        case m.TileCopy(m.Key(m.Kind.PIECE) as key):
-            return _may_send(rank, key) and len(copy.counts) == len(key.readers)
-        case m.TimestampCopy(m.Key(m.Kind.TIMESTAMP) as key) | m.EndMarkerCopy(
-            m.Key(m.Kind.END_MARKER) as key
-        ):
-            return _may_send(rank, key)
-        case m.Copy(m.Key(m.Kind.EMPTY) as key):
-            return type(copy) is m.Copy and _may_send(rank, key)
-    return False
+    key = copy.key
+    if type(copy) is m.TileCopy and len(copy.counts) != len(key.readers):
+        return False
+    return _KIND_BY_TYPE.get(type(copy)) is key.kind and _may_send(rank, key)
 
 
 def _may_send(rank: int, key: m.Key) -> bool:
     """Whether the key is one that this rank could have made."""
-    kinds = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.TIMESTAMP if rank == 0 else m.Kind.EMPTY)
+    kinds = _KINDS_OF_OTHER_RANKS if rank else _KINDS_OF_FIRST_RANK
     return key.partition == rank and key.kind in kinds and not key.pipeline and key.step <= m.MAX_STEP

@@ -228,8 +228,8 @@ class Coordinator:
         if not turns:
             return ()
         lagged = cursor.leased[max(0, place + 1 - depth) : place + 1]
-        times = {timestamps[each].time for each in lagged if each in timestamps}
-        return tuple(each for each in turns if each.next_time in times)
+        times = {timestamps[step].time for step in lagged if step in timestamps}
+        return tuple(turn for turn in turns if turn.next_time in times)
 
     def _awaits_recorder(self, capture_index: CaptureIndex | None) -> bool:
         """Whether the step's result has to wait, given the capture index after it. Notes since when."""
@@ -301,10 +301,10 @@ class Coordinator:
         named = self._timestamps[step].checkpoints if step in self._timestamps else ()
         marked = [
             Checkpoint(
-                each + 1, state_version, watermark.since, watermark.remark, watermark.times, watermark.reads
+                step + 1, state_version, watermark.since, watermark.remark, watermark.times, watermark.reads
             )
-            for each in named
-            if first <= each < watermark.step
+            for step in named
+            if first <= step < watermark.step
         ]
         return replace(watermark, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else watermark
 

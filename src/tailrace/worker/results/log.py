@@ -88,7 +88,9 @@ class ResultLog:
         """The records from the one that covers `step`, up to the first that is missing or has one copy."""
         while (item := self._covering(step)) and self._replicas.is_replicated(item.copy.key):
             if item.copy.key.page:
-                yield from (each for each in _decode_page(item.payload) if step < each[0].watermark.step)
+                yield from (
+                    record for record in _decode_page(item.payload) if step < record[0].watermark.step
+                )
             else:
                 yield _record(item), item.payload
             step = _record(item).watermark.step

@@ -78,7 +78,7 @@ class Readers:
         """
         self._end_transfers()
         large_left = LARGE_ANSWERS
-        for link, (poll, asked_at) in sorted(self._polls.items(), key=lambda each: -each[1][0].offset):
+        for link, (poll, asked_at) in sorted(self._polls.items(), key=lambda item: -item[1][0].offset):
             if pipelines is not None and poll.pipeline not in pipelines and link not in self._queued:
                 continue
             is_due = self._machine.ticks - asked_at >= TIMEOUTS.beat

@@ -70,7 +70,7 @@ class ResultStore:
     def _find_followed(self) -> None:
         view = self._view
         self.followed, self._senders = view.placement.recorded_pipelines(self._ended_recorders), {}
-        for pipeline in (view.pipelines[each] for each in self.followed if each in view.analyses):
+        for pipeline in (view.pipelines[pipeline] for pipeline in self.followed if pipeline in view.analyses):
             for worker in pipeline.coordinators:
                 sender = (pipeline.coordinators[0], self.followed[pipeline.id])
                 self._senders.setdefault(worker, set()).add(sender)
@@ -288,7 +288,7 @@ class ResultStore:
             return min(self._first_unread(pipeline), self._committed(pipeline) - 1)
         stopped = [job for job in self._view.placement.jobs if job.state != "running"]
         last = [job for job in stopped if not job.is_peek][-1:]
-        if any(each.id == pipeline.id for job in stopped if job not in last for each in job.pipelines):
+        if any(other.id == pipeline.id for job in stopped if job not in last for other in job.pipelines):
             return FOREVER
         # Commits go on while the scheduler is away, but it has yet to hear of any steering value among them.
         announced, analyses = self._view.committed.get(pipeline.id), self._view.analyses

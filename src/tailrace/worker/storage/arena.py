@@ -13,7 +13,9 @@ import numpy as np
 
 from tailrace.errors import ClusterError
 from tailrace.net.frames import INLINE
+from tailrace.net.system import shared_pages
 from tailrace.net.system.memfd import memfd
+from tailrace.net.system.pages import HUGE_PAGE_BYTES
 from tailrace.net.system.pool import Buffer, Pool
 
 IDLE_TICKS = 300
@@ -31,9 +33,9 @@ step is kept in reserve, however large the pieces are.
 """
 
 
-async def fault_in(buffer: memoryview) -> None:
-    """Reading a page of shared memory makes it resident, and keeps what has been received into it."""
-    await asyncio.to_thread(np.frombuffer(buffer, np.uint8)[:: mmap.PAGESIZE].max)
+def _aligned(offset: int, size_bytes: int) -> int:
+    """A large buffer begins at a huge page. Its end has small pages, so no memory is wasted."""
+    return offset + -offset % HUGE_PAGE_BYTES if size_bytes >= HUGE_PAGE_BYTES else offset
 
 
 class Arena:
@@ -45,15 +47,14 @@ class Arena:
         self.fd = memfd("tailrace-pieces")
         try:
             os.ftruncate(self.fd, span_bytes)
-            self._map = mmap.mmap(self.fd, span_bytes)
+            self._all = shared_pages.map_file(self.fd, mmap.PROT_READ | mmap.PROT_WRITE)
         except (OSError, ValueError):
             raise ClusterError(
                 f"a worker cannot reserve {span_bytes >> 20} MiB of address space for shared memory. "
                 "Raise `ulimit -v` and `ulimit -f`"
             ) from None
-        self._all = np.frombuffer(self._map, np.uint8)
         self._origin: int = self._all.ctypes.data
-        self._unused = [(0, span_bytes)]
+        self._unused = [(0, len(self._all))]
         """The stretches of the span that no buffer has, as sorted starts and ends."""
         self._pools: dict[int, Pool] = {}
         """By buffer size. The pool that was last taken from comes last."""
@@ -66,6 +67,7 @@ class Arena:
         self._needless: Counter[Pool] = Counter()
         """How many idle buffers are still to be given back."""
         self._ticks = 0
+        self._populator = shared_pages.Populator()
 
     def close(self) -> None:
         """The memory goes back to the system with the last buffer that refers to it."""
@@ -98,6 +100,10 @@ class Arena:
         taken = self._taken.get(offset)
         return None if taken is None or len(taken) < size_bytes else taken.data[:size_bytes]
 
+    async def fault_in(self, buffer: memoryview) -> None:
+        """Makes a fresh buffer resident, and keeps what has been received into it."""
+        await asyncio.to_thread(self._populator.populate, np.frombuffer(buffer, np.uint8))
+
     async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
         """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""
         steps += max(1, min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes))))
@@ -110,7 +116,7 @@ class Arena:
                 if not self._has_room(count * pool.size_bytes, budget_bytes):
                     break
                 batch = self._make(count * pool.size_bytes)
-                await asyncio.to_thread(batch.fill, 0)
+                await self.fault_in(batch.data)
                 pool.idle.extendleft(np.split(batch, count))
 
     def offset(self, piece: memoryview) -> int:
@@ -157,7 +163,7 @@ class Arena:
     def _release(self, pool: Pool) -> None:
         size_bytes = pool.size_bytes
         if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
-            self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
+            shared_pages.release(self._all[offset : offset + size_bytes])
             self._free(offset, size_bytes)
         self._fewest_idle[size_bytes] = min(self._fewest_idle.get(size_bytes, 0), len(pool.idle))
 
@@ -173,13 +179,19 @@ class Arena:
         return self.resident_bytes + size_bytes <= budget_bytes and self._find(size_bytes) is not None
 
     def _find(self, size_bytes: int) -> int | None:
-        return next((n for n, (start, end) in enumerate(self._unused) if end - start >= size_bytes), None)
+        """The number of the first unused stretch that can hold the buffer."""
+        for place, (start, end) in enumerate(self._unused):
+            if end - start >= size_bytes and end - _aligned(start, size_bytes) >= size_bytes:
+                return place
+        return None
 
     def _make(self, size_bytes: int) -> Buffer:
         if (place := self._find(size_bytes)) is None:
             return np.empty(size_bytes, np.uint8)
-        start, end = self._unused[place]
-        self._unused[place : place + 1] = [(start + size_bytes, end)] if start + size_bytes < end else []
+        first, end = self._unused[place]
+        start = _aligned(first, size_bytes)
+        left_over = (first, start), (start + size_bytes, end)
+        self._unused[place : place + 1] = [(low, high) for low, high in left_over if low < high]
         return self._all[start : start + size_bytes]
 
     def _free(self, start: int, size_bytes: int) -> None:

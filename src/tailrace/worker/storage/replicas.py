@@ -5,7 +5,7 @@ holders (`Have`); a holder asks one source for what it lacks (`Want`), and confi
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
 
 A tile whose second copy is still its rank's belongs on the primary alone. When that rank moves, the old
-primary offers the tile to the new one as a spare, in case the rank can no longer send it.
+primary offers the tile to the new one as a leftover, in case the rank can no longer send it.
 """
 
 from collections import Counter
@@ -126,15 +126,15 @@ class Replicas:
         ]:
             self.drop(key)
         for key, item in self.items.items():
-            is_spare = key.kind is Kind.PIECE or view.lacks_verdict(key)
-            if not is_spare and view.holders(key)[0] != view.me:
+            is_leftover = key.kind is Kind.PIECE or view.lacks_verdict(key)
+            if not is_leftover and view.holders(key)[0] != view.me:
                 item.shared = True
         unconfirmed = [item for item in self.results.values() if item.waiting]
         self._backlog = [key for key, item in self.results.items() if not item.waiting]
         self._announce([*self.items.values(), *unconfirmed])
 
     def watch(self) -> None:
-        """Asks for the spares that their ranks have not offered in time.
+        """Asks for the leftovers that their ranks have not offered in time.
 
         A rank gets the first chance, because it may have moved to get away from its old primary's full link.
         """
@@ -213,7 +213,7 @@ class Replicas:
                 continue
             expected = self._expected.setdefault(key, _Expected(self._machine.ticks))
             expected.shared = expected.shared or shared
-            if expected.is_asked or offer.is_spare:
+            if expected.is_asked or offer.is_leftover:
                 expected.sources.append(link)
             else:
                 expected.sources.insert(0, link)
@@ -306,7 +306,7 @@ class Replicas:
                 self._moving.add(key)
                 keys.setdefault((self._link_for(item, worker), item.shared), []).append(key)
         for (link, shared), its_keys in keys.items():
-            self._machine.send(link, Have(sorted(its_keys), is_spare=not shared))
+            self._machine.send(link, Have(sorted(its_keys), is_leftover=not shared))
 
     def _table(self, key: Key) -> dict[Key, Item]:
         return self.results if key.kind is Kind.RESULT else self.items

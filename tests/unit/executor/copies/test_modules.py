@@ -82,6 +82,28 @@ def test_an_import_inside_a_package_gives_the_copy(module, body):
     assert sys.modules["pack.config"] is config
 
 
+@pytest.mark.parametrize("asked", ["util.find_spec('own') and 7", "import_module('own').GAIN"])
+def test_a_module_that_is_only_asked_for_by_a_call_travels_too(module, tmp_path, asked):
+    module("GAIN = 7")
+    del sys.modules["own"]
+    pickled = sent(script(f"import importlib.util\ndef f(): return importlib.{asked}")["f"])
+    sys.modules.pop("own", None)
+    sys.path.remove(str(tmp_path / "helpers"))
+    assert on_a_worker(pickled)() == 7
+
+
+def test_a_module_whose_name_is_worked_out_is_found_beside_the_function(module, tmp_path):
+    module("GAIN = 7")
+    text, folder = (
+        "import importlib\ndef f(): return importlib.import_module(NAME).GAIN",
+        tmp_path / "helpers",
+    )
+    pickled = sent(script(text, NAME="own", __file__=str(folder / "recipe.py"))["f"])
+    del sys.modules["own"]
+    sys.path.remove(str(folder))
+    assert pickle.loads(pickled)() == 7
+
+
 def test_a_package_finds_its_data_files(module, tmp_path):
     (folder := tmp_path / "helpers/pack").mkdir(parents=True)
     (folder / "__init__.py").touch()

@@ -9,12 +9,13 @@ import numpy as np
 from tailrace.executor.kernels.samples.rows import padded_column
 from tailrace.executor.kernels.samples.statistics import Statistic, start_on_chunks
 from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import Derived
 from tailrace.graph.ir.lowering import gather, whole
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph
+from tailrace.protocol.arrays.row_tables import FOUND
 
 
 class Answer(NamedTuple):
@@ -24,6 +25,8 @@ class Answer(NamedTuple):
     dtype: np.dtype[Any]
     partial_bytes: int = 0
     """The size of a partial result, if that differs from the answer's."""
+    columns: tuple[tuple[str, "Answer"], ...] = ()
+    """For a `RowTable`: the name and the form of each column, once it is padded."""
 
 
 class Combined(Derived):
@@ -49,6 +52,7 @@ class Combined(Derived):
         self._merge, self._conclude = statistic.merge, partial(statistic.conclude, len(parameters))
         self.edges, self.dtype = tuple((0, length) for length in answer.shape), answer.dtype
         self.opaque, self._partial_bytes = answer.dtype.hasobject, answer.partial_bytes
+        self.columns = answer.columns
 
     @property
     def form(self) -> tuple[Any, ...]:
@@ -81,3 +85,12 @@ class Item(Derived):
 
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         return graph.add(CALL, self._details, [whole(graph, self.arguments[0], lag)], self.nbytes(regions))
+
+
+def as_arrays(step: Any) -> Any:
+    """A table of rows as a dict of arrays of one fixed length. The value of any other step stays as it is."""
+    if isinstance(step, Selection) and isinstance(step.field, Combined) and step.field.columns:
+        if len(dict(step.field.columns)) < len(step.field.columns):
+            raise ValueError(f"this adds a column {FOUND!r}, so leave the simulation's out, as in e[['x']]")
+        return {name: Item(step, name, answer).view() for name, answer in step.field.columns}
+    return step

@@ -136,7 +136,7 @@ class Have(Message):
     """The sender holds these items. The receiver answers with `Want` or `Got`."""
 
     keys: list[Key]
-    is_spare: bool = False
+    is_leftover: bool = False
     """From a rank's former primary: these need no second copy on the workers, as the rank should have one."""
     excess: list[tuple[Key, int]] = []
     """From a rank: further tiles, with their `excess_bytes`. They are answered only once there is room."""

@@ -80,6 +80,8 @@ class Hold(Message):
     job: int
     keep: bool
     reader: int = 0
+    finished: int = 0
+    """The latest job of the stream that the reader has read to its end. `job` is the stream's first."""
 
 
 class Steer(Message):
@@ -97,7 +99,7 @@ class GiveUp(Message):
 
 
 class Stop(Message):
-    """From an operator, and then from the scheduler to each worker: the cluster ends."""
+    """From an operator, and then from the scheduler to each worker and client: the cluster ends."""
 
 
 class Answer(Message):

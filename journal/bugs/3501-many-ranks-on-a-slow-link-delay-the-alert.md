@@ -1,0 +1,22 @@
+# 3501: Many ranks on a slow link delay the alert
+
+State: open. Harm: promise. Found by the runs on separate machines.
+
+## How it showed
+
+4,096 ranks, 256 on each machine, offered a job 2.8 times what it got through links of 46 to 386 MB/s. With no fault, an alert of a higher priority took a median of 4.3 s and at worst 12.5 s.
+It skipped the last 2 of 40 steps, after an epoch had ended because some ranks did not reach their primary. Every answer was right.
+The same bytes from 16 ranks a machine left the alert at 0.07 s, and at worst 0.51 s.
+
+## Cause
+
+Probably the floor of each rank's TCP window, in `limit_window`. Hundreds of floors together overfill a slow link's queue, in which summaries and heartbeats then wait or are dropped.
+[rack-loss.md](../rack-loss.md#it-goes-with-the-number-of-links) has the evidence. The floors account for tenths of a second. The whole seconds were not traced.
+
+## Fix
+
+None yet. A worker could let only a few of its ranks send at a time.
+
+## Test
+
+None. That entry has a command that shows the smaller delay on one machine.

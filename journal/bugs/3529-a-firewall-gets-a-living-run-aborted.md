@@ -1,0 +1,16 @@
+# 3529: A firewall that answers with resets gets a living run aborted
+
+State: open. Harm: stops. Found by the simulator's seed 8310019 of `racks`.
+
+## How it showed
+
+A firewall walled a machine off for 70 s. The run was aborted because three ranks had "vanished", although they were alive. They formed a new run, but the job was a dict and had ended, so no further result came.
+The seed reports no other violation. It fails on `d6961401` and `32d31660`, and passes on `c33c5a9d`, whose random draws may differ.
+
+## Cause
+
+It was not traced. The [guarantees](../../docs/guarantees.md#limits) say that such a firewall can make a living process pass for dead. We did not establish whether this story lies within that limit.
+
+## Test
+
+`python -m tests.simulated racks 8310019`, on those commits.

@@ -1,0 +1,97 @@
+"""The states that the workers keep for the sake of a save, though their pipelines have moved on.
+
+A save finds only each analysis' last checkpoints. If saves are slow, and one analysis is further behind than
+that, they might never find all states of the same checkpoint. So a recorder's save sets a goal: the latest
+checkpoint that it has found. Each slower analysis keeps its state of that one until the next save.
+
+A new scheduler knows none of this, which costs a save another try, or a goal.
+"""
+
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import Campaign
+from tailrace.protocol.state.snapshots import Snapshot
+from tailrace.scheduler.jobs.histories import Histories
+from tailrace.scheduler.jobs.registry import JobRegistry
+
+PIN_TICKS = 50
+"""A save has this long to reach the workers, before the states that it has named may be dropped."""
+
+
+@dataclass
+class _Goal:
+    run: str
+    step: int
+    behind: set[int]
+    """The pipelines that have yet to reach the checkpoint."""
+    states: list[Snapshot] = field(default_factory=list)
+    """The states of those that have reached it since the last save."""
+
+
+class Pins:
+    def __init__(self, registry: JobRegistry, histories: Histories) -> None:
+        self._registry, self._histories = registry, histories
+        self._held_until: dict[tuple[int, int], int] = {}
+        """By pipeline and version: the tick at which a state is let go."""
+        self._goals: dict[int, _Goal] = {}
+        """By recipe."""
+
+    def pin_present(self, campaign: Campaign, ticks: int) -> None:
+        """Keeps the present states of the campaign's pipelines for a short time."""
+        for _, pipeline in self._histories.live_pipelines(campaign):
+            for version in self._histories.watermark(pipeline).state_versions:
+                self._held_until[pipeline.id, version] = ticks + PIN_TICKS
+        self._tell_workers()
+
+    def begin_save(self, campaign: Campaign, ticks: int) -> list[Snapshot]:
+        """Pins what a save is to write. Returns the states that were kept for it, beside the present ones."""
+        goal = self._goals.pop(campaign.id, None)
+        kept = goal.states if goal else []
+        self._held_until |= {state.id: ticks + PIN_TICKS for state in kept}
+        if goal and goal.behind:
+            self._goals[campaign.id] = _Goal(goal.run, goal.step, goal.behind)
+        elif campaign.recorded and self._registry.run:
+            self._goals[campaign.id] = self._next_goal(campaign, self._registry.run.id)
+        self.pin_present(campaign, ticks)
+        live = {pipeline.id for _, pipeline in self._histories.live_pipelines(campaign)}
+        return [state for state in kept if state.pipeline in live]  # A job's end frees all that it held.
+
+    def advance(self, ticks: int) -> None:
+        """Lets go of old pins, and keeps the goals' new states. Call it before a run state goes out."""
+        self._held_until = {state: until for state, until in self._held_until.items() if ticks < until}
+        for recipe, goal in list(self._goals.items()):
+            campaign = self._registry.table.campaigns.get(recipe)
+            if not (campaign and campaign.is_active and campaign.recorded):
+                del self._goals[recipe]
+            elif goal.behind:
+                self._follow(campaign, goal)
+        self._tell_workers()
+
+    def _next_goal(self, campaign: Campaign, run: str) -> _Goal:
+        watermarks = {
+            pipeline.id: self._histories.watermark(pipeline)
+            for job, pipeline in self._histories.live_pipelines(campaign)
+            if job.run == run
+        }
+        marks = [mark.step for watermark in watermarks.values() for mark in watermark.checkpoints]
+        step = max(marks, default=0)
+        behind = {pipeline for pipeline, watermark in watermarks.items() if watermark.step < step}
+        return _Goal(run, step, behind)
+
+    def _follow(self, campaign: Campaign, goal: _Goal) -> None:
+        behind, goal.behind = goal.behind, set()
+        for job, pipeline in self._histories.live_pipelines(campaign):
+            if pipeline.id not in behind:
+                continue
+            if (watermark := self._histories.watermark(pipeline)).step < goal.step:
+                goal.behind.add(pipeline.id)
+                continue
+            states = self._histories.states_of(job, pipeline, watermark)
+            if exact := next((state for state in states if state.is_exact_for(goal.step)), None):
+                goal.states.append(replace(exact, step=goal.step, is_checkpoint=True))
+
+    def _tell_workers(self) -> None:
+        for_goals = {state.id for goal in self._goals.values() for state in goal.states}
+        self._registry.admission.hold_states(self._held_until.keys() | for_goals)

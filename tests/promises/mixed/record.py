@@ -1,0 +1,55 @@
+"""What the ranks put and were told, and what the analysts got back."""
+
+from msgspec import Struct, field
+
+
+class Step(Struct):
+    salt: int
+    particles: int
+    is_checkpoint: bool
+    leg: int
+    put_at: float
+    """When the ranks were told to compute and put it."""
+    verdicts: dict[int, bool] = field(default_factory=dict)
+    """Whether it was accepted, by rank. A rank for which it is pending has no entry."""
+    put_s: dict[int, float] = field(default_factory=dict)
+    queued_s: dict[int, float] = field(default_factory=dict)
+    """How long each rank's threads waited for a core while it computed and put the step."""
+
+
+class Run(Struct):
+    size: int
+    first_step: int
+    id: str = ""
+    is_closed: bool = False
+    steps: dict[int, Step] = field(default_factory=dict)
+
+    def is_accepted(self, step: int) -> bool:
+        return sum(self.steps[step].verdicts.values()) == self.size
+
+
+class Got(Struct):
+    run: str
+    step: int
+    status: str
+    reason: str
+    value: list[float] | None
+    at: float
+
+
+class Reading(Struct):
+    source: str
+    """The recipe's name, or `dict`, `stream` or `recording`."""
+    analysis: str
+    priority: int
+    results: list[Got] = field(default_factory=list)
+
+
+class Record(Struct):
+    repeats: int
+    """The field's width, in patterns."""
+    runs: list[Run] = field(default_factory=list)
+    readings: list[Reading] = field(default_factory=list)
+    faults: list[tuple[str, float, float]] = field(default_factory=list)
+    troubles: list[str] = field(default_factory=list)
+    """Exceptions that users got, and waits that ran out."""
