@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import takewhile
 from pathlib import Path
 from typing import BinaryIO, Self, TypeVar
 
@@ -22,12 +23,22 @@ TRUE_NAME = "tailrace_name"
 TIME_UNITS = "tailrace_units"
 """The attribute that has the units in place of `units`, if xarray would take those for a calendar's."""
 MOST_FILE_NAME_BYTES = 200
-PASSING_FAULTS = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.ESTALE, errno.EROFS}
+MISTAKES = {
+    *(errno.ENOENT, errno.EEXIST, errno.ENOTEMPTY, errno.ENOTDIR, errno.EISDIR, errno.ENXIO, errno.ENODATA),
+    *(errno.ELOOP, errno.ENAMETOOLONG, errno.EILSEQ, errno.EACCES, errno.EPERM),
+    *(errno.EINVAL, errno.EXDEV, errno.ENOTSUP, errno.ENOSYS),
+}
+"""The errors by which a working file system says that a path or a request is wrong.
+
+Any other is a fault of the disk, since every network file system has numbers of its own for those.
+"""
 RETRY_S = 1.0
 LEASE_S = 10.0
 """How long a writer on another machine must have been silent before its directory is taken over."""
 RENEWAL_S = 1.0
 _EDITING = "editing"
+_unreleased: dict[Path, Callable[[], None]] = {}
+"""By path: how to release a lease that this process has given up, and that a failing disk has kept."""
 
 
 class LockedError(OSError):
@@ -85,24 +96,50 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def make_folders(path: Path) -> None:
+    """Makes a folder and its parents, so that they would survive a loss of power."""
+    lacking = list(takewhile(lambda folder: not exists(folder), (path, *path.parents)))
+    path.mkdir(parents=True, exist_ok=True)
+    for folder in lacking:
+        sync(folder.parent)
+
+
 def is_passing_fault(error: BaseException) -> bool:
     """Whether it says that the disk is full or fails, which may change without a new command."""
-    return isinstance(error, OSError) and error.errno in PASSING_FAULTS
+    return isinstance(error, OSError) and error.errno is not None and error.errno not in MISTAKES
 
 
-def despite_disk_faults(action: Callable[[], T], meanwhile: str, patience_s: float = math.inf) -> T:
+def despite_disk_faults(
+    action: Callable[[], T],
+    meanwhile: str,
+    patience_s: float = math.inf,
+    may_pass: Callable[[OSError], bool] = is_passing_fault,
+) -> T:
     """Calls `action` again while the disk is full or fails, up to `patience_s`. It logs `meanwhile` once."""
     has_warned, give_up_at = False, time.monotonic() + patience_s
     while True:
         try:
             return action()
         except OSError as error:
-            if not is_passing_fault(error) or time.monotonic() >= give_up_at:
+            if not may_pass(error) or time.monotonic() >= give_up_at:
                 raise
             if not has_warned:
                 logger.warning("%s: %s. It is tried again every %g s.", meanwhile, error, RETRY_S)
             has_warned = True
         time.sleep(RETRY_S)
+
+
+def _renewed_ns(lease: Path) -> int | None:
+    try:
+        return lease.stat().st_mtime_ns
+    except FileNotFoundError:
+        return None
+
+
+def _discard(draft: Path) -> None:
+    """Part of a file would keep a full disk full. A failure here must not hide the one that led to it."""
+    with suppress(OSError):
+        draft.unlink()
 
 
 class WriterLock:
@@ -119,18 +156,21 @@ class WriterLock:
         """Without `wait`, it raises LockedError if the holder shows that it is alive."""
         import filelock
 
-        self.directory, self._prefix = path.parent, f"{path.name}.drafts-"
+        self._path, self.directory, self._prefix = path, path.parent, f"{path.name}.drafts-"
         self._drafts = self.directory / f"{self._prefix}{secrets.token_hex(8)}"
         self._unsynced: set[Path] = set()
         self._lease = filelock.SoftFileLease(
             path, lease_duration=LEASE_S, heartbeat_interval=RENEWAL_S, thread_local=False
         )
+        if release_earlier := _unreleased.get(path):  # It is still renewed, and would pass for a rival's.
+            release_earlier()
         while not self._lease.is_locked:
+            renewed_ns = _renewed_ns(path)
             try:
                 self._lease.acquire(timeout=LEASE_S + 2 * RENEWAL_S)
             except filelock.Timeout:
-                # A holder that died as it made the file has left it empty, and the library waits for ever.
-                if exists(path) and path.stat().st_size == 0:
+                # The library waits for ever if it cannot read the file, as when its holder died making it.
+                if _renewed_ns(path) in (renewed_ns, None):
                     path.unlink(missing_ok=True)
                 elif not wait:
                     raise LockedError(f"another process is writing to {self.directory}") from None
@@ -142,9 +182,10 @@ class WriterLock:
             raise
 
     def is_held(self) -> bool:
+        """A lease that cannot be read proves no successor, which would have taken the drafts away."""
         owner = self._lease.owner
-        has_lease = owner is not None and owner.token == self._lease.token and not self._lease.compromise
-        return has_lease and exists(self._drafts)
+        has_lease = owner.token == self._lease.token if owner else exists(self._path)
+        return has_lease and not self._lease.compromise and exists(self._drafts)
 
     def new_draft(self) -> Path:
         """An unused path, at which a file or a folder can be made and then be renamed into the directory."""
@@ -159,7 +200,7 @@ class WriterLock:
             draft.replace(path)
             self._unsynced.add(path.parent)
         except OSError:
-            draft.unlink(missing_ok=True)  # Part of a file would keep a full disk full.
+            _discard(draft)
             raise
 
     def make_folder(self, path: Path) -> None:
@@ -200,11 +241,12 @@ class WriterLock:
             copy.replace(path)
             self._unsynced.add(path.parent)
         finally:
-            copy.unlink(missing_ok=True)  # Part of a file would keep a full disk full.
+            _discard(copy)
 
     def release(self) -> None:
         shutil.rmtree(self._drafts, ignore_errors=True)
         if not self._try_to_release():
+            _unreleased[self._path] = self._lease.release
             # The library goes on renewing such a lease, and would hang if the exit had to release it.
             threading.Thread(target=self._release_later, daemon=True).start()
 
@@ -222,7 +264,7 @@ class WriterLock:
     def _fence_predecessors(self) -> None:
         names = [name for name in os.listdir(self.directory) if name.startswith(self._prefix)]
         if not self.is_held():  # One of those folders may then be a successor's.
-            raise LockedError(f"another process is writing to {self.directory}")
+            raise OSError(errno.ESTALE, "its lock has lapsed")
         for drafts in {self.directory / name for name in names} - {self._drafts}:
             # The folder keeps its prefix, so that the next writer finishes this if need be.
             taken = self.directory / f"{self._prefix}{secrets.token_hex(8)}"

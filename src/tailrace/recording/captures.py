@@ -1,10 +1,12 @@
 """Saves a job's captures in a recording's directory as they come, within a quota."""
 
+import glob
 import logging
 import os
 import shutil
 import threading
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from tailrace import storage
@@ -16,6 +18,10 @@ from tailrace.errors import CaptureLost, ClusterError
 logger = logging.getLogger("tailrace")
 
 FOLDER = "captures"
+
+
+class _QuotaError(Exception):
+    """A capture does not fit in what is left of the quota."""
 
 
 class CaptureSaver:
@@ -57,13 +63,17 @@ class CaptureSaver:
         """Raises ClusterError if the capture may yet be had, because the cluster or the job is only away."""
         path = self._folder / storage.file_name(analysis) / f"step-{capture.step}-{job.run}.zarr"
         what, reserved_bytes = f"The capture of {analysis!r} at step {capture.step}", 0
+        # The workers have the only copy, so no error of the disk is a reason to give it up.
+        insist = partial(
+            storage.despite_disk_faults, meanwhile=f"{what} is not yet saved", may_pass=lambda error: True
+        )
         try:
-            if storage.despite_disk_faults(lambda: storage.exists(path), f"{what} is not yet saved"):
+            if insist(lambda: _is_on_disk(path)):
                 return
             reserved_bytes = self._reserve(capture.nbytes)
-            storage.despite_disk_faults(lambda: _write(capture, path), f"{what} is not yet saved")
+            insist(lambda: _write(capture, path))
             logger.info("%s is saved in %s.", what, path)
-        except (ClusterError, OSError) as error:
+        except (ClusterError, _QuotaError) as error:
             with self._lock:
                 self._used_bytes -= reserved_bytes
             is_lost = isinstance(error, CaptureLost) and job.directory.placement.job(job.id)
@@ -74,7 +84,7 @@ class CaptureSaver:
     def _reserve(self, size_bytes: int) -> int:
         with self._lock:
             if (free_bytes := self._quota_bytes - self._used_bytes) < size_bytes:
-                raise OSError(
+                raise _QuotaError(
                     f"it takes {size_bytes / 1e6:,.1f} MB, and --keep-captures leaves "
                     f"{max(0, free_bytes) / 1e6:,.1f} MB"
                 )
@@ -82,11 +92,17 @@ class CaptureSaver:
         return size_bytes
 
 
-def _write(capture: Capture, path: Path) -> None:
+def _is_on_disk(path: Path) -> bool:
     """An earlier try may have failed only after it had moved the store into place."""
-    if storage.exists(path):
+    if is_there := storage.exists(path):
         storage.sync(path.parent)
-    else:
+    return is_there
+
+
+def _write(capture: Capture, path: Path) -> None:
+    for leftover in path.parent.glob(f"{glob.escape(path.name)}.*.partial"):
+        shutil.rmtree(leftover, ignore_errors=True)  # What failed tries have left would keep the disk full.
+    if not _is_on_disk(path):
         capture.save(path)
 
 

@@ -84,8 +84,10 @@ class Recorder:
         self._declared_in = ""
         """The run whose arrays it has last written down."""
         self.manifest = Contents(manifest.FORMAT)
+        self._has_written = False
         try:
             self.note(format=manifest.FORMAT)
+            self._has_written = True
         except BaseException:
             self.close()
             raise
@@ -200,13 +202,20 @@ class Recorder:
                     raise
                 raise OSError(errno.ESTALE, "its lock has lapsed") from None
 
+        def may_pass(error: OSError) -> bool:
+            """A right that it once had can come back, as when a ticket is renewed."""
+            return storage.is_passing_fault(error) or (
+                self._has_written and isinstance(error, PermissionError)
+            )
+
         with self._mutex:
-            return storage.despite_disk_faults(attempt, f"The recording in {self.directory} is held up")
+            meanwhile = f"The recording in {self.directory} is held up"
+            return storage.despite_disk_faults(attempt, meanwhile, may_pass=may_pass)
 
     def _take_directory(self) -> storage.WriterLock:
         directory, path = self.directory, self.directory / manifest.FILE_NAME
         self._let_go()
-        directory.mkdir(parents=True, exist_ok=True)
+        storage.make_folders(directory)
         try:
             lock = self._lock = storage.WriterLock(directory / LOCK, wait=False)
         except storage.LockedError:

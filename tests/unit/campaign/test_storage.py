@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-import filelock  # noqa: F401  # It tries `flock` as it is imported.
+import filelock  # It tries `flock` as it is imported.
 import pytest
 
 from tailrace import storage
@@ -142,13 +142,52 @@ def test_a_state_is_copied_to_the_disk_and_not_only_to_its_cache(tmp_path, monke
     assert synced == {str(copy), *(str(copy / path.name) for path in source.iterdir())}
 
 
-def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypatch):
+@pytest.mark.parametrize("number", [errno.ESHUTDOWN, errno.ETIMEDOUT, errno.ENOTCONN, errno.EREMOTEIO])
+def test_a_network_file_system_is_tried_again_whatever_it_calls_its_fault(monkeypatch, number):
+    faults, read_bytes = [OSError(number, os.strerror(number))], Path.read_bytes
+
+    def fail_once(path):
+        if faults:
+            raise faults.pop()
+        return read_bytes(path)
+
+    monkeypatch.setattr(storage, "RETRY_S", 0)
+    monkeypatch.setattr(Path, "read_bytes", fail_once)
+    assert files.await_history(STATES).snapshots and not faults
+
+
+def test_a_lease_that_cannot_be_read_proves_no_rival(tmp_path, monkeypatch):
+    monkeypatch.setattr(filelock.SoftFileLease, "owner", None)  # The library says so after a failed read.
+    with storage.WriterLock(tmp_path / "lease", wait=False) as lock:
+        assert lock.is_held()
+
+
+def test_a_writer_does_not_take_its_own_unreleased_lease_for_a_rivals(tmp_path, monkeypatch):
+    faults, release = [OSError(errno.EIO, "Input/output error")], filelock.SoftFileLease.release
+
+    def fail_once(lease, force=False):
+        if faults and not force:
+            raise faults.pop()
+        release(lease, force)
+
+    monkeypatch.setattr(storage, "LEASE_S", 1.0)
+    monkeypatch.setattr(storage, "RENEWAL_S", 0.1)
+    monkeypatch.setattr(storage.WriterLock, "_release_later", lambda lock: None)
+    first = storage.WriterLock(tmp_path / "lease", wait=False)
+    monkeypatch.setattr(filelock.SoftFileLease, "release", fail_once)
+    first.release()
+    with storage.WriterLock(tmp_path / "lease", wait=False) as second:
+        assert second.is_held()
+
+
+@pytest.mark.parametrize("number", [errno.ENOSPC, errno.ENOENT, errno.EACCES])
+def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypatch, number):
     pauses, saved = [], []
     monkeypatch.setattr(storage, "time", SimpleNamespace(sleep=pauses.append, monotonic=lambda: sum(pauses)))
 
     def save(path):
         if sum(pauses) < 3600:
-            raise OSError(errno.ENOSPC, "No space left on device")
+            raise OSError(number, os.strerror(number))
         saved.append(path.name)
 
     held = {"event": [SimpleNamespace(step=3, nbytes=8, save=save)]}

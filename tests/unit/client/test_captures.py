@@ -1,6 +1,9 @@
 """Captures without a cluster: their arguments, their quota and their saved format."""
 
+import errno
+import os
 import shutil
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -45,10 +48,39 @@ def test_a_saved_capture_opens_in_plain_xarray_as_the_sample_does(tmp_path):
     assert [path.name for path in (tmp_path / "new").iterdir()] == ["event"]
 
 
-def test_captures_of_every_format_open_whole():
+@pytest.mark.parametrize("number", [1, 4])
+def test_captures_of_every_format_open_whole(number):
     xr.testing.assert_equal(
-        tailrace.open_capture(SAMPLE), tailrace.open_capture(SAMPLE.with_name("capture-1"))
+        tailrace.open_capture(SAMPLE), tailrace.open_capture(SAMPLE.with_name(f"capture-{number}"))
     )
+
+
+@pytest.mark.parametrize("file", ["value/c.0.0.0", "value/checksums.json"])
+def test_a_capture_of_format_4_is_still_checked(tmp_path, file):
+    store = shutil.copytree(SAMPLE.with_name("capture-4"), tmp_path / "event")
+    (store / file).unlink()
+    with pytest.raises(ValueError, match=f"{file} is missing"):
+        tailrace.open_capture(store)
+
+
+@pytest.mark.parametrize("axis", ["position/z", "a%2Fb", "é" * 200])
+def test_an_axis_of_any_name_keeps_its_coordinates(tmp_path, axis):
+    (capture,) = captures(lambda phi: tailrace.capture(phi, when=phi[:, 0, 0] > 20), PHI.rename(r=axis))
+    capture.save(tmp_path / "event")
+    values = tailrace.open_capture(tmp_path / "event")["value"]
+    np.testing.assert_array_equal(values.sel({axis: 0.2, "step": 4}), PHI[4, 1])
+    assert values[axis].attrs == {"units": "m"}
+
+
+def test_a_failure_of_the_clean_up_does_not_hide_a_full_disk(tmp_path, monkeypatch):
+    def fail(number, *arguments, **options):
+        raise OSError(number, os.strerror(number))
+
+    capture = sample()
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space left"):
+        patch.setattr(files, "place", partial(fail, errno.ENOSPC))
+        patch.setattr(os, "rmdir", partial(fail, errno.ENOTEMPTY))
+        capture.save(tmp_path / "event")
 
 
 def test_a_damaged_or_missing_file_of_a_capture_is_named(tmp_path):

@@ -14,6 +14,7 @@ from tailrace.protocol.state import formats
 
 LIST = Path("step", "checksums.json")
 """It lies in an array's folder, because Zarr warns of a strange file in a group's."""
+LIST_OF_FORMAT_4 = Path("value", "checksums.json")
 
 
 class _Checksums(formats.Versioned, frozen=True):
@@ -26,9 +27,13 @@ def write(store: Path, format_number: int) -> None:
     (store / LIST).write_bytes(formats.with_checksum(formats.encode(listed)))
 
 
-def verify(store: Path, known_format: int) -> None:
+def find_list(store: Path) -> Path | None:
+    return next(filter(storage.exists, (store / LIST, store / LIST_OF_FORMAT_4)), None)
+
+
+def verify(store: Path, list_path: Path, known_format: int) -> None:
     """Raises DamagedError for the first file that is damaged or missing."""
-    listed = formats.decode_checked((store / LIST).read_bytes(), _Checksums, known_format, store / LIST)
+    listed = formats.decode_checked(list_path.read_bytes(), _Checksums, known_format, list_path)
     for name, expected in listed.files.items():
         if not storage.exists(store / name):
             raise formats.DamagedError(f"{store / name} is missing")

@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from math import prod
 from pathlib import Path
 from typing import Any
+from urllib.parse import unquote
 
 import dask.array as da
 import numpy as np
@@ -32,7 +33,7 @@ from tailrace.protocol.state import formats
 from tailrace.protocol.state.captures import ShardPlan
 from tailrace.protocol.state_machine import Payload
 
-FORMAT = 4
+FORMAT = 5
 CHUNK_BYTES = 8 << 20
 
 
@@ -45,13 +46,13 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
     path = path.expanduser()
     if storage.exists(path) and (not os.path.isdir(path) or os.listdir(path)):
         raise FileExistsError(f"{path} exists: remove it, or save the capture under another name")
-    path.parent.mkdir(parents=True, exist_ok=True)
+    storage.make_folders(path.parent)
     folder = Path(tempfile.mkdtemp(".partial", f"{path.name}.", path.parent))
     try:
         draft, marker = folder / "store", folder / "begun"
         marker.touch()
         _lay_out(draft, plan, event_step, steps)
-        values = {name: _opened(draft / _variable(name)) for name in plan.arrays}
+        values = {name: _opened(draft / storage.file_name(_variable(name))) for name in plan.arrays}
         by_step: dict[int, Timestamp] = {}
         lock = threading.Lock()  # Two shards of the capture may write to one of Zarr's chunks.
 
@@ -70,23 +71,35 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
         draft.rename(path)
         storage.sync(path.parent)
     finally:
-        shutil.rmtree(folder)
+        # After an error Zarr's threads may still be writing here. That must not hide the error.
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def open_capture(path: str | os.PathLike[str]) -> xr.Dataset:
     """Checks all files of a saved capture, and opens it. Raises ValueError naming one that is damaged."""
     store = Path(path).expanduser()
-    if is_listed := storage.exists(store / checksums.LIST):
-        checksums.verify(store, FORMAT)
+    if list_path := checksums.find_list(store):
+        checksums.verify(store, list_path, FORMAT)
     capture: xr.Dataset = xr.open_zarr(LocalStore(store, read_only=True))
-    if not is_listed and capture.attrs.get("tailrace_capture_format") != 1:  # Format 1 has no checksums.
-        raise formats.DamagedError(f"{store / checksums.LIST} is missing")
-    return capture
+    format_number = capture.attrs.get("tailrace_capture_format")
+    if not list_path and format_number != 1:  # Format 1 has no checksums.
+        expected = checksums.LIST_OF_FORMAT_4 if format_number == 4 else checksums.LIST
+        raise formats.DamagedError(f"{store / expected} is missing")
+    return _with_true_names(capture)
+
+
+def _with_true_names(stored: xr.Dataset) -> xr.Dataset:
+    """Undoes the escapes in the arrays' names. Up to format 4, no attribute has the original."""
+    variables: dict[str, xr.Variable] = {}
+    coords: dict[str, xr.Variable] = {}
+    for key, variable in stored.variables.items():
+        name = variable.attrs.pop(storage.TRUE_NAME, key if key in stored.dims else unquote(str(key)))
+        (coords if key in stored.coords else variables)[name] = variable
+    return xr.Dataset(variables, coords, stored.attrs)
 
 
 def _variable(column: str) -> str:
-    """A column's name in the store."""
-    return storage.file_name(f"value.{column}" if column in ("step", "time") else column or "value")
+    return f"value.{column}" if column in ("step", "time") else column or "value"
 
 
 def _opened(path: Path) -> "zarr.Array[Any]":
@@ -109,15 +122,14 @@ def _chunk_shape(plan: ShardPlan, dtype: str) -> list[int]:
 def _add_shifts(path: Path, by_step: list[shifts.Shift]) -> None:
     """Only the shards tell which axes have moved, so these coordinates cannot be laid out ahead."""
     coords = {
-        storage.file_name(shifts.column_name(axis)): (
+        shifts.column_name(axis): (
             "step",
             [shifts.distance_along(axis, shift) for shift in by_step],
         )
         for axis in {axis for shift in by_step for axis, _ in shift}
     }
     if coords:
-        dataset = xr.Dataset(coords=coords, attrs=dict(zarr.open_group(LocalStore(path), mode="r").attrs))
-        _write(dataset, path, {})
+        _write(path, {}, coords, dict(zarr.open_group(LocalStore(path), mode="r").attrs), {})
 
 
 def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) -> None:
@@ -134,17 +146,38 @@ def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int])
         units = storage.unit_attributes(kept.labels.units)
         variables[name] = (("step", *dims), da.zeros(shape, dtype=kept.dtype, chunks=-1), units)
         layouts[name] = {"chunks": (1, *_chunk_shape(plan, kept.dtype)), "chunk_key_encoding": flat}
-    coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}
+    coords: dict[str, Any] = {"step": ("step", list(steps)), "time": ("step", np.zeros(len(steps)))}
     for dim, axis in axes.known.items():
-        if axis.coords:  # The axis keeps its name, even if the array of its coordinates cannot have it.
-            coords[storage.file_name(dim)] = (dim, list(axis.coords), storage.unit_attributes(axis.units))
+        if axis.coords:
+            coords[dim] = (dim, list(axis.coords), storage.unit_attributes(axis.units))
     attributes = {"tailrace_capture_format": FORMAT, "event_step": event_step}
-    _write(xr.Dataset(variables, coords, attributes), path, layouts)
+    _write(path, variables, coords, attributes, layouts)
 
 
-def _write(dataset: xr.Dataset, path: Path, layouts: dict[Any, dict[str, Any]]) -> None:
+def _escaped(arrays: dict[str, Any]) -> dict[str, xr.Variable]:
+    """The arrays under names that a folder can have. An axis keeps its name, even if its array cannot."""
+    escaped = {}
+    for name, description in arrays.items():
+        key = storage.file_name(name)
+        escaped[key] = xr.Variable(*description)
+        if key != name:
+            escaped[key].attrs[storage.TRUE_NAME] = name
+    return escaped
+
+
+def _write(
+    path: Path,
+    variables: dict[str, Any],
+    coords: dict[str, Any],
+    attributes: dict[str, Any],
+    layouts: dict[str, dict[str, Any]],
+) -> None:
     """Adds the variables to the store, but for the values of Dask arrays. `layouts` is more encoding."""
-    encoding = {name: {"compressors": [Crc32cCodec()], **layouts.get(name, {})} for name in dataset.variables}
+    dataset = xr.Dataset(_escaped(variables), _escaped(coords), attributes)
+    encoding = {
+        storage.file_name(name): {"compressors": [Crc32cCodec()], **layouts.get(name, {})}
+        for name in (*variables, *coords)
+    }
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
         dataset.to_zarr(
