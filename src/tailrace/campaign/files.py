@@ -3,6 +3,7 @@
 A folder has `parts.json` and one `.npz` file from each worker, and never changes once `states.json` names it.
 A state with many chunks lists them in the pages of `pages.zip`, of which a worker reads only a few.
 `states.json` is made before any folder and replaced last, so a failed save leaves the one before it whole.
+A folder is removed only if a save has noted it in `states.unsettled`, so one that is merely unknown stays.
 Every file has checksums, and reading a damaged one raises `DamagedError` with its path.
 """
 
@@ -35,9 +36,11 @@ from tailrace.protocol.state import formats
 from tailrace.protocol.state.snapshots import History, Snapshot
 
 MANIFEST = "states.json"
+UNSETTLED = "states.unsettled"
 PARTS = "parts.json"
 PAGES = "pages.zip"
 PAGE_CHUNKS = 64
+READ_BYTES = 1 << 20
 _FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
 
 
@@ -81,13 +84,28 @@ def write_history(lock: storage.WriterLock, history: History) -> None:
     storage.sync(lock.directory)
 
 
-def remove_unnamed_folders(lock: storage.WriterLock) -> None:
+def note_unsettled(lock: storage.WriterLock, folders: Iterable[str]) -> None:
+    """Notes the folders that a save is about to make or to drop. The manifest decides whether they stay."""
+    with (lock.directory / UNSETTLED).open("ab") as file:
+        file.write("".join(f"\n{paths.path_of(folder).name}" for folder in folders).encode())
+
+
+def settle_folders(lock: storage.WriterLock) -> None:
     """Removes replaced states and failed saves. Unless the manifest can be read, it removes nothing."""
-    with suppress(OSError):
-        folders = _folders(lock.directory)
+    with suppress(OSError, ValueError):
+        unsettled = set((lock.directory / UNSETTLED).read_text("ascii", "replace").split())
         named = {paths.path_of(state.folder).name for state in read_history(lock.directory).snapshots}
-        for name in folders - named:
+        for name in (unsettled & _folders(lock.directory)) - named:
             lock.remove(lock.directory / name)
+        lock.remove(lock.directory / UNSETTLED)
+
+
+def leads_to(saved: str, directory: Path) -> bool:
+    """Whether a path that the cluster knows is this directory, which may have moved and left a link."""
+    try:
+        return bool(saved) and (paths.path_of(saved) == directory or paths.path_of(saved).samefile(directory))
+    except OSError:
+        return False
 
 
 def _folders(directory: Path) -> set[str]:
@@ -99,13 +117,25 @@ def size_of(folder: Path) -> int:
     return sum(file.stat().st_size for file in folder.iterdir()) if storage.exists(folder) else 0
 
 
-def is_whole(folder: Path) -> bool:
-    """Whether a state's folder still has all of its files."""
+def has_its_size(state: Snapshot) -> bool:
+    """A quick check that no file of a saved state is gone or cut short. Format 1 has no sizes."""
+    return size_of(paths.path_of(state.folder)) >= max(1, state.size_bytes)
+
+
+def why_damaged(folder: Path) -> str:
+    """Reads all files of a saved state, and names one that is damaged or missing, if there is any."""
     try:
-        names = set(read_parts(folder).files.values())
-    except (FileNotFoundError, formats.DamagedError):
-        return False
-    return all(storage.exists(folder / name) for name in names)
+        for name in set(read_parts(folder).files.values()):
+            with _opened(folder / name) as archive:
+                for member_name in archive.namelist():
+                    with archive.open(member_name) as member:
+                        while member.read(READ_BYTES):
+                            pass
+    except FileNotFoundError as error:
+        return f"{error.filename} is missing"
+    except formats.DamagedError as error:
+        return str(error)
+    return ""
 
 
 def copy_state(source: Path, folder: Path) -> None:
@@ -206,9 +236,14 @@ def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
     return slots
 
 
-def _read_checked(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
+@contextmanager
+def _opened(path: Path) -> Iterator[zipfile.ZipFile]:
+    """Raises DamagedError if the file, or a member that is read from it, does not match its checksum."""
     try:
-        return _read_members(path, set(numbers))
+        with zipfile.ZipFile(path) as archive:
+            if archive.comment not in (b"", _checksum_of_names(archive)):  # Up to format 3 there is none.
+                raise zipfile.BadZipFile("its list of members has changed")
+            yield archive
     except Exception as error:  # Damage can make `zipfile` and NumPy raise almost anything.
         # `BadZipFile` is also raised for a read that has failed, and may yet succeed.
         for cause in (error, error.__context__):
@@ -217,14 +252,12 @@ def _read_checked(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
         raise error if isinstance(error, MemoryError) else formats.damaged(path, error) from None
 
 
-def _read_members(path: Path, numbers: set[int]) -> dict[int, Any]:
+def _read_checked(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
     """Returns the slots as arrays, or as pickles, which must not run before they have been checked."""
     slots: dict[int, Any] = {}
-    with zipfile.ZipFile(path) as archive:
-        if archive.comment not in (b"", _checksum_of_names(archive)):  # Up to format 3 there is none.
-            raise zipfile.BadZipFile("its list of members has changed")
+    with _opened(path) as archive:
         members = {int(Path(name).stem): name for name in archive.namelist()}
-        for number in members.keys() & numbers:
+        for number in members.keys() & set(numbers):
             with archive.open(name := members[number]) as member:
                 try:
                     slots[number] = (

@@ -20,9 +20,9 @@ from tailrace.net import loops
 from tailrace.protocol import paths
 from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import History
+from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.recording import Until as Until
-from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents
+from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents, with_lost_rollbacks
 
 if TYPE_CHECKING:
     from tailrace.recording.recorder import Recorder
@@ -89,13 +89,15 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
     digest, states = wanted.file.text.digest if wanted.file else "", (keep.directory / STATES).resolve()
     with Recorder(keep.directory) as recorder:
-        storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
-        recorder.note_runs(segments := files.await_history(states).segments)
+        segments = storage.despite_disk_faults(
+            lambda: _agreed_runs(recorder, states), f"{states} is not ready"
+        )
+        recorder.note_runs(segments)
         before = recorder.manifest
         earlier = _jobs_of_recording(client, before, states)
         for job in list(earlier):
             campaign = job.campaign()
-            was_restored = campaign.saved == paths.text_of(states) and job.has_older_copy(
+            was_restored = files.leads_to(campaign.saved, states) and job.has_older_copy(
                 [s.run for s in segments]
             )
             if was_restored or _has_gone_on_elsewhere(campaign, states, before):
@@ -140,6 +142,22 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes).run()
 
 
+def _agreed_runs(recorder: "Recorder", states: Path) -> list[Segment]:
+    """Returns the runs in the list of states, after entering any rollback that only the recording knows."""
+    with saving.take_directory(states) as lock:
+        saved = files.read_history(states)
+        segments = with_lost_rollbacks(saved.segments, recorder.manifest.runs, recorder.run_ends())
+        if lost := segments[len(saved.segments) :]:
+            logger.warning(
+                "%s is older than the recording: it lacks the runs that went back to step %d, and their "
+                "states. What they superseded stays so. To undo them, restore the whole directory.",
+                states / files.MANIFEST,
+                min(segment.first_step for segment in lost),
+            )
+            files.write_history(lock, History(segments, saved.snapshots))
+    return segments
+
+
 def _for_recording(wanted: Submission, recorder: "Recorder") -> Submission:
     """Keeps the recipe's text, to judge a later edit by, and tells it the definitions of the rows so far."""
     if (file := wanted.file) is None:
@@ -168,7 +186,7 @@ def _has_lost_recorder(directory: Path) -> bool:
 def _is_in_use(client: Client, directory: Path) -> bool:
     states = (directory.expanduser() / STATES).resolve()
     campaigns = [job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)]
-    return any(campaign.is_active and campaign.saved == paths.text_of(states) for campaign in campaigns)
+    return any(campaign.is_active and files.leads_to(campaign.saved, states) for campaign in campaigns)
 
 
 def note_run(client: Client, directory: Path, timeout_s: float) -> None:
@@ -209,7 +227,7 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     found: list[RecipeJob] = []
     for job in (job for job in client.jobs() if isinstance(job, RecipeJob)):
         campaign = job.campaign()
-        is_later = campaign.saved == paths.text_of(states) and (campaign.is_active or bool(found))
+        is_later = files.leads_to(campaign.saved, states) and (campaign.is_active or bool(found))
         if job.id in (contents.replaced_id, contents.job_id) or (job.name == contents.job and is_later):
             found.append(job)
     return found
@@ -221,7 +239,7 @@ def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents)
         lambda: files.has_history(paths.path_of(campaign.saved)), f"{campaign.saved} cannot be read"
     )
     has_runs = {run.id for run in contents.runs}.issuperset(attempt.run for attempt in campaign.attempts)
-    return not (campaign.saved in ("", paths.text_of(states)) or was_renamed or has_runs)
+    return bool(campaign.saved) and not (files.leads_to(campaign.saved, states) or was_renamed or has_runs)
 
 
 def _is_noted(campaign: Campaign) -> bool:

@@ -4,8 +4,10 @@ import asyncio
 import secrets
 import time
 from collections import Counter
-from contextlib import ExitStack
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
@@ -22,6 +24,9 @@ from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Write, Written
 from tailrace.storage import WriterLock
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 LOCK = "states.lease"
 MISSES_OF_A_LOST_STATE = 2
@@ -42,7 +47,7 @@ class DiskError(ClusterError):
 def take_directory(path: Path) -> WriterLock:
     """Waits to be the only writer of a directory of states, which it makes if need be."""
     try:
-        path.mkdir(parents=True, exist_ok=True)
+        storage.make_folders(path)
     except FileExistsError:
         raise NotADirectoryError(
             f"{path} is a file, and states are saved in a directory: choose another path"
@@ -56,19 +61,41 @@ def take_directory(path: Path) -> WriterLock:
     return lock
 
 
+async def _on_disk(work: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> T:
+    """Runs `work` in a thread. A cancellation waits for it, so that no clean-up overtakes a write."""
+    thread = asyncio.ensure_future(asyncio.to_thread(work, *arguments, **options))
+    try:
+        return await asyncio.shield(thread)
+    finally:
+        while not thread.done():
+            with suppress(asyncio.CancelledError):
+                await asyncio.wait([thread])
+
+
 async def save(
-    directory: Directory, campaign: int, name: str, path: Path, keep_bytes: int | None, keeps: bool = False
-) -> None:
-    """With `keeps`, the directory is a recorder's, and stays the one in which later runs look for states."""
+    directory: Directory,
+    campaign: int,
+    name: str,
+    path: Path,
+    keep_bytes: int | None,
+    keeps: bool = False,
+    trusted: set[str] | None = None,
+) -> History:
+    """Returns what the directory then lists.
+
+    With `keeps`, the directory is a recorder's, and stays the one in which later runs look for states.
+    `trusted` gathers the folders that the caller's saves have written or read, so that none is read twice.
+    """
+    trusted = set() if trusted is None else trusted
     with await asyncio.to_thread(take_directory, path) as lock:
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
-                saved = await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
+                saved = await _try_to_save(directory, campaign, keep_bytes, lock, misses, trusted)
                 run = saved.segments[-1].run if saved.segments else ""
                 done = Pin(campaign, paths.text_of(path), keeps, run, [state.id for state in saved.snapshots])
                 await directory.ask(done, Pinned, patience_s=directory.timeout_s)
-                return
+                return saved
             except _DisturbedError as error:
                 deadline = deadline or time.monotonic() + directory.timeout_s
                 if time.monotonic() >= deadline:
@@ -77,88 +104,131 @@ async def save(
                 kind = DiskError if isinstance(error, DiskError) else ClusterError
                 raise kind(f"job {name!r} cannot be saved: {error}") from None
             finally:
-                await asyncio.to_thread(files.remove_unnamed_folders, lock)
+                await _on_disk(files.settle_folders, lock)
             await asyncio.sleep(2 * TICK_S)
 
 
 async def _try_to_save(
     directory: Directory,
     campaign: int,
-    path: Path,
     keep_bytes: int | None,
     lock: WriterLock,
     misses: Counter[tuple[int, int]],
+    trusted: set[str],
 ) -> History:
     """Makes one attempt at a save, and returns what the directory then lists.
 
     `misses` counts how often each state was not with its holders.
     """
-    before = files.read_history(path)
+    path = lock.directory
+    before = await _on_disk(files.read_history, path)
     await directory.describe()
     listed = (entry for entry in directory.placement.campaigns if entry.id == campaign)
     source, saved_run = next(((entry.saved, entry.saved_run) for entry in listed), ("", ""))
-    elsewhere = (
-        files.read_history(paths.path_of(source)) if source and paths.path_of(source) != path else History()
-    )
+    elsewhere = await _on_disk(_earlier_save, source, path)
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
         raise ClusterError(held.refusal)
-    in_files = {state.id for state in (*before.snapshots, *elsewhere.snapshots)}
+    in_files = {state.id: state.folder for state in (*elsewhere.snapshots, *before.snapshots)}
+
+    def can_be_had(state: Snapshot) -> bool:
+        """A state that an analysis has adopted may lie in a third directory."""
+        if state.held:
+            return misses[state.id] < MISSES_OF_A_LOST_STATE
+        return state.id in in_files or (bool(state.folder) and paths.path_of(state.folder).parent != path)
+
     present = [
-        state
-        for state in held.history.snapshots
-        if (misses[state.id] < MISSES_OF_A_LOST_STATE if state.held else state.id in in_files)
+        replace(state, folder=in_files.get(state.id, state.folder))
+        for state in filter(can_be_had, held.history.snapshots)
     ]
     saved = History(
         lineage.merged_segments(before, elsewhere.segments), [*before.snapshots, *elsewhere.snapshots]
     )
     segments = lineage.beside_directory(saved, held.history.segments, saved_run)
+    own = History(segments, before.snapshots)
     if len(segments) > len(before.segments):  # A new run is noted even if its states take long, or fail.
-        await asyncio.to_thread(files.write_history, lock, History(segments, before.snapshots))
-    others = [*elsewhere.snapshots, *present]
-    everything = await _with_folders(directory, path, History(segments, before.snapshots), others, misses)
+        await _on_disk(files.write_history, lock, own)
+    everything = await _with_folders(directory, lock, own, [*elsewhere.snapshots, *present], misses, trusted)
     kept = retention.to_keep(everything, {state.line for state in present}, keep_bytes)
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
-    await asyncio.to_thread(files.write_history, lock, History(everything.segments, kept))
+    dropped = {state.folder for state in before.snapshots} - {state.folder for state in kept}
+    await _on_disk(files.note_unsettled, lock, dropped)
+    await _on_disk(files.write_history, lock, History(segments, kept))
+    trusted.difference_update(dropped)
     return History(segments, kept)
 
 
+def _earlier_save(source: str, path: Path) -> History:
+    """What the job last saved in another directory. The workers' states must not depend on that."""
+    try:
+        if source and not files.leads_to(source, path):
+            return files.read_history(paths.path_of(source))
+    except (OSError, ValueError) as error:
+        logger.warning("The save leaves out the older states that are only in %s: %s", source, error)
+    return History()
+
+
+def _is_intact(state: Snapshot, trusted: set[str]) -> bool:
+    if not files.has_its_size(state):
+        return False
+    if state.folder not in trusted and not files.why_damaged(paths.path_of(state.folder)):
+        trusted.add(state.folder)
+    return state.folder in trusted
+
+
+def _copy(state: Snapshot, folder: str) -> bool:
+    """Copies a state from another directory. Returns False if it cannot be read there."""
+    try:
+        damage = files.why_damaged(paths.path_of(state.folder))
+    except OSError as error:
+        damage = str(error)
+    if damage:
+        logger.warning("The save leaves out the state in %s: %s", state.folder, damage)
+    else:
+        files.copy_state(paths.path_of(state.folder), paths.path_of(folder))
+    return not damage
+
+
 async def _with_folders(
-    directory: Directory, path: Path, own: History, others: list[Snapshot], misses: Counter[tuple[int, int]]
+    directory: Directory,
+    lock: WriterLock,
+    own: History,
+    others: list[Snapshot],
+    misses: Counter[tuple[int, int]],
+    trusted: set[str],
 ) -> History:
     """Adds states to the directory's own history, and gives each a folder there."""
     order = {segment.run: place for place, segment in enumerate(own.segments)}
     # A state may serve one checkpoint in two runs, and a rollback to the earlier does not look at the later.
     merged = {(s.id, s.run, s.step, s.is_checkpoint): s for s in (*own.snapshots, *others)}
     states = sorted(merged.values(), key=lambda state: (order.get(state.run, -1), state.state_version))
-    folders = {state.id: state.folder for state in own.snapshots}
+    stored = {state.id: state for state in own.snapshots}
     held = {state.id: state for state in others if state.held}
-    for key in held.keys() & folders.keys():
-        if not await asyncio.to_thread(files.is_whole, paths.path_of(folders[key])):
-            del folders[key]  # It is written again.
-    sizes = {
-        state.id: state.size_bytes for state in own.snapshots if state.size_bytes and state.id in folders
-    }
-    new = {state.id: held.get(state.id, state) for state in states if state.id not in folders}
-    folders |= {
-        key: paths.text_of(path / f"step-{state.state_version}-{secrets.token_hex(6)}")
-        for key, state in new.items()
-    }
-    if in_memory := [replace(state, folder=folders[key]) for key, state in new.items() if state.held]:
-        await _write(directory, in_memory, misses)
-    for state in (state for state in new.values() if not state.held):
-        try:
-            await asyncio.to_thread(
-                files.copy_state, paths.path_of(state.folder), paths.path_of(folders[state.id])
+    folders = {key: state.folder for key, state in stored.items()}
+    sizes = {key: state.size_bytes for key, state in stored.items() if state.size_bytes}
+
+    async def store(new: dict[tuple[int, int], Snapshot]) -> None:
+        for key, state in new.items():
+            folders[key] = paths.text_of(
+                lock.directory / f"step-{state.state_version}-{secrets.token_hex(6)}"
             )
-        except FileNotFoundError:
-            if storage.exists(paths.path_of(state.folder)):
-                raise
-            logger.warning("%s is gone, so the save leaves that state out.", state.folder)
-            del folders[state.id]
+            sizes.pop(key, None)
+        await _on_disk(files.note_unsettled, lock, [folders[key] for key in new])
+        if in_memory := [replace(state, folder=folders[key]) for key, state in new.items() if state.held]:
+            await _write(directory, in_memory, misses)
+        for key, state in new.items():
+            if state.held or await _on_disk(_copy, state, folders[key]):
+                trusted.add(folders[key])
+            else:
+                del folders[key]
+
+    # The new states come first, since the workers must hold them meanwhile, and reading may take long.
+    await store({state.id: held.get(state.id, state) for state in states if state.id not in stored})
+    damaged = [key for key in held if key in stored and not await _on_disk(_is_intact, stored[key], trusted)]
+    await store({key: held[key] for key in damaged})
     for key in folders.keys() - sizes.keys():
-        sizes[key] = await asyncio.to_thread(files.size_of, paths.path_of(folders[key]))
+        sizes[key] = await _on_disk(files.size_of, paths.path_of(folders[key]))
     placed = [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states if s.id in folders]
     return History(own.segments, placed)
 
@@ -194,7 +264,7 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
             raise _DisturbedError(
                 f"no worker has all of the state of {state.analysis!r} after step {state.state_version}"
             )
-        await asyncio.to_thread(files.write_parts, paths.path_of(state.folder), Parts(state_map, found))
+        await _on_disk(files.write_parts, paths.path_of(state.folder), Parts(state_map, found))
 
 
 async def _ask(directory: Directory, address: str, order: Write) -> Written:

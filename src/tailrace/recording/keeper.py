@@ -21,7 +21,6 @@ from tailrace.client.recipes.runs import POLL_S
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
-from tailrace.protocol import paths
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
@@ -121,6 +120,8 @@ class Keeper:
         self._followers: list[_Follower] = []
         self._noting: _Task | None = None
         self._saver = _Saver()
+        self._trusted: set[str] = set()
+        """As in `saving.save`."""
         self._checkpoint: int | None = None
         """The present run's latest checkpoint that every state has passed."""
         self._awaited: set[int] = set()
@@ -246,11 +247,9 @@ class Keeper:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
         listed = {campaign.id: campaign for campaign in placement.campaigns}
         for campaign in placement.campaigns:
-            is_heir = (campaign.cluster, campaign.saved) == (
-                self._campaign.cluster,
-                paths.text_of(self._states),
-            )
-            if is_heir and campaign.id not in self._recipes and campaign.revision >= self._campaign.revision:
+            is_later = campaign.id not in self._recipes and campaign.revision >= self._campaign.revision
+            is_heir = is_later and campaign.cluster == self._campaign.cluster
+            if is_heir and files.leads_to(campaign.saved, self._states):
                 logger.info("Job %r was replaced, and the recording goes on with the new one.", campaign.name)
                 self._recipes[campaign.id] = RecipeJob(self._directory, campaign)
         active = next((campaign for campaign in self._campaigns() if campaign.is_active), None)
@@ -385,7 +384,11 @@ class Keeper:
 
     def _save(self, occasion: _Occasion) -> None:
         campaign, room_bytes = self._campaign, self._states_bytes
-        loops.call(saving.save(self._directory, campaign.id, campaign.name, self._states, room_bytes, True))
+        loops.call(
+            saving.save(
+                self._directory, campaign.id, campaign.name, self._states, room_bytes, True, self._trusted
+            )
+        )
         if occasion.checkpoint is not None and (occasion.run, occasion.checkpoint) not in self._lacking:
             self._note_saved(occasion.run, occasion.checkpoint)
 

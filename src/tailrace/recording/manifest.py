@@ -107,6 +107,32 @@ def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> l
     return [by_id[run] for run in order]
 
 
+def with_lost_rollbacks(
+    segments: Sequence[Segment], runs: Sequence[RecordedRun], ends: Mapping[str, int]
+) -> list[Segment]:
+    """The runs of a list of states, and the recording's later ones if those went back over their steps.
+
+    A list that was restored from a backup lacks them, and would lead a restart to the run that was abandoned.
+    `ends` has the step after each run's last row, where that is known.
+    """
+    listed, stops = {segment.run for segment in segments}, snapshots.surviving(segments)
+    count = max((place + 1 for place, run in enumerate(runs) if run.id in listed), default=len(runs))
+    now = surviving(runs)
+    if all(now.get(s.run, s.first_step) >= min(s.end, stops.get(s.run, 0)) for s in segments):
+        return list(segments)
+    later = [
+        Segment(
+            run.id,
+            run.first_step,
+            ends.get(run.id, run.first_step),
+            "" if run.follows == run.id else run.follows,
+            is_orphan=run.follows == run.id,
+        )
+        for run in runs[count:]
+    ]
+    return [*segments, *later]
+
+
 def _line_from(ancestor: str, runs: Sequence[RecordedRun]) -> list[str]:
     """The ancestor, and those of the runs that descend from it."""
     line = [ancestor]

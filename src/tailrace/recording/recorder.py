@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
+from itertools import chain, product
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -113,6 +113,18 @@ class Recorder:
 
     def has_runs(self, runs: Iterable[str]) -> bool:
         return {run.id for run in self.manifest.runs}.issuperset(runs)
+
+    def run_ends(self) -> dict[str, int]:
+        """By run: the step after its last row, if it has any."""
+
+        def read(lock: storage.WriterLock) -> dict[str, int]:
+            ends: dict[str, int] = {}
+            for archive, run in product(self._open_archives(lock).values(), self.manifest.runs):
+                if (last := archive.last_step(run.id)) is not None:
+                    ends[run.id] = max(ends.get(run.id, 0), last + 1)
+            return ends
+
+        return self._persist(read)
 
     def definitions(self) -> dict[str, Named]:
         """By analysis: the definition of its latest rows. Earlier releases have left no marks with it."""

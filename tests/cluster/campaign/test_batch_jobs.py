@@ -242,6 +242,49 @@ def test_a_save_writes_a_state_again_whose_files_have_gone(cluster, client, keep
     assert values(tmp_path / "kept") == sums(5)
 
 
+@pytest.mark.slow
+def test_a_state_from_another_directory_is_saved_before_its_analysis_takes_a_step(
+    cluster, client, keeping, batch_job, tmp_path
+):
+    recipe = RECIPE.replace("0.0, u[:, 0]", "0.0, u[::5, 0]")
+    batch_job(range(2), base=7, recipe=recipe, keep=tmp_path / "backup")
+    with keeping(f"--adopt=sum={next(tmp_path.glob('backup/states/step-0-*'))}", recipe=recipe) as command:
+        simulate(cluster.address, range(2, 4))
+        assert command.wait() == 0
+    client.job("edge").cancel()
+    batch_job(range(4, 6), recipe=recipe)
+    assert values(tmp_path / "kept") == {5: 7 + 5}
+
+
+@pytest.mark.slow
+def test_a_restored_list_of_states_neither_revives_a_blow_up_nor_costs_a_state(batch_job, tmp_path):
+    kept, list_path = tmp_path / "kept", tmp_path / "kept/states/states.json"
+    batch_job(range(2))
+    batch_job(range(2, 4), base=1000)
+    backup = list_path.read_bytes()
+    batch_job(range(2, 4))
+    list_path.write_bytes(backup)
+    folders = set(kept.glob("states/step-*"))
+    batch_job(range(4, 5))
+    assert values(kept) == sums(4) | {4: 1 + 4}
+    assert "the steps between are left out" in tailrace.open_results(kept)["sum"].reason.values[-1]
+    assert folders <= set(kept.glob("states/step-*"))
+
+
+def test_a_directory_that_has_moved_and_left_a_link_keeps_its_job(cluster, keeping, tmp_path):
+    with keeping() as first, bridge_at(cluster.address, 0) as bridge:
+        put(bridge, range(2))
+        first.line("Saved the states after step 1")
+        first.process.kill()
+    (kept := tmp_path / "kept").symlink_to(kept.rename(tmp_path / "large"))
+    with bridge_at(cluster.address, 2) as bridge:
+        put(bridge, range(2, 4))
+        with keeping() as second:
+            bridge.close()
+            assert second.wait() == 0
+    assert values(kept) == sums(4)
+
+
 def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
     cluster, client, keeping, tmp_path
 ):

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 from contextlib import ExitStack
 
 import click
@@ -112,6 +113,8 @@ def test_it_takes_the_arrays_from_a_directory_and_foretells_each_states_fate(clu
     (state,) = re.findall(r"its definition has changed. It could adopt (step-3-\w+)", foretold["edited"])
     assert fates("--adopt", f"edited={state}", "--ranks", 2) == foretold | {"edited": foretold["same"]}
     assert {path: path.stat().st_mtime_ns for path in kept.rglob("*")} == stored
+    purged = shutil.copytree(kept, tmp_path / "purged", ignore=shutil.ignore_patterns("*.npz"))
+    assert re.fullmatch(r"starts afresh, since .*\.npz is missing", fates("--keep", purged)["same"])
     assert batch_job(range(4, 5)) == foretold
 
 

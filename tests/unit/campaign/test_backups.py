@@ -2,6 +2,9 @@
 
 import pytest
 
+from tailrace.campaign import files
+from tailrace.cli.plan.runs import imagined_run
+from tailrace.client import saving
 from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Segment
@@ -59,3 +62,10 @@ def test_the_rows_of_the_runs_that_fill_the_gap_stay_and_a_trials_do_not(lacking
     noted = manifest.with_segments(runs, history)
     assert list(manifest.surviving(noted)) == list(shown)
     assert manifest.with_segments(noted, history) == noted
+
+
+def test_a_plan_restarts_from_the_last_checkpoint_of_any_leg(tmp_path):
+    legs = [Segment("a", 0, 12, clock=Clock((10,))), Segment("a+1", 12, 15, "a")]
+    with saving.take_directory(tmp_path / "states") as lock:
+        files.write_history(lock, History(legs))
+    assert imagined_run(["u=float64:8"], "1", tmp_path, None, None).first_step == 10

@@ -33,13 +33,16 @@ for _ in sys.stdin:
 
 def sweep(directory):
     with storage.WriterLock(directory / "lease", wait=False) as lock:
-        files.remove_unnamed_folders(lock)
+        files.settle_folders(lock)
 
 
 @pytest.mark.parametrize("number", [errno.EIO, errno.ESTALE, errno.ELOOP, errno.ENOENT])
 def test_no_state_is_removed_while_the_manifest_cannot_be_seen(tmp_path, monkeypatch, number):
     directory, stat = shutil.copytree(STATES, tmp_path / "states"), os.stat
     (failed_save := directory / "step-9-0123456789ab").mkdir()
+    (directory / "step-9-aaaaaaaaaaaa").mkdir()  # A list that was restored does not know this state.
+    with storage.WriterLock(directory / "lease", wait=False) as lock:
+        files.note_unsettled(lock, [str(failed_save)])
     before = set(directory.iterdir())
 
     def failing(path, **options):
@@ -54,7 +57,7 @@ def test_no_state_is_removed_while_the_manifest_cannot_be_seen(tmp_path, monkeyp
         sweep(directory)
     assert set(directory.iterdir()) == before
     sweep(directory)
-    assert set(directory.iterdir()) == before - {failed_save}
+    assert set(directory.iterdir()) == before - {failed_save, directory / files.UNSETTLED}
 
 
 def test_a_directory_has_one_writer_without_flock_and_a_paused_one_learns_that_it_was_replaced(

@@ -7,9 +7,11 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from rich.filesize import decimal
 
 from tailrace.campaign import submitted
+from tailrace.campaign.files import why_damaged
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipes, rehearse
 from tailrace.cli.plan.sizing import least_limit
@@ -22,8 +24,11 @@ from tailrace.graph.compile.traffic import Reader, Traffic
 from tailrace.graph.templates.tasks import without_collecting
 from tailrace.protocol import paths
 from tailrace.protocol.arrays.particles import GRANTED_ROWS
+from tailrace.protocol.state.formats import DamagedError
+from tailrace.protocol.state.snapshots import RestoreSource
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Run
+from tailrace.recording import manifest
 from tailrace.recording.manifest import STATES
 
 
@@ -98,7 +103,25 @@ def _compile_files(
     requests = [Propose(1, files[0].stem, resume=saved, adopt=state_names(adopt))]
     requests += [Propose(number, file.stem) for number, file in enumerate(files[1:], 2)]
     recipes = [submitted.pack(file.recipe) for file in load_recipes(files, kept)]
-    return compile_recipes(requests, recipes, run, cluster)
+    first, *others = compile_recipes(requests, recipes, run, cluster)
+    return [_with_recorded_runs(first, kept.expanduser()) if kept else first, *others]
+
+
+def _with_recorded_runs(recipe: CompiledRecipe, kept: Path) -> CompiledRecipe:
+    """Adds the runs that `tailrace submit` would enter in the list of states."""
+    try:
+        runs, saved = manifest.read(kept).runs, recipe.compiled.saved
+    except (FileNotFoundError, DamagedError):  # The next recorder makes that file again from the list.
+        return recipe
+    saved = replace(saved, segments=manifest.with_lost_rollbacks(saved.segments, runs, {}))
+    return recipe._replace(compiled=replace(recipe.compiled, saved=saved))
+
+
+def _fate(past: RestoreSource) -> str:
+    """Where an analysis' state would come from. Only the files show whether a listed state can be read."""
+    folder = past.origin.folder if past.origin else ""
+    damage = why_damaged(paths.path_of(folder)) if folder else ""
+    return f"starts afresh, since its state cannot be read: {damage}" if damage else past.note
 
 
 @without_collecting()
@@ -119,7 +142,7 @@ def _plan_for(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster, per
         arrays = {pipeline.id: readings(traffic, [readers[pipeline.id]]) for pipeline in job.pipelines}
         for name, pipeline in job.by_name().items():
             state_bytes = readers[pipeline.id].spec.state_bytes.total
-            resumed = pipeline.past.note if pipeline.past else ""
+            resumed = _fate(pipeline.past) if pipeline.past else ""
             plan.analyses.append(AnalysisPlan(job.name, name, arrays[pipeline.id], state_bytes, resumed))
     by_rank = np.pad(sent := traffic.bytes_by_rank(), (0, run.size - len(sent)))
     now, after_loss = loads.of_ranks(by_rank, copies=1).max(axis=1).tolist()

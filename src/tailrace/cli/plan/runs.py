@@ -15,7 +15,7 @@ from tailrace.campaign import files
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Block, Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
-from tailrace.protocol.state import lineage
+from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages.bounds import MAX_RANKS, SIMULATION_VARIABLE
 from tailrace.recording import declarations
@@ -122,6 +122,8 @@ def _on_grid(layout: Layout, grid: tuple[int, ...]) -> Layout:
 
 def _restart_step(kept: Path) -> int:
     """The step after the latest run's last checkpoint, or after its end if it has marked none."""
-    for run in lineage.without_strangers(files.read_history(kept.expanduser() / STATES).segments)[-1:]:
-        return max((step for step in run.clock.checkpoints if step > run.first_step), default=run.end)
-    return 0
+    segments = lineage.without_strangers(files.read_history(kept.expanduser() / STATES).segments)
+    if not (own := [leg for leg in segments if legs.is_same_run(leg.run, segments[-1].run)]):
+        return 0
+    marked = (step for leg in own for step in leg.clock.checkpoints if step > own[0].first_step)
+    return max(marked, default=own[-1].end)
