@@ -13,7 +13,9 @@ from tailrace.analyses.values import PCA, Alert
 from tailrace.client import Result
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SHIFT, SUPERSEDED, older_rows
+from tailrace.protocol.state.formats import DamagedError
+from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SHIFT, older_rows
+from tailrace.recording.reading import surviving_rows
 from tailrace.recording.schemas import SchemaChange
 
 if TYPE_CHECKING:
@@ -38,7 +40,7 @@ class RecordedResults:
     """One analysis' results that no later run has superseded. Rows are counted among those."""
 
     def __init__(self, data: "xr.Dataset", changes: list[SchemaChange]) -> None:
-        self._stored_rows = np.flatnonzero(~data[SUPERSEDED].values)
+        self._stored_rows = surviving_rows(data)
         self._labels = {
             name: data[name].values[self._stored_rows]
             for name in ("step", "time", "status", "reason", "run", "since")
@@ -82,8 +84,12 @@ class RecordedResults:
         stored = self._stored_rows[rows.start : rows.stop]
         names = self._variables if whole else self._over_time
         # Zarr reads a slice several times faster than a list.
-        key = slice(stored[0], stored[-1] + 1) if stored[-1] - stored[0] < len(stored) else stored
-        columns = {name: _cells(self._variables[name].isel({ROW: key})) for name in names}
+        key = slice(stored[0], stored[-1] + 1) if (np.diff(stored) == 1).all() else stored
+        try:
+            columns = {name: _cells(self._variables[name].isel({ROW: key})) for name in names}
+        except DamagedError as error:
+            yield from self._read_around(error, rows, whole)
+            return
         labels = (column[rows.start : rows.stop].tolist() for column in self._labels.values())
         changes = np.searchsorted(self._change_rows, stored, "right").tolist()
         for place, (step, time, status, reason, run, since) in enumerate(zip(*labels, strict=True)):
@@ -97,6 +103,15 @@ class RecordedResults:
             distances = {axis: float(column[rows[place]]) for axis, column in self._shifts.items()}
             shift = {axis: distance for axis, distance in distances.items() if not math.isnan(distance)}
             yield Result(step, time, status, value, reason, run, since, shift), legend
+
+    def _read_around(self, damage: DamagedError, rows: range, whole: bool) -> Iterator[tuple[Result, Legend]]:
+        """Reads rows of which some are damaged. Those are shown as failed."""
+        if len(rows) > 1:
+            yield from self.read(rows[: len(rows) // 2], whole)
+            yield from self.read(rows[len(rows) // 2 :], whole)
+        else:
+            step, run = int(self.steps[rows[0]]), str(self._labels["run"][rows[0]])
+            yield Result(step, None, "failed", reason=str(damage), run=run), self._legends[-1]
 
     def _of_unknown_shape(self, row: dict[str, Any]) -> list[str]:
         """The fields that are NaN in variables of several shapes, and have a value in none."""

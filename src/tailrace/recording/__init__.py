@@ -1,6 +1,6 @@
 """Results on disk, in a directory that the analyst names. Writing and reading need the `tables` extra.
 
-`manifest.py` describes the directory, and `stores.py` the Zarr store of each analysis. `archive.py` appends
+`manifest.py` describes the directory, and `stores.py` the Zarr store of each analysis. `store/` appends
 rows to one store, and `recorder.py` fills them from the jobs that `keeper.py` follows.
 """
 

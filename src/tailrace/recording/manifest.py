@@ -4,14 +4,16 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, cast
 
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from tailrace import storage
 from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.state import formats, lineage, snapshots
 from tailrace.protocol.state.snapshots import Segment
 
-FORMAT = 3
+FORMAT = 4
 FILE_NAME = "recording.json"
 LOCK = "recording.lease"
 RECIPES = "recipes"
@@ -40,6 +42,12 @@ OLDER_ROWS = "tailrace_older_rows"
 """The attribute of a store that began in an earlier format. It counts those rows, which BLANK_ROWS omits."""
 ITEMS = "tailrace_items"
 """The attribute of a variable that came from a tuple of numbers. It has their names."""
+CHECKSUM = "tailrace_checksum"
+"""The attribute that has the checksum of a store's description, or of an axis' coordinates."""
+UNCHECKED_ROWS = "tailrace_unchecked_rows"
+"""The attribute of a store that began before format 4. It counts those rows, which have no checksums."""
+DAMAGED_ROWS = "tailrace_damaged_rows"
+"""The attribute of a store that has, by an array's key, the ranges of rows that a recorder found damaged."""
 
 
 class RecordedRun(Struct, frozen=True):
@@ -72,6 +80,17 @@ class Contents(formats.Versioned, frozen=True):
 def older_rows(attributes: Mapping[Any, Any], rows: int) -> int:
     """How many of a store's rows were recorded before format 3, given the store's attributes."""
     return int(attributes.get(OLDER_ROWS, 0) if attributes.get("tailrace_format", 1) >= 3 else rows)
+
+
+def unchecked_rows(attributes: Mapping[Any, Any], rows: int) -> int:
+    """How many of a store's rows were recorded before format 4, given the store's attributes."""
+    return int(attributes.get(UNCHECKED_ROWS, 0) if attributes.get("tailrace_format", 1) >= 4 else rows)
+
+
+def are_superseded(runs: Sequence[RecordedRun], ids: NDArray[Any], steps: NDArray[Any]) -> NDArray[np.bool_]:
+    """Whether a later run has gone back over each row, given its run and step. One that lacks them counts."""
+    stops = surviving(runs)
+    return (steps < 0) | (steps >= np.array([stops.get(run, 0) for run in ids.tolist()], np.int64))
 
 
 def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
@@ -148,9 +167,9 @@ def read(directory: Path) -> Contents:
         raise FileNotFoundError(
             f"{directory} has no {FILE_NAME}: name a directory that was given to `tailrace submit --keep`"
         )
-    return formats.decode(path.read_bytes(), Contents, FORMAT, path)
+    return formats.decode_checked(path.read_bytes(), Contents, FORMAT, path)
 
 
 def write(lock: storage.WriterLock, manifest: Contents) -> None:
-    lock.replace_file(lock.directory / FILE_NAME, formats.encode(manifest))
+    lock.replace_file(lock.directory / FILE_NAME, formats.with_checksum(formats.encode(manifest)))
     lock.sync()

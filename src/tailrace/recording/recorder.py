@@ -3,7 +3,6 @@
 import errno
 import logging
 import os
-import secrets
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -26,8 +25,8 @@ from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import Named, Segment
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording import declarations, manifest, schemas, stores
-from tailrace.recording.archive import Archive
 from tailrace.recording.manifest import LOCK, MISSED, Contents
+from tailrace.recording.store.archive import Archive
 
 logger = logging.getLogger("tailrace")
 T = TypeVar("T")
@@ -81,6 +80,8 @@ class Recorder:
         self._mutex, self._is_closed = threading.Lock(), False
         self._archives: dict[str, Archive] | None = None
         """By analysis. None until the stores are opened, and again after a write has failed."""
+        self._followed: set[tuple[str, str]] = set()
+        """The analyses and runs that it has begun to record, whether or not a result has come."""
         self._declared_in = ""
         """The run whose arrays it has last written down."""
         self.manifest = Contents(manifest.FORMAT)
@@ -120,7 +121,7 @@ class Recorder:
         def read(lock: storage.WriterLock) -> dict[str, int]:
             ends: dict[str, int] = {}
             for archive, run in product(self._open_archives(lock).values(), self.manifest.runs):
-                if (last := archive.last_step(run.id)) is not None:
+                if (last := archive.steps.last(run.id)) is not None:
                     ends[run.id] = max(ends.get(run.id, 0), last + 1)
             return ends
 
@@ -159,24 +160,34 @@ class Recorder:
         """Adds what is not yet recorded of the analysis, and returns once its results end.
 
         The job's run must be noted. If a later job is recorded first, the steps between are marked as
-        missed, and this fills those rows in.
+        missed, as far as that job asks for them. This fills those rows in, and adds the others.
         """
         run, labels, definition = job.run, job.labels(analysis), job.definition(analysis)
         schema = job.schema(analysis)
 
-        def add(lock: storage.WriterLock, batch: list[Result]) -> int:
+        def add(lock: storage.WriterLock, batch: list[Result]) -> None:
             archive = self._archive(lock, analysis)
-            if archive.is_open_for(run):
-                last = archive.last_step(run)
-                new = [result for result in batch if last is None or result.step > last]
+            if batch or archive.is_open_for(run):
                 archive.note_schema(schema)
-                if rows := self._gap(archive, run, asked, new[0].step if new else None) + new:
+            if archive.is_open_for(run):
+                last = archive.steps.last(run)
+                new = [result for result in batch if last is None or result.step > last]
+                if rows := self._gap(archive, analysis, run, asked, new[0].step if new else None) + new:
                     archive.append(rows, labels, definition)
-            archive.fill_in(batch, labels, definition)
-            last, missed = archive.last_step(run), None if batch else archive.first_missed_step(run)
-            return missed if missed is not None else 0 if last is None else last + 1
+            archive.add_late(batch, labels, definition)
 
-        reading.reach(self._persist(lambda lock: add(lock, [])))
+        def begin(lock: storage.WriterLock) -> int:
+            """Returns the first of the analysis' steps in this run whose result is not on disk."""
+            self._followed.add((analysis, run))
+            add(lock, [])
+            recorded = self._archive(lock, analysis).steps
+            if (last := recorded.last(run)) is None:
+                return 0
+            first = next(noted.first_step for noted in self.manifest.runs if noted.id == run)
+            lacking = (step for step in asked.between(first, last + 1) if not recorded.has_result(run, step))
+            return next(lacking, last + 1)
+
+        reading.reach(self._persist(begin))
         results = job.results(analysis, start=reading.next_step)
         results.is_strict = False
         reading.set_waiting(True)
@@ -265,7 +276,7 @@ class Recorder:
                 except DamagedError as error:
                     logger.warning("%s", error)
                     if analysis in archives:
-                        _set_aside(path.with_suffix(schemas.ENDING))
+                        stores.set_aside(path.with_suffix(schemas.ENDING))
         for archive in archives.values():
             archive.supersede(self.manifest.runs)
         self._archives = archives
@@ -276,19 +287,26 @@ class Recorder:
             path = stores.new_path(self.directory, analysis)
             if path in stores.paths(self.directory):
                 for damaged in filter(storage.exists, (path.with_suffix(schemas.ENDING), path)):
-                    _set_aside(damaged)
+                    stores.set_aside(damaged)
             archives[analysis] = Archive.create(lock, path, analysis)
             archives[analysis].supersede(self.manifest.runs)
         return archives[analysis]
 
-    def _gap(self, archive: Archive, run: str, asked: Steps, next_step: int | None) -> list[Result]:
+    def _gap(
+        self, archive: Archive, analysis: str, run: str, asked: Steps, next_step: int | None
+    ) -> list[Result]:
         """A row for each step that lacks one, in the runs that this one follows and then up to its next."""
         runs, rows = self.manifest.runs, list[Result]()
         first_steps = {run.id: run.first_step for run in runs}
-        if (last := archive.last_step(run)) is None:
+        if (last := archive.steps.last(run)) is None:
             _, *stops = manifest.surviving(runs[: list(first_steps).index(run) + 1]).items()
-            last_steps = [archive.last_step(earlier) for earlier, _ in stops]
-            count = next((n + 1 for n, step in enumerate(last_steps) if step is not None), 0)
+            last_steps = [archive.steps.last(earlier) for earlier, _ in stops]
+            # It goes back to the last run with a row, or else to the first in which the analysis has run.
+            followed = [
+                n + 1 for n, (earlier, _) in enumerate(stops) if (analysis, earlier) in self._followed
+            ]
+            with_rows = (n + 1 for n, step in enumerate(last_steps) if step is not None)
+            count = next(with_rows, max(followed, default=0))
             for (earlier, stop), recorded in zip(stops[:count][::-1], last_steps[:count][::-1], strict=True):
                 start = first_steps[earlier] if recorded is None else recorded + 1
                 rows += _missed(asked.between(start, stop)[: MOST_GAP_ROWS - len(rows)], UNRECORDED, earlier)
@@ -296,11 +314,6 @@ class Recorder:
             return rows
         start, reason = (first_steps[run], NOT_BEGUN) if last is None else (last + 1, REPLACED)
         return rows + _missed(asked.between(start, next_step), reason, run)
-
-
-def _set_aside(path: Path) -> None:
-    aside = path.rename(path.with_name(f"{path.name}.damaged-{secrets.token_hex(4)}"))
-    logger.warning("%s is kept as %s, and the recording goes on without it.", path, aside.name)
 
 
 def _batches(results: Results, run: str) -> Iterator[list[Result]]:

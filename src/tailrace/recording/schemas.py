@@ -25,7 +25,9 @@ class _Contents(formats.Versioned, frozen=True):
 def read(store: Path) -> list[SchemaChange]:
     """The changes, oldest first. Format 1 has none."""
     path = store.with_suffix(ENDING)
-    return formats.decode(path.read_bytes(), _Contents, FORMAT, path).changes if storage.exists(path) else []
+    if not storage.exists(path):
+        return []
+    return formats.decode_checked(path.read_bytes(), _Contents, FORMAT, path).changes
 
 
 def note(lock: storage.WriterLock, store: Path, next_row: int, schema: ResultSchema) -> None:
@@ -33,4 +35,4 @@ def note(lock: storage.WriterLock, store: Path, next_row: int, schema: ResultSch
     changes = read(store)
     if not changes or changes[-1].schema != schema:
         contents = _Contents(FORMAT, [*changes, SchemaChange(next_row, schema)])
-        lock.replace_file(store.with_suffix(ENDING), formats.encode(contents))
+        lock.replace_file(store.with_suffix(ENDING), formats.with_checksum(formats.encode(contents)))

@@ -6,15 +6,19 @@ array's length, and is written last, so it commits new rows. Readers see no row 
 
 import json
 import os
+import secrets
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import unquote
 
+from xxhash import xxh3_64_hexdigest
+
 from tailrace import storage
 from tailrace.protocol.state.formats import DamagedError
-from tailrace.recording.manifest import DEFINITION, SUPERSEDED
+from tailrace.recording import schemas
+from tailrace.recording.manifest import CHECKSUM, DEFINITION, SUPERSEDED
 
 ENDING = ".zarr"
 METADATA = "zarr.json"
@@ -35,16 +39,31 @@ class Commit(NamedTuple):
 def read_commit(store: Path) -> Commit:
     try:
         group = json.loads((store / METADATA).read_bytes())
-        return Commit(group["attributes"], group["consolidated_metadata"]["metadata"])
-    except (FileNotFoundError, ValueError, KeyError) as error:
+        commit = Commit(group["attributes"], group["consolidated_metadata"]["metadata"])
+        is_checked = CHECKSUM in commit.attributes or commit.attributes.get("tailrace_format", 1) >= 4
+    except (FileNotFoundError, ValueError, KeyError, TypeError) as error:
         raise DamagedError(f"{store / METADATA} is damaged ({error!r})") from None
+    if is_checked and commit.attributes.get(CHECKSUM) != _checksum(commit):
+        raise DamagedError(f"{store / METADATA} is damaged (its checksum does not match)")
+    return commit
+
+
+def _checksum(commit: Commit) -> str:
+    """It leaves out any attributes that a user has given the store."""
+    own = {
+        name: value
+        for name, value in commit.attributes.items()
+        if name.startswith(("tailrace_", "coordinates")) and name != CHECKSUM
+    }
+    return xxh3_64_hexdigest(json.dumps([own, commit.members], sort_keys=True).encode())
 
 
 def write_commit(lock: storage.WriterLock, store: Path, commit: Commit) -> None:
     """Zarr's own function would list the directory, and so commit whatever it happens to see there."""
     by_key = {key: commit.members[key] for key in sorted(commit.members, key=str.casefold)}
     members = {"kind": "inline", "must_understand": False, "metadata": by_key}
-    group = {"zarr_format": 3, "node_type": "group", "attributes": commit.attributes}
+    attributes = commit.attributes | {CHECKSUM: _checksum(commit)}
+    group = {"zarr_format": 3, "node_type": "group", "attributes": attributes}
     lock.sync()  # What it commits must reach the disk first.
     lock.replace_file(store / METADATA, json.dumps(group | {"consolidated_metadata": members}).encode())
     lock.sync()
@@ -60,7 +79,7 @@ def by_analysis(directory: Path) -> dict[str, Path]:
     for path in paths(directory):
         name = None
         with suppress(NotADirectoryError):
-            if storage.exists(path / SUPERSEDED):
+            if storage.exists(path / SUPERSEDED) or storage.exists(path.with_suffix(schemas.ENDING)):
                 with suppress(DamagedError):  # Whoever opens the store says so.
                     name = read_commit(path).attributes.get(storage.TRUE_NAME)
                 if name is None:  # Format 1 has only the file's name.
@@ -72,6 +91,12 @@ def by_analysis(directory: Path) -> dict[str, Path]:
 
 def new_path(directory: Path, analysis: str) -> Path:
     return directory / f"{storage.file_name(analysis)}{ENDING}"
+
+
+def set_aside(path: Path) -> None:
+    """Renames a damaged file or store, so that a new one can take its place."""
+    aside = path.rename(path.with_name(f"{path.name}.damaged-{secrets.token_hex(4)}"))
+    storage.logger.warning("%s is kept as %s, and the recording goes on without it.", path, aside.name)
 
 
 def _name(key: str, metadata: Mapping[str, Any]) -> str:

@@ -25,8 +25,8 @@ from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.protocol.state.snapshots import Segment
-from tailrace.recording import archive, shards
 from tailrace.recording.recorder import LOCK, Reading, Recorder
+from tailrace.recording.store import archive, shards
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 RADIUS = Labels(("r",), {"r": (0.5, 1.0)}, "V", {"r": "m"})
@@ -102,7 +102,7 @@ def test_the_sample_of_format_2_opens_as_a_new_recording_does(tmp_path):
     write_sample_2(tmp_path)
     data = tailrace.open_results(SAMPLES / "recording-2")["edge::picture"]
     xr.testing.assert_identical(
-        data.assign_attrs(tailrace_format=3), tailrace.open_results(tmp_path)["edge::picture"]
+        data.assign_attrs(tailrace_format=4), tailrace.open_results(tmp_path)["edge::picture"]
     )
     assert_array_equal(data.value.sel({"r/a": 39}).mean("z"), [1, np.nan, 2])
     assert_array_equal(data.since, [0, np.nan, 0])
@@ -132,7 +132,7 @@ def test_the_sample_of_format_1_opens_and_takes_more_rows(tmp_path):
     old = shutil.copytree(SAMPLES / "recording-1", tmp_path / "old")
     data = tailrace.open_results(old)["profile"]
     new = tailrace.open_results(tmp_path / "new")["profile"]
-    xr.testing.assert_identical(data.assign_attrs(tailrace_format=3), new)
+    xr.testing.assert_identical(data.assign_attrs(tailrace_format=4), new)
     assert_array_equal(data.value, [[1, 2], [3, 4], [np.nan, np.nan], [7, 8]])
     assert list(data.run.values) == ["first"] * 3 + ["second"]
     assert (data.value.sel(step=1, r=1.0), data.value.units, data.r.units) == (4, "V", "m")
@@ -307,12 +307,12 @@ def test_a_recorder_that_wakes_after_it_was_replaced_changes_no_row(tmp_path, mo
     def rows(first, stop, offset=0):
         return {"x": ok([np.full(2000, offset + step, float) for step in range(first, stop)], first)}
 
-    def pause(*arguments):
+    def pause(*arguments, **options):
         monkeypatch.undo()
         (tmp_path / LOCK).unlink()  # This is what the lease's expiry leads to.
         record(tmp_path, Job("b", rows(2, 6, offset=10)), first_step=2)
         monkeypatch.setattr(storage, "RETRY_S", 0.01)
-        return getattr(*paused_in)(*arguments)
+        return getattr(*paused_in)(*arguments, **options)
 
     record(tmp_path, Job("a", rows(0, 2)))
     monkeypatch.setattr(*paused_in, pause)
@@ -375,8 +375,8 @@ def test_what_is_not_this_recorders_is_refused(tmp_path, monkeypatch):
     (tmp_path / "theirs.zarr").mkdir()
     with pytest.raises(ValueError, match=r"has theirs\.zarr"):
         Recorder(tmp_path)
-    (tmp_path / "recording.json").write_text('{"format": 4, "runs": 0}')
-    with pytest.raises(ValueError, match="has format 4"):
+    (tmp_path / "recording.json").write_text('{"format": 5, "runs": 0}')
+    with pytest.raises(ValueError, match="has format 5"):
         tailrace.open_results(tmp_path)
 
 
@@ -503,6 +503,36 @@ def test_the_results_of_a_hung_analysis_fill_their_rows_in_after_the_next_runs(t
     data = tailrace.open_results(tmp_path)["x"]
     assert_array_equal(data.value, values)
     assert (set(data.status.values), set(data.reason.values)) == ({"ok"}, {""})
+
+
+def test_the_backlog_of_a_job_that_a_thinned_one_has_replaced_gets_its_rows(tmp_path):
+    def thinned(*steps):
+        results = [Result(step, 0.0, "ok", step) for step in steps]
+        record(tmp_path, Job("a", {"x": results}, definition="new"), asked={"x": Steps(stride=4)})
+
+    record(tmp_path, Job("a", {"x": ok(range(2))}, definition="old"))
+    thinned(8)
+    for stop in 5, 7:  # The recorder is killed and run again in between.
+        record(tmp_path, Job("a", {"x": ok(range(stop))}, definition="old"))
+    thinned(12)
+    data = tailrace.open_results(tmp_path)["x"]
+    assert list(data.step) == list(data.value) == [*range(7), 8, 12]
+    assert list(data.step[data.reason != ""]) == [8]
+
+
+def test_a_leg_whose_first_result_comes_after_the_next_legs_gets_its_rows(tmp_path):
+    record(tmp_path, Job("a", {}))
+    record(tmp_path, Job("a+1", {"x": ok([2, 3], 2)}), first_step=2)
+    record(tmp_path, Job("a", {"x": ok([0, 1])}))
+    assert list(tailrace.open_results(tmp_path)["x"].value) == [0, 1, 2, 3]
+
+
+def test_an_analysis_that_hangs_at_its_first_step_has_missed_rows(tmp_path):
+    with Recorder(tmp_path) as recorder:
+        recorder.note_runs([Segment("a", 0, 2), Segment("b", 2, 2, "a")])
+        for job in Job("a", {"x": []}), Job("b", {"x": ok([2], 2)}):
+            recorder.record(job, "x", Steps(), Reading())
+    assert list(tailrace.open_results(tmp_path)["x"].status.values) == ["missed", "missed", "ok"]
 
 
 def test_the_steps_before_a_late_job_have_rows(tmp_path):

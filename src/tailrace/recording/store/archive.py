@@ -2,22 +2,25 @@
 
 Nothing is ever removed from it. A recorder that starts again overwrites whatever lies beyond the last commit.
 The only committed rows that change are `missed` ones, which are filled in if their results come after all.
+A damaged row stays as it is, and its step counts as not recorded.
 """
 
 import hashlib
 import json
 import logging
-from collections.abc import Container, Mapping, Sequence
-from itertools import groupby, takewhile
+from collections.abc import Container, Iterable, Mapping, Sequence
+from itertools import takewhile
 from math import prod
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any
 
 import msgspec
 import numpy as np
 import zarr
 from numpy.typing import NDArray
 from zarr.abc.buffer import Buffer
+from zarr.buffer import default_buffer_prototype
+from zarr.codecs import ZstdCodec
 from zarr.storage import LocalStore, WrapperStore
 
 from tailrace import storage
@@ -25,11 +28,12 @@ from tailrace.client import Result
 from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
-from tailrace.recording import manifest, schemas, shards, stores, values
+from tailrace.recording import manifest, schemas, stores, values
 from tailrace.recording.manifest import (
     BLANK_ROWS,
+    CHECKSUM,
+    DAMAGED_ROWS,
     DEFINITION,
     ITEMS,
     LARGE,
@@ -39,8 +43,12 @@ from tailrace.recording.manifest import (
     ROW,
     SHIFT,
     SUPERSEDED,
+    UNCHECKED_ROWS,
     RecordedRun,
 )
+from tailrace.recording.store import checked, checksums, shards
+from tailrace.recording.store.checked import Array, CheckedStore, dims_of
+from tailrace.recording.store.steps import RecordedSteps
 from tailrace.recording.stores import Commit
 from tailrace.recording.values import TEXT, missing
 
@@ -66,7 +74,6 @@ _LABEL_TYPES: dict[str, Any] = {
     DEFINITION: TEXT,
 }
 _RESERVED = {ROW, *_LABEL_TYPES}
-_Array: TypeAlias = "zarr.Array[Any]"
 
 
 class _FencedStore(WrapperStore[LocalStore]):
@@ -100,30 +107,31 @@ class _FencedStore(WrapperStore[LocalStore]):
 
 class Archive:
     def __init__(self, lock: storage.WriterLock, path: Path) -> None:
-        """Raises DamagedError if a file that it would have to add to cannot be read."""
-        try:
-            self._open(lock, path)
-        except (ValueError, KeyError, RuntimeError, FileNotFoundError) as error:
-            # Zarr's decompressor has no error of its own.
-            if not lock.is_held() or (isinstance(error, RuntimeError) and "Zstd" not in str(error)):
-                raise
-            raise DamagedError(f"{path} is damaged ({error})") from None
-
-    def _open(self, lock: storage.WriterLock, path: Path) -> None:
+        """Raises DamagedError if the store's description cannot be read."""
         self._lock, self._path, self._store = lock, path, _FencedStore(lock, path)
-        self._attributes, self._members = commit = stores.read_commit(path)
-        keys = commit.keys_by_name()
-        self._arrays = {name: zarr.open_array(self._store, path=key, mode="r+") for name, key in keys.items()}
-        self.rows: int = self._members[keys["step"]]["shape"][0] if keys else 0
+        found = CheckedStore(path)
+        found.warn()
+        self._attributes, self._members = found.commit
+        keys = found.commit.keys_by_name()
+        self._arrays = {
+            name: checked.open_array(self._store, key, self._members[key]) for name, key in keys.items()
+        }
+        self.rows = found.rows
         if older_rows := manifest.older_rows(self._attributes, self.rows):
             self._attributes[OLDER_ROWS] = older_rows
-        for array in self._along_rows().values():
-            if array.shape[0] != self.rows:
-                array.resize((self.rows, *array.shape[1:]))
-        if lacking := [name for name in _LABEL_TYPES if name not in keys]:  # It is new, or of format 1.
-            for name in lacking:
-                self._add_rows(name, np.dtype(_LABEL_TYPES[name]), (), [], {})
+        if unchecked_rows := manifest.unchecked_rows(self._attributes, self.rows):
+            self._attributes[UNCHECKED_ROWS] = unchecked_rows
+        self._damaged_rows = found.damaged_rows()
+        if found.damage:  # Readers look for damage only at the end, and new rows will come after these.
+            spans = {keys[name]: _with_rows([], sorted(rows)) for name, rows in found.damage.items()}
+            self._attributes[DAMAGED_ROWS] = spans
+        lacking = [name for name in _LABEL_TYPES if name not in keys]  # It is new, or of format 1.
+        for name in lacking:
+            self._add_rows(name, np.dtype(_LABEL_TYPES[name]), (), [], {})
+        if lacking or found.damage:
             self._commit()
+        for file in self._undecodable_chunks(self.rows - 1, self.rows) if self.rows else ():
+            stores.set_aside(file)
         self._definition: str | None = None
         """That of the last surviving row with a value, once it has been looked up."""
         self._axes = Axes()
@@ -131,21 +139,17 @@ class Archive:
         self._runs: list[RecordedRun] = []
         self._stops: dict[str, int] = {}
         """As `manifest.surviving` gives them for those runs."""
-        self._last_steps: dict[str, int] = {}
-        """By run."""
-        self._missed_rows: dict[tuple[str, int], int] = {}
-        """By run and step."""
-        labels = {name: self._read(name).tolist() for name in _LABEL_TYPES}
-        for row, (run, step, status) in enumerate(
-            zip(labels["run"], labels["step"], labels["status"], strict=True)
-        ):
-            self._note_row(row, run, step, status)
-        for name in self._along_rows():
-            self._read(name, max(0, self.rows - 1))
+        self.steps = RecordedSteps()
+        labels = [found.labels[name].tolist() for name in ("run", "step", "status") if self.rows]
+        for row, (run, step, status) in enumerate(zip(*labels, strict=True)):
+            if row not in self._damaged_rows:
+                self._note_row(row, run, step, status)
         for array in self._arrays.values():
-            for dim, size in zip(_dims(array), array.shape, strict=True):
-                coords = None if dim in _RESERVED else self._arrays.get(dim)
-                self._axes.known[dim] = ColumnAxis(size) if coords is None else _axis(coords)
+            for dim, size in zip(dims_of(array), array.shape, strict=True):
+                is_labelled = dim in found.axes
+                self._axes.known[dim] = (
+                    _axis(self._arrays[dim], found.axes[dim]) if is_labelled else ColumnAxis(size)
+                )
 
     @classmethod
     def create(cls, lock: storage.WriterLock, path: Path, analysis: str) -> "Archive":
@@ -163,34 +167,30 @@ class Archive:
             schemas.note(self._lock, self._path, self.rows, schema)
             self._schema = schema
 
-    def last_step(self, run: str) -> int | None:
-        return self._last_steps.get(run)
-
-    def first_missed_step(self, run: str) -> int | None:
-        return min((step for own, step in self._missed_rows if own == run), default=None)
-
     def supersede(self, runs: list[RecordedRun]) -> None:
         """Flags each row that a later run has gone back over, and does the same for the rows to come."""
         if runs == self._runs:
             return
-        stops = manifest.surviving(runs)
-        flags = self._read("step") >= np.array([stops.get(run, 0) for run in self._read("run")], np.int64)
-        if (flags != self._read(SUPERSEDED)).any():
+        flags = manifest.are_superseded(runs, self._read("run"), self._read("step"))
+        flags[list(self._damaged_rows)] = True  # That hides them from readers who check nothing.
+        stored, is_broken = checked.load(self._path, self._arrays[SUPERSEDED], np.arange(self.rows))
+        if (is_broken | (flags != stored)).any():
             self._arrays[SUPERSEDED][: self.rows] = flags
             self._lock.sync()
-        self._runs, self._stops, self._definition = runs, stops, None
+        self._runs, self._stops, self._definition = runs, manifest.surviving(runs), None
 
     def is_open_for(self, run: str) -> bool:
         """Whether no later run has a row, so that the rows of this one can be appended in order."""
         later = takewhile(lambda other: other.id != run, reversed(self._runs))
-        return all(other.id not in self._last_steps for other in later)
+        return all(self.steps.last(other.id) is None for other in later)
 
     def append(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
         rows = range(self.rows, self.rows + len(results))
-        cells = self._cells(results, labels, definition)
-        for name, array in self._along_rows().items():
+        cells = self._stored_cells(rows, self._cells(results, labels, definition))
+        for array in self._along_rows().values():
             array.resize((rows.stop, *array.shape[1:]))
-            self._write(array, rows, cells.get(name, {}))
+            self._write(array, rows, cells.get(array.path, {}))
+        self._write_checksums(rows, cells)
         self._commit()
         self.rows = rows.stop
         for row, result in zip(rows, results, strict=True):
@@ -200,30 +200,77 @@ class Archive:
             message = "%s: %d steps from %d to %d are recorded as missed: %s"
             logger.warning(message, self._path, len(missed), first.step, last.step, first.reason)
 
-    def fill_in(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
-        """Gives the results to their rows, where those are `missed`. The status is written last."""
-        late = [
-            (self._missed_rows[result.run, result.step], result)
-            for result in results
-            if result.status != MISSED and (result.run, result.step) in self._missed_rows
-        ]
-        for _, group in groupby(enumerate(late), lambda item: item[1][0] - item[0]):
-            places, own = zip(*(result for _, result in group), strict=True)
-            rows, self._definition = range(places[0], places[-1] + 1), definition
-            cells = self._cells(own, labels, definition)
-            for name in cells.keys() - {"status"}:
-                self._write(self._arrays[name], rows, cells[name])
-            self._commit()
-            self._write(self._arrays["status"], rows, cells["status"])
-            self._lock.sync()
-            self._definition = None
-            for missed in own:
-                del self._missed_rows[missed.run, missed.step]
+    def add_late(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
+        """Records results that later ones have overtaken, unless they are recorded already.
+
+        Each fills in its `missed` row, or else gets a new row at the end.
+        """
+        by_row, others = {}, []
+        for result in results:
+            row = self.steps.missed_rows.get((result.run, result.step))
+            if row is not None and result.status != MISSED:
+                by_row[row] = result
+            elif not self.steps.has_row(result.run, result.step):
+                others.append(result)
+        if not (by_row or others):
+            return
+        self._definition = definition  # No late row is the first of another definition.
+        for start, stop in _with_rows([], sorted(by_row)):
+            own = [by_row[row] for row in range(start, stop)]
+            if self._undecodable_chunks(start, stop):
+                others += own
+            else:
+                self._fill_in(range(start, stop), own, labels, definition)
+        if others:
+            self.append(others, labels, definition)
+        self._definition = None
+
+    def _fill_in(
+        self, rows: range, results: Sequence[Result], labels: Mapping[str, Labels], definition: str
+    ) -> None:
+        """The status is written last, since readers check nothing else of a row that is `missed`."""
+        cells, status = (
+            self._stored_cells(rows, self._cells(results, labels, definition)),
+            self._arrays["status"],
+        )
+        for array in self._along_rows().values():
+            if array.path in cells and array is not status:
+                self._write(array, rows, cells[array.path])
+        self._write_checksums(rows, cells)
+        self._commit()
+        self._write(status, rows, cells[status.path])
+        self._lock.sync()
+        for result in results:
+            del self.steps.missed_rows[result.run, result.step]
+
+    def _undecodable_chunks(self, start: int, stop: int) -> set[Path]:
+        """The files with these rows that Zarr would fail to add to. A shard's other rows are never read."""
+        rows, files = np.arange(start, stop), set()
+        for array in (array for array in self._along_rows().values() if not array.shards):
+            _, is_broken = checked.load(self._path, array, rows)
+            files |= {checked.file_of(self._path, array, row) for row in rows[is_broken].tolist()}
+        return files
 
     def _note_row(self, row: int, run: str, step: int, status: str) -> None:
-        self._last_steps[run] = step
-        if status == MISSED:
-            self._missed_rows[run, step] = row
+        if status != MISSED:
+            self.steps.missed_rows.pop((run, step), None)
+        elif not self.steps.has_result(run, step):
+            self.steps.missed_rows[run, step] = row
+        self.steps.add(run, step)
+
+    def _stored_cells(
+        self, rows: range, cells: dict[str, dict[int, Any]]
+    ) -> dict[str, dict[int, NDArray[Any]]]:
+        """What `_cells` gives, by an array's key and by row, and in that array's type."""
+        return {
+            array.path: {rows[place]: np.asarray(cell, array.dtype) for place, cell in cells[name].items()}
+            for name, array in self._arrays.items()
+            if name in cells
+        }
+
+    def _write_checksums(self, rows: range, cells: dict[str, dict[int, NDArray[Any]]]) -> None:
+        lasting = {key: own for key, own in cells.items() if key != SUPERSEDED}
+        checksums.write(self._lock, self._path, rows, lasting)
 
     def _cells(
         self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str
@@ -284,24 +331,26 @@ class Archive:
 
     def last_definition(self) -> str:
         if self._definition is None:
-            with_value = self._read(DEFINITION)[~self._read(SUPERSEDED) & (self._read("status") == "ok")]
-            self._definition = str(with_value[-1]) if len(with_value) else ""
+            rows = np.flatnonzero(~self._read(SUPERSEDED) & (self._read("status") == "ok"))
+            last = rows[np.argsort(self._read("step")[rows], kind="stable")[-1:]]
+            self._definition = "".join(checked.load(self._path, self._arrays[DEFINITION], last)[0].tolist())
         return self._definition
 
     def _commit(self) -> None:
         for array in self._arrays.values():
-            self._members[array.path] = json.loads((self._path / array.path / stores.METADATA).read_bytes())
+            described = array.metadata.to_buffer_dict(default_buffer_prototype())[stores.METADATA]
+            self._members[array.path] = json.loads(described.to_bytes())
         labels = " ".join(
             self._arrays[name].path for name in (*_LABEL_TYPES, *self._shifts_variables().values())
         )
         attributes = self._attributes | {"tailrace_format": manifest.FORMAT, "coordinates": labels}
         stores.write_commit(self._lock, self._path, Commit(attributes, self._members))
 
-    def _along_rows(self) -> dict[str, _Array]:
-        return {name: array for name, array in self._arrays.items() if _dims(array)[0] == ROW}
+    def _along_rows(self) -> dict[str, Array]:
+        return {name: array for name, array in self._arrays.items() if dims_of(array)[0] == ROW}
 
-    def _read(self, name: str, start: int = 0) -> NDArray[Any]:
-        return np.asarray(self._arrays[name][start : self.rows])
+    def _read(self, name: str) -> NDArray[Any]:
+        return checked.load(self._path, self._arrays[name], np.arange(self.rows))[0]
 
     def _variable(self, field: ValueField, siblings: list[ValueField], taken: Container[str]) -> str:
         """The name of the variable that can hold the field without loss. It is made if there is none."""
@@ -331,7 +380,8 @@ class Archive:
         for dim in dims:
             if (axis := self._axes.known[dim]).coords and dim not in self._arrays:
                 data = values.storable(axis.coords)
-                self._add_array(dim, [dim], storage.unit_attributes(axis.units), data=data)
+                about = storage.unit_attributes(axis.units) | {CHECKSUM: checked.axis_checksum(data)}
+                self._add_array(dim, [dim], about, data=data)
         attributes: dict[str, Any] = {"tailrace_form": form}
         if place := names.index(field.name):
             attributes[ORDER] = place
@@ -364,6 +414,7 @@ class Archive:
         key = storage.file_name(name)
         while key in self._members or any(array.path == key for array in self._arrays.values()):
             key += "_"
+        options.setdefault("compressors", ZstdCodec(checksum=True))
         self._arrays[name] = zarr.create_array(
             self._store,
             name=key,
@@ -371,45 +422,51 @@ class Archive:
             attributes=attributes | {storage.TRUE_NAME: name},
             chunk_key_encoding={"name": "default", "separator": "."},  # A slash costs a folder for each axis.
             overwrite=True,
+            config={"write_empty_chunks": True},
             **options,
         )
 
-    def _write(self, array: _Array, rows: range, cells: Mapping[int, Any]) -> None:
-        """Sets these rows. `cells` counts from the first, and a row without a cell is missing."""
+    def _write(self, array: Array, rows: range, cells: Mapping[int, NDArray[Any]]) -> None:
+        """Sets these rows. One without a cell is missing."""
         if "#" in str(array.attrs.get(storage.TRUE_NAME)) and array.dtype.kind in "bfc":
-            _note_blank_rows(array, {rows.start + row: cell for row, cell in cells.items()})
+            _note_blank_rows(array, cells)
         file_rows = (array.shards or array.chunks)[0]
         for first in range(rows.start - rows.start % file_rows, rows.stop, file_rows):
             own = range(max(first, rows.start), min(first + file_rows, rows.stop))
-            given = {row: cells[row - rows.start] for row in own if row - rows.start in cells}
+            given, file = (
+                {row: cells[row] for row in own if row in cells},
+                checked.file_of(self._path, array, first),
+            )
             if array.shards:
-                key = array.metadata.encode_chunk_key((first // file_rows, *[0] * (array.ndim - 1)))
-                arrays = {row - first: np.asarray(cell, array.dtype) for row, cell in given.items()}
+                by_place = {row - first: cell for row, cell in given.items()}
                 places = range(own.start - first, own.stop - first)
-                shards.append(self._lock, self._path / array.path / key, places, arrays, self.rows - first)
-            elif given or file_rows > 1:  # A row that has a file to itself is missing if the file is.
+                shards.append(self._lock, file, places, by_place, self.rows - first)
+            elif given or file_rows > 1:
                 block = np.full((len(own), *array.shape[1:]), array.fill_value, array.dtype)
                 for row, cell in given.items():
                     block[row - own.start, ...] = cell
                 array[own.start : own.stop] = block
+            else:  # A row that has a file to itself is missing if the file is.
+                self._lock.remove(file)
 
 
-def _note_blank_rows(array: _Array, cells: Mapping[int, Any]) -> None:
+def _note_blank_rows(array: Array, cells: Mapping[int, Any]) -> None:
     """Nothing else would tell a reader which of a field's variables has such a row's value."""
     blank = [row for row, cell in cells.items() if (~cell if array.dtype == bool else np.isnan(cell)).all()]
     if blank:
         spans: Any = array.attrs.get(BLANK_ROWS, [])
-        for row in blank:
-            start = spans[-1][0] if spans and spans[-1][1] == row else row
-            spans = [*(spans if start == row else spans[:-1]), [start, row + 1]]
-        array.attrs[BLANK_ROWS] = spans
+        array.attrs[BLANK_ROWS] = _with_rows(spans, blank)
 
 
-def _dims(array: _Array) -> list[str]:
-    assert array.metadata.zarr_format == 3
-    return [str(dim) for dim in array.metadata.dimension_names or ()]
+def _with_rows(spans: list[list[int]], rows: Iterable[int]) -> list[list[int]]:
+    """Adds rows to a list of ranges, each of which is a start and a stop."""
+    spans = list(spans)
+    for row in rows:
+        start = spans.pop()[0] if spans and spans[-1][1] == row else row
+        spans.append([start, row + 1])
+    return spans
 
 
-def _axis(coords: _Array) -> ColumnAxis:
-    units = coords.attrs.get("units", coords.attrs.get(storage.TIME_UNITS))
-    return ColumnAxis(coords.shape[0], tuple(np.asarray(coords[:]).tolist()), str(units) if units else None)
+def _axis(array: Array, coords: NDArray[Any]) -> ColumnAxis:
+    units = array.attrs.get("units", array.attrs.get(storage.TIME_UNITS))
+    return ColumnAxis(len(coords), tuple(coords.tolist()), str(units) if units else None)

@@ -1,0 +1,131 @@
+"""One store as an xarray dataset, in the latest format and under the names that the analyst gave."""
+
+import logging
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray.backends import BackendArray, InMemoryDataStore
+from xarray.core import indexing
+
+from tailrace import storage
+from tailrace.recording import gaps, manifest
+from tailrace.recording.manifest import (
+    CHECKSUM,
+    DAMAGED_ROWS,
+    DEFINITION,
+    LARGE,
+    MISSED,
+    ROW,
+    SUPERSEDED,
+    UNCHECKED_ROWS,
+    RecordedRun,
+)
+from tailrace.recording.store.checked import Array, CheckedStore, dims_of, load
+from tailrace.recording.values import TEXT, has_large_integers, missing
+
+logger = logging.getLogger("tailrace")
+
+SMALL_BYTES = 1 << 20
+"""A variable of up to this size is checked whole as its store is opened."""
+
+
+class _Checked(BackendArray):
+    """A variable whose rows are read and checked when they are indexed."""
+
+    def __init__(self, store: CheckedStore, name: str) -> None:
+        self._store, self._name = store, name
+        self.shape, self.dtype = store.arrays[name].shape, store.arrays[name].dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self.read)
+
+    def read(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        rows = np.arange(*key[0].indices(self.shape[0])) if isinstance(key[0], slice) else np.asarray(key[0])
+        blocks = []
+        for block in self._store.read(self._name, np.atleast_1d(rows)):
+            selected = block
+            for axis in reversed(range(1, len(key))):
+                selected = selected[(slice(None),) * axis + (key[axis],)]
+            blocks.append(selected.copy() if selected.size < block.size else selected)
+        return np.concatenate(blocks) if rows.ndim else blocks[0][0, ...]
+
+
+def dataset_of(store: CheckedStore, runs: Sequence[RecordedRun], gaps_as_nan: bool) -> xr.Dataset:
+    """All of its rows. One that is known to be damaged is `missed`, and its `reason` names the file."""
+    for name, array in store.arrays.items():
+        if dims_of(array)[0] == ROW and name not in (*store.labels, SUPERSEDED) and _is_read_at_once(array):
+            store.check(name, np.arange(store.rows))
+    store.warn()
+    loaded = store.axes | _labels(store, runs)
+    stored = {}
+    for name, array in store.arrays.items():
+        if name in loaded or dims_of(array)[0] == ROW:
+            cells = loaded[name] if name in loaded else indexing.LazilyIndexedArray(_Checked(store, name))
+            # Without `fastpath`, xarray imports Dask to see whether these are its arrays.
+            stored[name] = xr.Variable(dims_of(array), cells, _shown(dict(array.attrs)), fastpath=True)
+    for name, unknown in {"since": np.array(np.nan), DEFINITION: np.array("", TEXT)}.items():
+        if name not in stored:  # Format 1 lacks these.
+            loaded[name] = np.repeat(unknown, store.rows)
+            stored[name] = xr.Variable([ROW], loaded[name], fastpath=True)
+    data = xr.open_dataset(
+        InMemoryDataStore(stored, _shown(store.commit.attributes)),  # type: ignore[no-untyped-call]
+        engine="store",
+        decode_times=False,
+        decode_timedelta=False,
+        mask_and_scale=gaps_as_nan,
+    ).set_coords(list(loaded))
+    if gaps_as_nan:
+        data.update(_exact_values(data, store))
+    return data
+
+
+def _is_read_at_once(array: Array) -> bool:
+    is_few_flags = array.dtype == bool and array.size <= gaps.MOST_READ_AT_ONCE
+    is_small = array.nbytes <= SMALL_BYTES and (array.dtype != TEXT or array.chunks[0] > 1)
+    return is_few_flags or is_small or _may_be_rounded(array)
+
+
+def _may_be_rounded(array: Array) -> bool:
+    return LARGE in array.attrs or (array.ndim == 1 and array.dtype.kind in "iu")
+
+
+def _shown(attributes: dict[str, Any]) -> dict[str, Any]:
+    """The attributes of an array or a store, without those that only serve to read it."""
+    hidden = (storage.TRUE_NAME, CHECKSUM, UNCHECKED_ROWS, DAMAGED_ROWS, "coordinates")
+    return {
+        "units" if name == storage.TIME_UNITS else name: value
+        for name, value in attributes.items()
+        if name not in hidden
+    }
+
+
+def _labels(store: CheckedStore, runs: Sequence[RecordedRun]) -> dict[str, NDArray[Any]]:
+    """The list of runs decides which rows are superseded. The stored flags count only if they are newer."""
+    labels, damaged = dict(store.labels), store.damaged_rows()
+    worth = np.where(labels["status"] == MISSED, 0, 2)
+    for row, file in damaged.items():
+        labels["status"][row], worth[row] = MISSED, 1
+        labels["reason"][row] = f"{file.relative_to(store.path.parent)} is damaged, incomplete or missing"
+    flags = manifest.are_superseded(runs, labels["run"], labels["step"])
+    if set(labels["run"].tolist()) - {"", *(run.id for run in runs)}:
+        logger.warning("%s is older than %s, and lacks some of its runs.", manifest.FILE_NAME, store.path)
+        flags = load(store.path, store.arrays[SUPERSEDED], np.arange(store.rows))[0] | (labels["step"] < 0)
+    # A step whose row is damaged may have been given another. The better of the two counts.
+    rows = np.flatnonzero(~flags)
+    rows = rows[np.lexsort((worth[rows], labels["step"][rows]))]
+    flags[rows[:-1][np.diff(labels["step"][rows]) == 0]] = True
+    return labels | {SUPERSEDED: flags}
+
+
+def _exact_values(data: xr.Dataset, store: CheckedStore) -> dict[str, xr.Variable]:
+    """The integers that xarray would round to floats. They are Python's objects if a value is missing."""
+    exact = {}
+    for name in (name for name in map(str, data) if _may_be_rounded(store.arrays[name])):
+        if has_large_integers(stored := _Checked(store, name).read((slice(None),))):
+            is_missing = stored == missing(stored.dtype)
+            cells = np.where(is_missing, np.nan, stored.astype(object)) if is_missing.any() else stored
+            exact[name] = data.variables[name].copy(data=cells)
+    return exact
