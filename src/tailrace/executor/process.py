@@ -176,7 +176,7 @@ class _TaskLoop:
                 before_ns, cpu_ns = cpu_ns, time.process_time_ns()
                 self._end_step(cpu_ns - before_ns)
             if borrows:
-                peak_bytes = peaks.highest_bytes or 0
+                peak_bytes = peaks.highest_bytes
                 self.outbox.send([(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")])
         activity.step_down()
 

@@ -394,7 +394,7 @@ class _StoreShell(Shell[Store]):
             to.send(message, payload)
         elif isinstance(message, tasks.Load | tasks.Begin) and link in self._executors:
             task_bytes = self._shares.task_bytes
-            self._executors[link].allow(task_bytes, task_bytes // len(self._executors))
+            self._executors[link].allow(task_bytes, self._scratch.allowance_bytes(task_bytes))
             to.send(message, payload)
         elif isinstance(message, Register) and (known := self._locator.known):
             to.send(replace(message, cluster_in_file=known.cluster))

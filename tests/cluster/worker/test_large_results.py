@@ -1,8 +1,7 @@
 """A worker's memory beside large results, and large values that travel between workers."""
 
 import re
-import threading
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
 import dask
 import numpy as np
@@ -11,6 +10,7 @@ import pytest
 
 import tailrace
 from tests.cluster.commands import without_scheduler
+from tests.cluster.memory_sampler import sampling
 from tests.cluster.playing import run
 from tests.system import PATIENCE_S, eventually
 
@@ -53,22 +53,6 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
         eventually(lambda: max(map(memory_bytes, cluster.workers)) <= LIMIT_BYTES, "the store to do so")
 
 
-@contextmanager
-def sampling(cluster):
-    """Collects samples of each worker's memory. A peak is brief, so they can miss it."""
-    samples, done = [], threading.Event()
-
-    def sample():
-        while not done.wait(0.02):
-            samples.extend(map(memory_bytes, cluster.workers))
-
-    threading.Thread(target=sample, daemon=True).start()
-    try:
-        yield samples
-    finally:
-        done.set()
-
-
 def await_step(client, step):
     eventually(
         lambda: all(analysis.committed >= step for analysis in client.status().jobs[0].analyses),
@@ -84,11 +68,11 @@ def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size
         run(cluster, {"x": np.ones((6, 1500))}, {"x": (1,)}) as ranks,
     ):
         client.submit(outer_products(client, count))
-        with sampling(cluster) as samples:
+        with sampling(cluster) as sampled:
             ranks.put(6)
             await_step(client, 6)
-    print("PEAK", max(samples))
-    assert max(samples) <= LIMIT_BYTES
+    print("PEAK", sampled.peak_bytes)
+    assert sampled.peak_bytes <= LIMIT_BYTES
 
 
 def test_analyses_whose_latest_results_were_dropped_go_on_after_a_crash():
@@ -117,7 +101,7 @@ def test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refu
             tailrace.LocalCluster(3, memory_limit=limit_bytes) as cluster,
             tailrace.Client(cluster.address) as client,
             run(cluster, field, {"x": (6, 1, 1)}) as ranks,
-            sampling(cluster) as samples,
+            sampling(cluster) as sampled,
         ):
             x, space = client.array("x"), (1, 2, 3)
             analyses = {
@@ -129,8 +113,8 @@ def test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refu
             client.submit(analyses)
             ranks.put(4)
             await_step(client, 4)
-        print("PEAK", max(samples), limit_bytes)
-        return max(samples)
+        print("PEAK", sampled.peak_bytes, limit_bytes)
+        return sampled.peak_bytes
 
     with pytest.raises(tailrace.JobRefused, match="would need a memory limit") as refusal:
         peak_bytes(300_000_000)

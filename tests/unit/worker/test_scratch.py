@@ -87,11 +87,26 @@ def test_a_step_waits_only_for_earlier_claims_of_no_lower_priority(scratch, clai
     assert lend(scratch, {0: claimant, 1: Turn(5, 1, 0)}) == granted
 
 
-@pytest.mark.parametrize(("unreserved_bytes", "granted"), [(80, [1]), (79, [])])
+@pytest.mark.parametrize(("unreserved_bytes", "granted"), [(40, [1]), (39, [])])
 def test_claims_must_fit_on_the_tightest_worker_too(scratch, unreserved_bytes, granted):
     scratch.end_loan(0, 10)
     scratch.ask(1, Request(Turn(5, 1, 0), 10))
     assert lend(scratch, {0: Turn(5, 0, 0), 1: Turn(5, 1, 0)}, unreserved_bytes) == granted
+
+
+def test_a_first_step_keeps_a_claim_between_its_batches(scratch):
+    turns = {0: Turn(0, 0, 0), 1: Turn(0, 1, 0)}
+    assert [ask(scratch, link, None) for link in range(2)] == [[0], []]
+    scratch.end_loan(0, None)
+    assert lend(scratch, turns) == []
+    scratch.end_loan(0, 0)
+    assert lend(scratch, turns) == [1]
+
+
+def test_what_executors_take_without_asking_leaves_room_for_the_largest_peak(scratch):
+    assert scratch.allowance_bytes(90 << 20) == 30 << 20
+    scratch.end_loan(0, 60 << 20)
+    assert scratch.allowance_bytes(90 << 20) == 10 << 20
 
 
 def test_a_claim_lapses_if_its_step_hangs_on_another_worker(scratch):

@@ -162,8 +162,8 @@ class Lent(Message):
 class Repaid(Message):
     """The batch has ended."""
 
-    next_bytes: int = 0
-    """What its next step will borrow, as far as that is known."""
+    next_bytes: int | None = 0
+    """What its next batch will borrow. It is None during the first step, whose peak is not known."""
 
 
 class Allocate(Message):

@@ -1,8 +1,8 @@
 """Lends a worker's free memory to its executors, for the temporary values of a few tasks at a time.
 
 No plan knows what an analyst's function allocates, so each executor measures its own peak. One that needs
-more than an equal part of the executors' share asks before it runs them. Executors whose peaks would not fit
-together therefore take turns, in place of being killed.
+more than its allowance asks before it runs them. Executors whose peaks would not fit together therefore take
+turns, in place of being killed.
 
 A step also takes memory between its batches, while its values travel or wait for others. So it has a claim
 until it is committed, and later steps wait for earlier claims. Every worker puts the steps in the same order,
@@ -12,6 +12,7 @@ so two analyses never wait for each other.
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.state_machine import TICK_S, Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.execution.executors import Executor
@@ -20,11 +21,8 @@ FIRST_STEP_PARTS = 16
 """A first step is taken to need this many equal parts, so hundreds of them still run in a few turns."""
 GROWING_S = 0.5
 """A task has this long to take its memory before it is measured. Its waits for a core do not count."""
-CLAIMED_PEAKS = 4
-"""The store holds a copy of each value that enters or leaves an executor, which makes two.
-
-The rest is a measured margin. See journal/bugs/3585-a-worker-passes-its-least-limit.md.
-"""
+CLAIMED_PEAKS = 2
+"""The store holds a copy of each value that enters or leaves an executor."""
 
 
 class Turn(NamedTuple):
@@ -49,15 +47,26 @@ class Scratch:
         self._loans: dict[Link, Request] = {}
         self._held_bytes: dict[Link, int] = {}
         """The memory of each executor, as last measured while it had no loan."""
-        self._claimed_bytes: dict[Link, int] = {}
+        self._claimed_bytes: dict[Link, int | None] = {}
+        """The peak of each executor that has a claim. It is None until its first step has ended."""
+
+    def allowance_bytes(self, allowed_bytes: int) -> int:
+        """What each executor may take and keep without asking.
+
+        The largest peak is lent whatever the others hold, so they have equal parts of what that leaves. A
+        step that is no larger than an idle executor is not worth a turn.
+        """
+        count = len(self._executors)
+        left_bytes = allowed_bytes - max(filter(None, self._claimed_bytes.values()), default=0)
+        return max(left_bytes // count, min(EXECUTOR_BASE_BYTES, allowed_bytes // count))
 
     def ask(self, link: Link, request: Request) -> None:
         self._waiting[link], self._waited_ticks[link] = request, 0
         self.note_held(link, self._executors[link].own_bytes())
 
-    def end_loan(self, link: Link, next_bytes: int = 0) -> None:
+    def end_loan(self, link: Link, next_bytes: int | None = 0) -> None:
         self._loans.pop(link, None)
-        self._claimed_bytes[link] = CLAIMED_PEAKS * next_bytes
+        self._claimed_bytes[link] = next_bytes
         self.note_held(link, self._executors[link].own_bytes())
 
     def note_held(self, link: Link, size_bytes: int) -> None:
@@ -100,7 +109,7 @@ class Scratch:
             return []
         free_bytes, granted = min(unreserved_bytes, measure_room_bytes() - sum(self._held_bytes.values())), []
         guess_bytes = min(allowed_bytes, FIRST_STEP_PARTS * allowed_bytes // len(self._executors))
-        known_turns = turns() if any(self._claimed_bytes.values()) else {}
+        known_turns = turns() if any(peak != 0 for peak in self._claimed_bytes.values()) else {}
         for link, request in sorted(
             self._waiting.items(), key=lambda item: (-item[1].turn.priority, item[1].turn)
         ):
@@ -112,7 +121,7 @@ class Scratch:
             }
             if loans and needed_bytes + sum(loans.values()) > free_bytes:
                 break
-            claims = self._claims_before(link, known_turns)
+            claims = self._claims_before(link, known_turns, guess_bytes)
             claimed_bytes = CLAIMED_PEAKS * needed_bytes + sum((loans | claims).values())
             if claims and claimed_bytes > free_bytes:
                 if self._waited_ticks[link] >= TIMEOUTS.stuck:
@@ -124,8 +133,9 @@ class Scratch:
             granted.append(link)
         return granted
 
-    def _claims_before(self, link: Link, turns: Mapping[Link, Turn]) -> dict[Link, int]:
+    def _claims_before(self, link: Link, turns: Mapping[Link, Turn], guess_bytes: int) -> dict[Link, int]:
         if (own := turns.get(link)) is None:
             return {}
         earlier = (other for other, turn in turns.items() if turn < own and turn.priority >= own.priority)
-        return {other: size_bytes for other in earlier if (size_bytes := self._claimed_bytes.get(other))}
+        peaks = {other: self._claimed_bytes.get(other, 0) for other in earlier}
+        return {other: CLAIMED_PEAKS * (peak or guess_bytes) for other, peak in peaks.items() if peak != 0}
