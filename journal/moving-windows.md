@@ -23,5 +23,13 @@ This was the hard part. It is a NumPy array, and it is read when the job is writ
 
 The price is a name that the design did not have, `Block(moving=)`. Alerts and results need no declaration.
 
-Without one, an analysis that may hold the declared coordinates fails on shifted steps. The rule errs on the safe side: the analyst has read `x.coords["z"]` of an array that the analysis reads,
-and the analysis has a constant array or a function of theirs. An alert in the same recipe therefore goes on. A single number, such as `z[0]`, is not noticed.
+Without one, an analysis that may hold the declared coordinates fails on shifted steps. The rule errs on the safe side: the analyst has read `x.coords["z"]` of any array of the run,
+and the analysis computes with a number, an array or a function of theirs. A plain alert in the same recipe therefore goes on. Exponents and an alert's levels do not count.
+
+A narrower rule let stale numbers through ([4607](bugs/4607-stale-coordinates-of-another-array.md), [4617](bugs/4617-one-stale-coordinate.md)). Following single numbers instead cannot work, since `float(z[0])` is a float like any other.
+
+## Axes that do not move
+
+A shift names an axis, and a histogram of `e["z"]` has an axis of the same name. So an axis carries whether it is fixed, through slices, rolls, joins and maths, and `Labels.moves` is the one question that alerts and plots ask.
+Where a fixed axis meets one that may move, the result has no coordinates. Tables and recordings keep the answer in an attribute, which is no part of a variable's form, so that earlier recordings go on in the same variable.
+Renaming the bins' axis would have needed no flag, but released programs use that name.

@@ -14,7 +14,7 @@ from tailrace.analyses.values import Alert
 from tailrace.executor.kernels.ranges import unless_out_of_range
 from tailrace.graph import VirtualArray
 from tailrace.graph.blockwise.calls import Searched, called
-from tailrace.protocol.arrays.shifts import Shift, shifted
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.state.public_calls import public_call
 
 
@@ -107,11 +107,14 @@ class _Locator:
         index = tuple(by_axis.get(axis, n) for axis, n in enumerate(self._origin.locate(position)))
         return index, (True,) * len(index)
 
-    def coords(self, position: tuple[int, ...]) -> dict[str, float | int | str]:
-        coords = self._labels.coords
-        return {
-            dim: coords[dim][n] for dim, n in zip(self._labels.dims, position, strict=True) if dim in coords
+    def coords(self, position: tuple[int, ...], shift: Shift) -> dict[str, Any]:
+        labels = self._labels
+        declared: dict[str, Any] = {
+            dim: labels.coords[dim][n]
+            for dim, n in zip(labels.dims, position, strict=True)
+            if dim in labels.coords
         }
+        return declared | {dim: declared[dim] + distance for dim, distance in shift if labels.moves(dim)}
 
 
 def _search(watch: Levels, start: tuple[int, ...], piece: Any) -> Finding:
@@ -120,5 +123,5 @@ def _search(watch: Levels, start: tuple[int, ...], piece: Any) -> Finding:
 
 def _announce(watch: Levels, locator: _Locator, shift: Shift, *findings: Finding) -> Alert:
     count, peak, position = watch.merge(*findings)
-    coords = shifted(locator.coords(position), shift)
+    coords = locator.coords(position, shift)
     return Alert(count > 0, count, float(peak), *locator.index(position), watch.excess(peak), coords)

@@ -24,8 +24,9 @@ from msgspec.structs import replace
 
 from tailrace.executor import nested
 from tailrace.executor.copies.taking import Copy
-from tailrace.graph import Analysis, VirtualArray, compile_job, source
+from tailrace.graph import Analysis, VirtualArray, compile_job
 from tailrace.graph.api.reactions import as_reaction
+from tailrace.graph.api.sources import sources
 from tailrace.graph.ir.fields import Source
 from tailrace.graph.ir.moving_windows import sources_behind
 from tailrace.protocol.control.jobs import JobSpec
@@ -59,7 +60,7 @@ _origins: dict[int, _Origin] = {}
 def noted_arrays(run: Run) -> dict[str, VirtualArray]:
     """The run's arrays. The calls on them are noted, and so are those on the results."""
     public_calls.observe_by_default(_note_call)
-    arrays = {name: source(run.id, layout) for name, layout in run.layouts.items()}
+    arrays = sources(run.id, run.layouts)
     for name, array in arrays.items():
         _note_origin(array, name)
     return arrays

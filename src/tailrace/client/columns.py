@@ -22,6 +22,7 @@ ROW_LABELS = {
     "since": np.float64,
 }
 """A missing `time` or `since` is NaN."""
+FIXED_AXES = "fixed_axes"
 EXACT_IN_FLOATS = 2**53
 """A float64 holds every integer up to this size."""
 
@@ -64,6 +65,14 @@ class Axes:
                 name = f"{variable}_{name}"
             names.append(name)
         return names
+
+
+def fixed_attribute(dims: Sequence[str], labels: Labels | None) -> dict[str, list[str]]:
+    """A variable's attribute that names those of its dimensions which no shift is added to, if it has any."""
+    fixed = (
+        [dim for dim, own in zip(dims, labels.dims, strict=False) if own in labels.fixed] if labels else []
+    )
+    return {FIXED_AXES: fixed} if fixed else {}
 
 
 def unmasked(value: Any) -> Any:

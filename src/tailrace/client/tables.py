@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.client.columns import EXACT_IN_FLOATS, Axes, fields_of, row_labels, unmasked
+from tailrace.client.columns import EXACT_IN_FLOATS, Axes, fields_of, fixed_attribute, row_labels, unmasked
 from tailrace.client.result import Result
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.row_tables import RowTable
@@ -103,7 +103,9 @@ def to_xarray(
         dims = axes.name(name, stack.shape[1:], column.labels, reserved={*along_step, *columns})
         steps = along_step["step"][list(column.cells)]
         units = {"units": column.labels.units} if column.labels and column.labels.units else {}
-        present = xr.DataArray(stack, {"step": steps}, ("step", *dims), attrs=units)
+        present = xr.DataArray(
+            stack, {"step": steps}, ("step", *dims), attrs=units | fixed_attribute(dims, column.labels)
+        )
         every = variables[name] = present.reindex(step=along_step["step"])
         if stack.dtype == bool and every.isnull().any():
             variables[name] = every.copy(data=with_gaps(every.values == 1, every.isnull().values))

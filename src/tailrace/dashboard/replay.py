@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA, Alert
 from tailrace.client import Result
+from tailrace.client.columns import FIXED_AXES
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.formats import DamagedError
@@ -229,6 +230,7 @@ def _inferred_legend(data: "xr.Dataset") -> Legend:
             {dim: tuple(values.values.tolist()) for dim, values in coords.items()},
             variable.attrs.get("units"),
             {dim: values.attrs["units"] for dim, values in coords.items() if "units" in values.attrs},
+            tuple(variable.attrs.get(FIXED_AXES, ())),
         )
     is_text = list(data.data_vars) == ["value"] and data["value"].dtype.kind in "TO"
     captures = is_text and any(str(cell).startswith("Capture(step=") for cell in data["value"].values.flat)

@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
@@ -43,3 +44,13 @@ def test_the_estimate_of_a_piece_leaves_out_the_space_between_blocks():
     spans = [(0, 6, 1), (0, 5, 1), (9, 12, 1)]
     analyses = [SimpleNamespace(reads={0: [Read("x", (span,))]}) for span in spans]
     assert bytes_by_rank(analyses, LAYOUTS, [0, 1]) == [9 * 8, 0]
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_rows_and_columns_are_sent_in_the_order_of_their_block(order):
+    lines = [((0, 1, 1), (0, 4, 1)), ((1, 3, 1), (0, 1, 1))]
+    declared = {"x": Block((3, 4), (0, 0), (3, 4), "float64")}
+    cut = Cut([Tile((1,), [Read("x", box) for box in lines])], declared, {})
+    piece = memoryview(bytearray(cut.size_bytes))
+    ((tile, _),) = cut.tiles(cut.fill({"x": np.ones((3, 4), order=order)}, piece, True), piece, 0, 0)
+    assert [part.order for part in tile.parts] == [order, order]

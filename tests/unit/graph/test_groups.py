@@ -64,3 +64,14 @@ def test_unusable_labels_are_refused_or_fail_the_step():
         with pytest.raises((TypeError, ValueError), match=words):
             sim["x"].groupby(labels).sum()
     assert "the label 4" in sim.run(sim["x"].groupby(sim["labels"], groups=4).sum())[0].reason
+
+
+def test_large_integers_neither_wrap_in_a_mean_nor_are_rounded_in_an_extreme():
+    ids, halves = 17 * 10**17 + np.arange(16)[None], np.arange(16) // 8
+    sim = Simulation({"x": ids})
+    for weights in None, np.full(16, 2**62):
+        np.testing.assert_allclose(sim.values(sim["x"].groupby(halves).mean(weights)), 1.7e18)
+    (rounded,) = sim.run(sim["x"].groupby(halves).max())
+    assert rounded.status == "failed" and "would round" in rounded.reason
+    exact = sim.values((sim["x"] - 17 * 10**17).groupby(halves, 3).max())
+    np.testing.assert_array_equal(exact, [[7, 15, np.nan]])

@@ -7,6 +7,7 @@ from scipy import sparse
 
 from examples.analyses.mesh import mesh_analyses
 from tailrace.campaign.identity.digests import Digests
+from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 
 RNG = np.random.default_rng(0)
@@ -97,3 +98,35 @@ def test_the_example(sim):
     assert_allclose(sim.values(analyses["profile"])[1], sums / np.bincount(SURFACES, areas))
     assert_allclose(sim.values(analyses["probes"])[1], matrix @ NODES[1])
     assert_allclose(sim.values(analyses["levels"])[1], np.percentile(NODES[1], [50, 90, 99]))
+
+
+def square_grid():
+    phi, psi = np.arange(32.0).reshape(2, 4, 4), np.indices((4, 4))[1]
+    sim = Simulation({"phi": phi, "psi": psi}, static={"psi"})
+    on_grid = sim["phi"].labelled(Labels(("r", "z"), {"r": (0.0, 1.0, 2.0, 3.0)}))
+    return sim, on_grid, sim["psi"].labelled(Labels(("z", "r")))
+
+
+def test_weights_pair_by_name_with_a_static_array():
+    sim, phi, psi = square_grid()
+    for sums in (
+        np.histogram(psi, 4, (0, 4), weights=phi)[0],
+        np.histogram2d(psi, psi, 4, [(0, 4)] * 2, weights=phi)[0].sum(-1),
+        np.bincount(psi, weights=phi, minlength=4),
+    ):
+        assert_allclose(sim.values(sums), sim.arrays["phi"].sum(2))
+
+
+def test_a_histogram_of_the_time_or_by_constant_labels_has_a_place_to_run():
+    sim, phi, _ = square_grid()
+    assert_array_equal(sim.values(np.histogram(phi.time, 2, (0, 2))[0]), np.eye(2))
+    zones = np.bincount(np.digitize(phi.coords["r"], [1.5]), weights=phi.sum("z"), minlength=2)
+    assert_allclose(sim.values(zones), sim.arrays["phi"].reshape(2, 2, 8).sum(2))
+
+
+def test_a_nameless_axis_takes_no_label_that_may_be_its_neighbours():
+    _, phi, _ = square_grid()
+    profile = phi.mean("z")
+    assert (phi.map(abs) * phi.coords["r"]).dims == ("time", None, None)
+    assert (phi.map(abs) * phi).dims == phi.dims
+    assert (profile.map(abs) * profile).dims == profile.dims

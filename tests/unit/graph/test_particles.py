@@ -153,7 +153,8 @@ def test_a_step_without_particles_has_an_answer():
         (x.sum(), 0),
         (x.mean(), nan),
         (x.max(), nan),
-        (e["id"].max(), 0),
+        (e["id"].max(initial=0), 0),
+        (np.histogram(e["kind"], 2)[0], [0, 0]),
         ((x - x.mean()).std(), nan),
         (np.average(x, weights=e["w"]), nan),
         (np.cov(e[["x", "u"]], aweights=e["w"]), np.full((2, 2), nan)),
@@ -206,7 +207,7 @@ def test_top_finds_the_rows_that_sorting_would_amid_ties_and_nan_in_every_column
 
 
 def test_the_median_of_a_cold_plasma_takes_little_memory():
-    momenta, median = np.zeros(2_000_000), Quantiles((0.5,), "median", False, np.float64("nan"))
+    momenta, median = np.zeros(2_000_000), Quantiles((0.5,), "median", False, np.dtype(float))
     batches = [[batch] for batch in np.split(momenta, 40)]
     edges = Splitters().finish(Splitters().start(batches))
     totals = np.histogram(momenta, edges)[0].astype(float)
@@ -380,3 +381,29 @@ def test_each_numpy_function_is_right_on_a_column_or_refuses_it(arguments):
         if analysis.ragged:
             analysis, expected = (analysis * sim["e"]["u"]).sum(), (expected * sim.arrays["e"][0]["u"]).sum()
         assert_allclose(sim.values(analysis)[0], expected, rtol=1e-6, err_msg=function.__name__)
+
+
+@pytest.mark.parametrize("statistic", [np.min, np.max, np.ptp, partial(np.percentile, q=50, method="lower")])
+def test_no_integer_is_made_up_for_a_step_without_rows(statistic):
+    sim = simulation((3, 0))
+    full, empty = sim.run(statistic(sim["e"]["id"]))
+    assert (full.status, empty.status) == ("ok", "failed") and "no rows" in empty.reason
+
+
+def test_a_time_average_leaves_out_the_steps_without_rows():
+    sim = simulation((0, 5, 0, 7))
+    first, second = (table(rows)["w"].mean() for rows in (5, 7))
+    results = sim.run(tailrace.time_average(sim["e"]["w"].mean()))
+    assert [result.status for result in results] == ["failed", "ok", "failed", "ok"]
+    assert "no particles" in results[0].reason
+    assert_allclose([results[1].value, results[3].value], [first, (first + second) / 2])
+
+
+@pytest.mark.parametrize("scales", [(1e-6, 1e3, 1), (1e-6, 1e-22, 1e19), (1e-30, 1e-30, 1)])
+def test_the_pca_of_columns_in_different_units_keeps_the_volume_of_their_phase_space(scales):
+    rows = np.random.default_rng(0).normal(size=(500, 3)) @ [[1, 0.5, 0.2], [0, 1, 0.3], [0, 0, 1]]
+    sim = Simulation({"e": [dict(zip("abc", (rows * scales).T, strict=True))]})
+    (pca,) = sim.values(tailrace.incremental_pca(sim["e"][["a", "b", "c"]], n_components=3))
+    volume = np.linalg.det(np.cov(rows.T)) * np.prod(scales) ** 2
+    assert_allclose(pca.explained_variance.prod(), volume, rtol=1e-9)
+    assert_allclose(pca.components @ pca.components.T, np.eye(3), atol=1e-12)

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy import sparse
 
 from tailrace import alert, derivative, incremental_pca, time_average
 from tailrace.graph import compile_job
@@ -299,3 +300,37 @@ def test_a_polynomial_with_float32_coefficients_counts_as_a_product(reduction):
 def test_a_histogram_sums_the_true_weights():
     found = SIM.values(np.histogram(X, 1, (0, 3), weights=N * N)[0][:, 0])
     np.testing.assert_allclose(found, (DENSITY.astype(float) ** 2).sum(SPACE))
+
+
+@pytest.mark.parametrize("product", PRODUCTS)
+@pytest.mark.parametrize("extreme", [np.max, np.min, np.nanmax, np.ptp])
+def test_particles_have_the_extremes_of_a_field_of_the_same_numbers(product, extreme):
+    steps = [{"n": n.ravel(), "phi": phi.ravel()} for n, phi in zip(DENSITY, POTENTIAL, strict=True)]
+    sim = Simulation({"e": steps}, (3,))
+    found = extreme(PRODUCTS[product](sim["e"]["n"], sim["e"]["phi"]))
+    of_field = extreme(PRODUCTS[product](N, PHI), SPACE)
+    np.testing.assert_array_equal(sim.values(found), SIM.values(of_field), strict=True)
+    np.testing.assert_array_equal(sim.values(found.lag(1)), SIM.values(of_field.lag(1)), strict=True)
+
+
+CORNERS = RANDOM.integers(0, SHAPE[1], (2000, 3))
+SURFACES, VOLUMES = np.arange(SHAPE[1]) % 2, np.linspace(1, 2, SHAPE[1], dtype="f4")
+SMOOTHING = sparse.diags([0.5, 0.5], [0, 1], shape=(SHAPE[1] - 1, SHAPE[1]), dtype="f4")
+ON_MESHES = {
+    "weighted groups": (
+        lambda y, corners: y.groupby(SURFACES).mean(weights=VOLUMES),
+        lambda y: np.transpose([np.average(y[:, n::2], 1, VOLUMES[n::2]) for n in (0, 1)]),
+    ),
+    "sparse matrix": (lambda y, corners: SMOOTHING @ y, lambda y: (y[:, 1:] + y[:, :-1]) / 2),
+    "static indices": (lambda y, corners: y[:, corners].mean(-1), lambda y: y[:, CORNERS].mean(-1)),
+}
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+@pytest.mark.parametrize("reduction", ON_MESHES)
+@pytest.mark.parametrize("product", PRODUCTS)
+def test_the_sums_of_a_mesh_see_the_true_values(product, reduction, ranks):
+    n, phi, (reduce, reference) = DENSITY[..., 0], POTENTIAL[..., 0], ON_MESHES[reduction]
+    sim = Simulation({"n": n, "phi": phi, "corners": CORNERS}, (ranks,), static={"corners"})
+    found = sim.values(reduce(PRODUCTS[product](sim["n"], sim["phi"]), sim["corners"]))
+    np.testing.assert_allclose(found, reference(PRODUCTS[product](n.astype(float), phi.astype(float))), 1e-6)

@@ -142,3 +142,10 @@ def test_expressions_that_differ_a_little_are_told_apart(sim):
 def test_a_stored_operation_does_not_widen_the_contract(sim):
     grown = np.exp(sim["x"])
     assert sim.mask(grown.max(axis=3)[:, 3, 4] / grown.min(axis=3)[:, 3, 4], "x").sum() == 8
+
+
+def test_analyses_that_read_packed_values_share_no_pipeline_and_so_no_scales():
+    sim = Simulation({"phi": np.ones((1, 64)), "moments": np.ones((1, 64, 2))})
+    power, packed = abs(np.fft.rfft(sim["phi"])).max(1), sim["moments"].packed()
+    analyses = {"particles": power * packed[..., 0].sum(1), "heat": power * packed[..., 1].sum(1)}
+    assert len(compile_job("job", analyses, None).analyses) == 2

@@ -5,7 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses.pca.spectrum import Eigenpairs, decompose, without_noise
+from tailrace.analyses.pca.spectrum import (
+    Eigenpairs,
+    decompose,
+    decompose_scaled,
+    has_unequal_scales,
+    without_noise,
+)
 
 LEAST_FEATURES = 768
 FEATURES_A_VECTOR = 32
@@ -17,6 +23,14 @@ CHECK_GROWTH = 1.25
 
 
 def leading(scatter: NDArray[Any], samples: int, wanted: int) -> Eigenpairs:
+    """The first `wanted` eigenpairs of the scatter matrix of some features."""
+    values, rows = _largest(scatter, samples, wanted)
+    if not values[: samples - 1].all() and has_unequal_scales(scatter):
+        values, rows = decompose_scaled(scatter, samples)
+    return values[:wanted], rows[:wanted]
+
+
+def _largest(scatter: NDArray[Any], samples: int, wanted: int) -> Eigenpairs:
     """The first `wanted` of what `decompose` gives."""
     if len(scatter) >= max(LEAST_FEATURES, FEATURES_A_VECTOR * wanted):
         found = _iterate(scatter, wanted)

@@ -74,6 +74,11 @@ class Cut:
         self.has_summaries = any(read.summary for read in reads)
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
+        self._lines: dict[BlockKey, dict[int, bool]] = {}
+        """By block: the parts that read the same in either order, as `Orders` if the block is Fortran's.
+
+        A worker joins parts in their order, and a sum follows it. So these get the order of their block.
+        """
         self.whole_blocks: dict[BlockKey, int] = {}
         """For each block that lies in the piece as one part: its offset."""
         self.deferrable = {key for name in self.arrays for key in _deferrable(declared, name, divided)}
@@ -106,7 +111,11 @@ class Cut:
                 source = arrays[key] if selection is None else arrays[key][selection]
                 parts.append((source, gap, offset, reduction))
                 offsets.append(offset)
-        return dict(zip(offsets, _native.gather(piece, parts, hold_gil), strict=True)) if parts else {}
+        orders = dict(zip(offsets, _native.gather(piece, parts, hold_gil), strict=True)) if parts else {}
+        for key, in_fortran_order in self._lines.items():
+            if key in arrays and _is_fortrans(arrays[key]):
+                orders |= in_fortran_order
+        return orders
 
     def tiles(
         self, orders: Orders, piece: memoryview, step: int, rank: int
@@ -135,6 +144,8 @@ class Cut:
             reduction = native_reduction(block.dtype, read.narrowed, read.summary)
             if selection is None and reduction is None:
                 self.whole_blocks[key] = offset
+            if not read.summary and _long_axes(read.box) < 2 <= _long_axes(block.box):
+                self._lines.setdefault(key, {})[offset] = True
             in_c, in_f = (
                 Part(read.array, read.box, offset - start, order, read.narrowed, read.summary, read.lists)
                 for order in ("C", "F")
@@ -142,6 +153,15 @@ class Cut:
             moves.append(_Move(key, in_c, in_f, selection, gap, offset, reduction))
             self.size_bytes = offset + documents.sent_bytes(read, block.dtype)
         return moves
+
+
+def _is_fortrans(block: NDArray[Any]) -> bool:
+    strides = block.squeeze().strides
+    return abs(strides[0]) < abs(strides[-1])
+
+
+def _long_axes(box: boxes.Box) -> int:
+    return sum(length > 1 for length in boxes.shape(box))
 
 
 def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockKey, Block, Read]]:

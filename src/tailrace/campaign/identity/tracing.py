@@ -12,7 +12,8 @@ from tailrace.campaign.identity.inputs import Inputs
 from tailrace.campaign.recipe_modules import OpenRecipe
 from tailrace.campaign.submitted import RecipeCopy
 from tailrace.executor.reads.events import read_only
-from tailrace.graph import Analysis, VirtualArray, source
+from tailrace.graph import Analysis, VirtualArray
+from tailrace.graph.api.sources import sources as run_sources
 from tailrace.protocol.state.public_calls import observed_by
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
@@ -58,7 +59,7 @@ class Tracer:
         definitions = Definitions(
             digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
         )
-        arrays = _Arrays({name: source(run.id, layout) for name, layout in run.layouts.items()})
+        arrays = _Arrays(run_sources(run.id, run.layouts))
         sources = [definitions.add_source(arrays[name], run.layouts[name]) for name in arrays]
         with ExitStack() as stack:
             if not may_write:

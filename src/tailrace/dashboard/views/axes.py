@@ -25,6 +25,8 @@ class PlotAxis(Struct, frozen=True):
     """The axis of the simulation's array, if the values are indices along one."""
     times: NDArray[np.float64] | None = None
     """On an axis of steps, their simulation times."""
+    moves: bool = False
+    """Whether a moving window's shift along an axis of this name is added to the values."""
 
 
 _Arrangement: TypeAlias = tuple[list[PlotAxis], dict[int, NDArray[np.intp]]]
@@ -75,7 +77,9 @@ class Legend(ResultSchema, frozen=True, dict=True):
                 values = values[orders[number]]
             name = dim or f"axis {source[0] if source else number}"
             if is_physical:
-                axes.append(PlotAxis(name, values, labels.coord_units.get(name, ""), is_index=False))
+                axes.append(
+                    PlotAxis(name, values, labels.coord_units.get(name, ""), False, moves=labels.moves(name))
+                )
             else:
                 name += "" if source else " within the result"
                 axes.append(PlotAxis(name, values, global_axis=source[0] if source else None))

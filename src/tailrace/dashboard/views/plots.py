@@ -137,7 +137,7 @@ def _shifted(plot: Plot, shift: Mapping[str, float]) -> Plot:
     moved = {
         side: structs.replace(axis, values=axis.values + shift[axis.name])
         for side, axis in structs.asdict(plot).items()
-        if isinstance(axis, PlotAxis) and not axis.is_index and axis.name in shift
+        if isinstance(axis, PlotAxis) and axis.moves and axis.name in shift
     }
     return structs.replace(plot, **moved)
 

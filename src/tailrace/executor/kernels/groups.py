@@ -44,3 +44,13 @@ class ByLabel:
 
     def _empty(self, shape: tuple[int, ...]) -> Array:
         return np.full(shape, {"maximum": -np.inf, "minimum": np.inf}.get(self.ufunc.__name__, 0), self.dtype)
+
+
+def require_exact(extremes: Array) -> Array:
+    """The extremes of integers are floats, since an unused label has NaN. No float may be a rounded one."""
+    if (np.isfinite(extremes) & (np.abs(extremes) >= 2**53)).any():
+        raise ValueError(
+            "groupby gives the min and max as float64, which would round integers from 2**53 on: subtract "
+            "an offset first, or take one label's with x.max(axis, where=labels == i, initial=0)"
+        )
+    return extremes

@@ -129,6 +129,10 @@ class ArrayBase:
         """The same elements, with the products behind them computed in float64, as a sum takes them."""
         return self.rewritten(precision.widen_products)
 
+    def in_double(self) -> Self:
+        """The same elements in float64 or complex128. Unlike `astype`, it widens the products behind them."""
+        return self.with_wide_products().rewritten(lambda x: precision.cast(x, precision.double(x.dtype)))
+
     def place_on_cells_of(self, other: Self) -> None:
         """Says that each element of this new output of a scan belongs to the same cell as that of `other`."""
         output = self.expression.views[0].field

@@ -6,8 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.groups import MOST_GROUPS, ByLabel
+from tailrace.executor.kernels.groups import MOST_GROUPS, ByLabel, require_exact
 from tailrace.graph.api.base import ArrayBase
+from tailrace.graph.api.dispatch import apply_elementwise
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.ir.gather import Grouped
@@ -49,7 +50,7 @@ def reduce_groups(x: Any, labels: Any, groups: int | None, how: str, weights: An
 
     def reduced(values: Any, ufunc: np.ufunc = np.add) -> Any:
         values = values.with_wide_products()
-        is_exact = ufunc is np.add and values.dtype.kind in "biu"
+        is_exact = how in ("sum", "count") and values.dtype.kind in "biu"
         dtype = np.zeros(1, values.dtype).sum().dtype if is_exact else precision.double(values.dtype)
         field = Grouped(values.expression, labels, ByLabel(ufunc, dtype, groups))
         if field.opaque:
@@ -64,13 +65,13 @@ def reduce_groups(x: Any, labels: Any, groups: int | None, how: str, weights: An
         spread = np.ones_like(x, bool) if weights is None else np.ones_like(x, bool) * weights
         if spread.shape != x.shape:
             raise ValueError(f"weights of the shape {np.shape(weights)} do not fit the shape {x.shape}")
-        result = reduced(x if weights is None else x.astype(precision.double(x.dtype)) * weights) / reduced(
-            spread
-        )
+        result = reduced(x if weights is None else x.in_double() * weights) / reduced(spread)
     elif x.dtype.kind == "c":
         raise TypeError(f"complex numbers have no {how}: take their abs or their real part first")
     else:
         extremes = reduced(x, np.maximum if how == "max" else np.minimum)
+        if x.dtype.kind in "iu":
+            extremes = apply_elementwise(require_exact, extremes)
         result = np.where(reduced(np.ones_like(x, bool)) > 0, extremes, np.nan)
     return result.altered(units=x.units)
 

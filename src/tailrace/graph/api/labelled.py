@@ -1,6 +1,6 @@
 """The part of a virtual array's interface that speaks of axis names and coordinates, as xarray's does."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from typing import Any, NoReturn, Self, cast
 
@@ -29,13 +29,24 @@ class _Coordinates(dict[str, Any]):
     array: "Labelled"
 
     def __getitem__(self, name: str) -> Any:
-        coords, sources = super().__getitem__(name), sources_behind([self.array.expression])
-        if any(name in source.layout.moving for source in sources):
+        if (coords := self._as_numbers(name)) is None:
             return self.array.moving_coords(name)
-        for source in sources:
-            source.fixed_axes.add(name)
         note_handed_out(coords.made_from)
         return coords
+
+    def _as_numbers(self, name: str) -> Any:
+        """None for a moving axis. Of any other that could be shifted, it notes that they have been taken."""
+        coords, sources = super().__getitem__(name), sources_behind([self.array.expression])
+        if not coords.made_from.is_fixed:
+            if any(name in source.layout.moving for source in sources):
+                return None
+            for source in sources:
+                source.fixed_axes.add(name)
+        return coords
+
+    def __iter__(self) -> Iterator[str]:
+        """Python copies and unpacks a dict through `__getitem__` only if its class overrides this."""
+        return super().__iter__()
 
     # Unlike those of a dict, these methods go through `__getitem__`.
     get, items, values = Mapping.get, Mapping.items, Mapping.values  # type: ignore[assignment]
@@ -47,7 +58,14 @@ class _Coordinates(dict[str, Any]):
 
     def __reduce__(self) -> Any:
         """Workers, and the identity of a state, see a plain dict."""
-        return dict, (dict(self),)
+        plain = {name: self._as_numbers(name) for name in self}
+        for name, coords in plain.items():
+            if coords is None:
+                raise TypeError(
+                    f"the coordinates of {name!r} change with each step, so x.coords cannot be copied: pass "
+                    f"them in, as in x.apply(f, x.coords[{name!r}], ...), and take any others outside of f"
+                )
+        return dict, (plain,)
 
 
 class Labelled(ArrayBase):

@@ -1,5 +1,7 @@
 """The virtual array for something that a simulation has declared."""
 
+from collections.abc import Mapping
+
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.particles import VirtualParticles
 from tailrace.graph.ir.fields import Source
@@ -8,8 +10,15 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import FOREVER
 
 
-def source(run: str, layout: Layout) -> VirtualArray:
+def sources(run: str, layouts: Mapping[str, Layout]) -> dict[str, VirtualArray]:
+    """A run's arrays. Each knows which coordinates the analyst has taken from any of them."""
+    fixed_axes = set[str]()
+    return {name: source(run, layout, fixed_axes) for name, layout in layouts.items()}
+
+
+def source(run: str, layout: Layout, fixed_axes: set[str] | None = None) -> VirtualArray:
+    field = Source(layout, set() if fixed_axes is None else fixed_axes)
     timeline = Timeline(run, None if layout.static else range(FOREVER), layout.every)
     if layout.columns:
-        return VirtualParticles(Source(layout), timeline)
-    return VirtualArray(Source(layout).view(), timeline).labelled(layout.labels)
+        return VirtualParticles(field, timeline)
+    return VirtualArray(field.view(), timeline).labelled(layout.labels)

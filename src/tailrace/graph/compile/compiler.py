@@ -19,13 +19,13 @@ from tailrace.graph.compile.capture_tasks import Sharding
 from tailrace.graph.compile.paging import write_program
 from tailrace.graph.compile.placing import end_trees_at_coordinator, place_the_rest
 from tailrace.graph.compile.reading import reads_of
+from tailrace.graph.compile.stale_coordinates import fixed_axes
 from tailrace.graph.compile.states import map_state, save_state, state_sizes
 from tailrace.graph.compile.traffic import bytes_read
 from tailrace.graph.compile.uses import scratch_bytes, uses_of
-from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import history
 from tailrace.graph.ir.expressions import Expression, Selection
-from tailrace.graph.ir.fields import MOST_STAGES, Constant
+from tailrace.graph.ir.fields import MOST_STAGES
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.lowering import gather
 from tailrace.graph.ir.moving_windows import sources_behind
@@ -149,20 +149,13 @@ def _compile(
             (x.concurrent for x in fields_behind(expressions) if isinstance(x, Applied)), default=1
         ),
         index_lists={digest: graph.index_lists[digest] for digest in listed},
-        fixed_axes=_fixed_axes(expressions),
+        fixed_axes=fixed_axes(expressions),
     )
 
 
 def _count_tasks(graph: Graph, is_needed: Integers) -> Amounts:
     counts = np.bincount(graph.homes.partitions[: len(graph)][is_needed] - ANYWHERE)[COORDINATOR - ANYWHERE :]
     return Amounts.totals(counts.nonzero()[0] + COORDINATOR, counts[counts > 0])
-
-
-def _fixed_axes(expressions: list[Expression]) -> tuple[str, ...]:
-    """Coordinates that the analyst has taken reach an analysis only in a constant or in their code."""
-    if not any(isinstance(field, Constant | Traced | Applied) for field in fields_behind(expressions)):
-        return ()
-    return tuple(sorted({axis for source in sources_behind(expressions) for axis in source.fixed_axes}))
 
 
 def _result_bytes(array: VirtualArray) -> int:

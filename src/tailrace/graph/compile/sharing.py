@@ -15,10 +15,11 @@ import numpy as np
 from tailrace.executor import nested
 from tailrace.graph.api.reactions import Reaction
 from tailrace.graph.blockwise.calls import Searched
+from tailrace.graph.compile.stale_coordinates import fixed_axes
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
-from tailrace.graph.ir.fields import Along, Derived, Kept, Reduction
+from tailrace.graph.ir.fields import Along, Derived, Kept, PackedSource, Reduction
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.subexpressions import CommonSubexpressions, fields_behind
 from tailrace.graph.ir.warmup import together
@@ -44,11 +45,16 @@ class _Candidate:
 
     @property
     def may_share(self) -> bool:
-        """Whether it neither acts nor carries state. A lag of more than one step may be carried as state."""
+        """Whether it neither acts nor carries state. A lag of more than one step may be carried as state.
+
+        Nor may it read packed values. A pipeline's reads are packed together, so one analysis' large values
+        would set the scale of another's small ones.
+        """
         warmup = together(x.warmup for x in self.expressions)
         has_state = warmup.windowed or warmup.first > 1 or any(field.stateful for field in self.fields)
         has_state |= any(gate.is_carried for gate in warmup.gates)
-        return not (has_state or self.reaction.acts)
+        is_packed = any(isinstance(field, PackedSource) for field in self.fields)
+        return not (has_state or is_packed or self.reaction.acts)
 
     @cached_property
     def costly(self) -> set[Hashable]:
@@ -82,8 +88,10 @@ def pipelines(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -
     for candidate in filter(
         lambda candidate: candidate.may_share and candidate.name not in alone, candidates
     ):
+        # A pipeline fails as a whole on a step that shifts coordinates which it has taken as fixed.
+        fixed = fixed_axes(candidate.expressions)
         for work in candidate.costly:
-            users[candidate.reaction.array.timeline.steps, work].append(candidate)
+            users[candidate.reaction.array.timeline.steps, fixed, work].append(candidate)
     places = {candidate.name: place for place, candidate in enumerate(candidates)}
     groups, taken = [], set[_Candidate]()
     for sharers in sorted(users.values(), key=lambda some: (-len(some), [places[x.name] for x in some])):

@@ -9,8 +9,8 @@ from tailrace.graph.api.particles import Column, VirtualParticles, statistic_of
 from tailrace.graph.ir.precision import double
 from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.rules.calls import USE_APPLY, implements
-from tailrace.graph.rules.operations import FOLDS
-from tailrace.protocol.arrays.row_tables import no_value
+from tailrace.graph.rules.extremes import in_published_type
+from tailrace.graph.rules.operations import EXTREMES, FOLDS
 
 
 def reduce_rows(x: Any, name: str, dtype: Any, ddof: float, initial: Any) -> Any:
@@ -19,16 +19,23 @@ def reduce_rows(x: Any, name: str, dtype: Any, ddof: float, initial: Any) -> Any
         x = x.astype(dtype)
     if name == "var":
         result = _covariance([x], None, ddof)[:, 0, 0].real
+    elif name in EXTREMES:
+        result = _extreme(x, FOLDS[name], initial)
     else:
         ufunc = FOLDS[name]
         total = ufunc.reduce(np.ones(1, x.dtype)).dtype
         if name == "mean" or (name in ("sum", "prod") and x.dtype.kind in "fc"):
             x, total = x.with_wide_products(), double(x.dtype)
-        of_none = next(value for value in (ufunc.identity, initial, no_value(total)) if value is not None)
-        result = statistic_of(Total(ufunc, total.type(of_none)), Answer((), total), [x])
+        result = statistic_of(Total(ufunc, total, ufunc.identity), Answer((), total), [x])
         if name == "mean":
             result = result / statistic_of(Count(), Answer((), np.dtype(np.int64)), [x])
     return result if dtype is None else result.astype(dtype)
+
+
+def _extreme(x: Column, ufunc: np.ufunc, initial: Any) -> Any:
+    wide = x.with_wide_range()
+    found = statistic_of(Total(ufunc, wide.dtype, initial), Answer((), wide.dtype), [wide])
+    return found.derive(in_published_type(found.step.field, x.formula))
 
 
 def variables_of(given: Any) -> list[Any]:

@@ -86,6 +86,8 @@ def weights_for(x: VirtualArray, weights: Any) -> list[VirtualArray]:
     if weights is None:
         return []
     spread = weights.with_wide_products() if isinstance(weights, VirtualArray) else weights
+    if not isinstance(x, Column):  # A product alone could take the order of the weights' axes.
+        spread = x.aligned(spread, range(len(x.axes)))
     if not (isinstance(x, Column) and isinstance(spread, Column)):
         spread = np.ones_like(x, bool) * spread
     if step_shape(spread) != step_shape(x):
@@ -106,7 +108,7 @@ def _binned(
         raise ValueError("a histogram takes real numbers, and has two edges or more on each axis")
     counts = statistic_of(Histogram(dtype), Answer(shape, dtype), [*variables.values(), *weights], edges)
     axes = [
-        Axis(name, (along[:-1].astype(float) + along[1:]) / 2, x.units)
+        Axis(name, (along[:-1].astype(float) + along[1:]) / 2, x.units, is_fixed=True)
         if isinstance(along, np.ndarray)
         else Axis(name)
         for (name, x), along in zip(variables.items(), edges, strict=True)
@@ -140,7 +142,11 @@ def _edges(find: Any, x: VirtualArray, bins: Any, limits: Any) -> Any:
         return edges
     # The plus sign keeps the extremes of a product in the type that its elements have.
     x = x if x.dtype == bool else +x
-    low, high = (extreme(x, _space(x)) for extreme in (np.min, np.max))
+    if isinstance(x, Column) and x.dtype.kind != "f":  # Integers have no extremes on a step without rows.
+        least, most = (False, True) if x.dtype == bool else (np.iinfo(x.dtype).min, np.iinfo(x.dtype).max)
+        low, high = x.min(initial=most), x.max(initial=least)
+    else:
+        low, high = x.min(_space(x)), x.max(_space(x))
     has_samples = np.ones_like(x, bool).any() if isinstance(x, Column) else True
     return low.apply(partial(_between, find, bins), high, has_samples, shape=edges.shape, dtype=edges.dtype)
 

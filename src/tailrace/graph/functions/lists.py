@@ -9,13 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.executor.kernels import chunkwise
-from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.api.array import VirtualArray, common_timeline
 from tailrace.graph.api.dispatch import virtual_among
 from tailrace.graph.functions.axes import along, one_spatial_axis
 from tailrace.graph.functions.joins import end_to_end
 from tailrace.graph.ir.chunkwise import Picked
 from tailrace.graph.ir.expressions import as_slice
 from tailrace.graph.ir.fields import Along
+from tailrace.graph.ir.gather import Applied
 from tailrace.graph.rules import indexing
 from tailrace.graph.rules.calls import USE_APPLY, constant, implements
 from tailrace.graph.templates.regions import with_axis
@@ -40,8 +41,14 @@ def _at_static_indices(x: VirtualArray, spatial: int, indices: VirtualArray) -> 
     """Only the workers see these indices. So the whole array is read, and one worker picks from it."""
     shape = x.expression.shape
     shape = (*shape[:spatial], *indices.shape, *shape[spatial + 1 :])
-    taken = x.apply(partial(np.take, axis=spatial), indices, shape=shape, dtype=x.dtype)
-    return taken.derive(taken.step, [*x.axes[:spatial], *indices.axes, *x.axes[spatial + 1 :]])
+    taken = Applied(partial(_take_along, spatial), [x.expression, indices.expression], shape, x.dtype)
+    taken.passes_on([x.expression])
+    axes = [*x.axes[:spatial], *indices.axes, *x.axes[spatial + 1 :]]
+    return VirtualArray(taken.view(), common_timeline([x, indices]), axes)
+
+
+def _take_along(axis: int, _: Any, values: Any, indices: Any) -> Any:
+    return np.asarray(np.take(values, indices, axis))
 
 
 def _indices(given: Any) -> NDArray[Any]:

@@ -14,7 +14,6 @@ from tailrace.graph.ir.fields import JOIN_BYTES
 from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.rules.calls import constant, implements
 from tailrace.graph.rules.labelling import Axis
-from tailrace.protocol.arrays.row_tables import no_value
 
 _FLOAT = np.dtype(float)
 
@@ -51,7 +50,7 @@ def _of_all_elements(function: Any, x: VirtualArray, weights: Any = None, **opti
         method = "weighted"
     elif "quantile" in name and given.dtype.kind != "f":
         method = "lower"  # NumPy takes the extremes as they are, where interpolating would spoil infinity.
-    search = Quantiles(tuple(levels.tolist()), method, "nan" in name, no_value(trial.dtype))
+    search = Quantiles(tuple(levels.tolist()), method, "nan" in name, trial.dtype)
     edges = statistic_of(Splitters(), Answer((BINS + 1,), _FLOAT), [x])
     totals = statistic_of(Histogram(_FLOAT), Answer((BINS,), _FLOAT), samples, [edges])
     found = statistic_of(search, Answer(levels.shape, trial.dtype), samples, [edges, totals])

@@ -73,7 +73,7 @@ def _mean(
     if (counted := _mask(function, x.with_wide_products(), where)) is True:
         return _reduce(x, "mean", axis, keepdims, dtype)
     operations.require_inexact(function.__name__, x.dtype, dtype)
-    result = _mean_of(_in_double(x), counted, axis, keepdims)
+    result = _mean_of(x.in_double(), counted, axis, keepdims)
     return result if dtype is None else result.astype(dtype)
 
 
@@ -102,7 +102,7 @@ def _spread(
     if counted is True and mean is None:
         variance = _reduce(x, "var", axis, keepdims, ddof=ddof)
     else:
-        passes_over_nan, x = function in (np.nanvar, np.nanstd) and x.dtype.kind in "fc", _in_double(x)
+        passes_over_nan, x = function in (np.nanvar, np.nanstd) and x.dtype.kind in "fc", x.in_double()
         counted = np.ones_like(x, bool) if counted is True else counted
         deviation = np.where(counted, x - (_mean_of(x, counted, axis, True) if mean is None else mean), 0)
         freedom = counted.sum(axis, keepdims=keepdims) - ddof
@@ -132,7 +132,7 @@ def _count_nonzero(_: Any, x: VirtualArray, axis: Any = None, keepdims: bool = F
 @implements(np.linalg.norm)
 def _norm(function: Any, x: Any, ord: Any = None, axis: Any = None, keepdims: bool = False) -> Any:
     axes = tuple(n + (not x.static) for n in x.spatial_axes(axis, "norm"))
-    x = _in_double(x)
+    x = x.in_double()
     if ord is not None:
         function(np.ones((1,) * len(axes)), ord)  # NumPy checks that this norm exists for so many axes.
     if ord in (None, "fro", "f") or (ord == 2 and len(axes) == 1):
@@ -183,7 +183,7 @@ def _average(
 def _accumulate(function: Any, x: VirtualArray, axis: Any = None, dtype: Any = None) -> Any:
     x, spatial = one_spatial_axis(x, axis, function.__name__)
     terms = x if dtype is None or np.dtype(dtype).kind == x.dtype.kind else x.astype(dtype)
-    terms = _in_double(terms) if terms.dtype.kind in "fc" else terms
+    terms = terms.in_double() if terms.dtype.kind in "fc" else terms
     field = Accumulated(terms.expression, spatial, np.add if function is np.cumsum else np.multiply)
     totals = x.derive(field.view(), x.axes)
     return totals if dtype is None else totals.astype(dtype)
@@ -197,7 +197,3 @@ def _place_of_extreme(function: Any, x: VirtualArray, axis: Any = None, keepdims
     field = PlaceOfExtreme(values, spatial, getattr(np, name.removeprefix("nan")), "nan" in name)
     result = line.without(field.view(), [spatial], keepdims)
     return result.reshape([1] * x.ndim) if keepdims and axis is None else result
-
-
-def _in_double(x: VirtualArray) -> VirtualArray:
-    return x.with_wide_products().astype(precision.double(x.dtype))

@@ -38,7 +38,9 @@ def _along_last_axis(matrix: Any, x: Any) -> Any:
     used = Picked(x.expression, last, columns.astype(np.intp)).view()
     # Each chunk gives a partial sum for every row. If the elements are less to send, they are joined.
     if (len(used.edges[last]) - 1) * matrix.shape[0] > len(columns):
-        used = Along(used, elementwise.same, [last]).view()
+        joined = Along(used, elementwise.same, [last])
+        joined.passes_on([used])
+        used = joined.view()
     factors: VirtualArray = x.derive(Picked(used, last, repeated).view())
     sums = (factors * entries.data).groupby(entries.row, matrix.shape[0]).sum()
     if factors.dtype == matrix.dtype == bool:

@@ -9,7 +9,7 @@ from tailrace.executor import remote_calls
 from tailrace.executor.kernels.groups import ByLabel
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression
-from tailrace.graph.ir.fields import Derived
+from tailrace.graph.ir.fields import Derived, Passing
 from tailrace.graph.ir.lowering import gather
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import NOWHERE
@@ -18,7 +18,7 @@ from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.control.jobs import COORDINATOR
 
 
-class Applied(Derived):
+class Applied(Passing):
     """A function of whole steps, which runs on one worker and gives one chunk.
 
     The function first gets a flag for each array, which says that it was joined for this call alone, and

@@ -11,8 +11,8 @@ import numpy as np
 
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Field, Selection
-from tailrace.graph.ir.fields import Derived, Reduction
-from tailrace.graph.ir.precision import double, multiplies
+from tailrace.graph.ir.fields import Derived
+from tailrace.graph.ir.precision import double, has_double_extremes, multiplies
 from tailrace.graph.templates.groups import Tasks
 from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph
@@ -23,15 +23,15 @@ class Rounded(Derived):
 
     hides_products = True
 
-    def __init__(self, wide: Reduction, dtype: np.dtype[Any]) -> None:
+    def __init__(self, wide: Derived, dtype: np.dtype[Any]) -> None:
         super().__init__(wide.arguments)
         self._wide, self.dtype, self.edges, self.places = wide, dtype, wide.edges, wide.places
-        self.blocks = wide.blocks
+        self.blocks, self.replayable, self.repeats = wide.blocks, wide.replayable, wide.repeats
         wide.original, wide.rounds_as_original = self, True
 
     @property
-    def form(self) -> tuple[Any, ...]:
-        return *self._wide.form, self.dtype
+    def form(self) -> tuple[Any, ...] | None:
+        return self._wide.form and (*self._wide.form, self.dtype)
 
     def widened(self) -> Field:
         return self._wide
@@ -45,6 +45,11 @@ class Rounded(Derived):
 
     def view(self) -> Selection:
         return replace(self._wide.view(), field=self)
+
+
+def in_published_type(extreme: Derived, of: Expression) -> Selection:
+    """The extreme of these elements, which was found with float64's range, in the type that it is given."""
+    return (Rounded(extreme, of.dtype) if multiplies(of) and not has_double_extremes(of) else extreme).view()
 
 
 def _rounded(dtype: np.dtype[Any], values: Any) -> Any:

@@ -7,6 +7,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
+from functools import wraps
 from itertools import chain
 from typing import Any
 
@@ -45,6 +46,8 @@ class Axis:
     """For maths on `x.coords`, which pairs by position: the axis whose coordinates those were."""
     stencil: tuple[NDArray[Any], ...] = ()
     """If it combines different slices of the axis: the coordinates of each, before any roll."""
+    is_fixed: bool = False
+    """Whether its coordinates stay as they are when a window moves along an axis of this name."""
 
     def take(self, key: Any) -> "Axis":
         coords, unrolled, places = (
@@ -52,7 +55,7 @@ class Axis:
             for values in (self.coords, self.unrolled, self.rolled_places)
         )
         stencil = tuple(term[key] for term in self.stencil)
-        return Axis(self.name, coords, self.units, unrolled, places, self.whole, stencil=stencil)
+        return Axis(self.name, coords, self.units, unrolled, places, self.whole, None, stencil, self.is_fixed)
 
     def name_only(self) -> "Axis":
         return Axis(self.name)
@@ -63,7 +66,14 @@ class Axis:
         coords, moved = (
             None if values is None else np.roll(values, distance) for values in (self.coords, before)
         )
-        return Axis(self.name, coords, self.units, self.at_rest, moved, self.whole, stencil=self.stencil)
+        return replace(
+            self,
+            coords=coords,
+            unrolled=self.at_rest,
+            rolled_places=moved,
+            taken_from=self.whole,
+            made_from=None,
+        )
 
     @property
     def at_rest(self) -> NDArray[Any] | None:
@@ -140,6 +150,20 @@ def _middle(terms: Sequence[NDArray[Any]], whole: NDArray[Any] | None) -> NDArra
     return middle if ((low <= middle) & (middle <= high)).all() else None
 
 
+def _minding_shifts(combine: Callable[[Sequence[Axis]], Axis]) -> Callable[[Sequence[Axis]], Axis]:
+    """Makes a combination of fixed axes fixed. One of fixed and movable axes has no true coordinates."""
+
+    @wraps(combine)
+    def combined(axes: Sequence[Axis]) -> Axis:
+        axis, kinds = combine(axes), {part.is_fixed for part in axes if part.terms}
+        if True not in kinds:
+            return axis
+        return axis.name_only() if False in kinds else replace(axis, is_fixed=True)
+
+    return combined
+
+
+@_minding_shifts
 def common(axes: Sequence[Axis]) -> Axis:
     """The labels of an axis along which several arrays are combined element by element.
 
@@ -156,6 +180,7 @@ def common(axes: Sequence[Axis]) -> Axis:
     return replace(combined, stencil=tuple(terms))
 
 
+@_minding_shifts
 def shared(axes: Sequence[Axis]) -> Axis:
     """The labels that those of the axes which have coordinates agree on."""
     rolls = [axis.rolled_places for axis in axes]
@@ -177,6 +202,7 @@ def shared(axes: Sequence[Axis]) -> Axis:
     return Axis(name, coords, located[0].units, _agreed(a.unrolled for a in located), _agreed(rolls), whole)
 
 
+@_minding_shifts
 def end_to_end(axes: Sequence[Axis]) -> Axis:
     """The labels of an axis along which several arrays are joined."""
     parts = [axis.coords for axis in axes if axis.coords is not None]
@@ -203,6 +229,23 @@ def of_result(operands: Sequence[tuple[Axis, int, bool]], length: int) -> Axis:
     return common([axis for axis, is_constant in full if not is_constant] or [axis for axis, _ in full])
 
 
+def without_doubtful(
+    axes: Sequence[Axis], shape: Sequence[int], frames: Sequence[Sequence[Axis]]
+) -> list[Axis]:
+    """A result's labels, less those that may have met the wrong axis. `frames` are its full operands' axes.
+
+    An axis that none of those names takes its label from a smaller operand, which meets it by position. If
+    another nameless axis is as long, nothing says that the label is not that one's.
+    """
+    nameless = {length for axis, length in zip(axes, shape, strict=True) if axis.name is None} - {1}
+    return [
+        Axis()
+        if axis.name and shape[n] in nameless and {frame[n].name for frame in frames} == {None}
+        else axis
+        for n, axis in enumerate(axes)
+    ]
+
+
 def indexed(axes: Sequence[Axis], items: Sequence[Any]) -> list[Axis]:
     """The labels after a basic index that has an item for every axis."""
     unused = iter(axes)
@@ -213,7 +256,7 @@ def indexed(axes: Sequence[Axis], items: Sequence[Any]) -> list[Axis]:
 def from_plain(labels: Labels, shape: Sequence[int] | None = None) -> list[Axis]:
     """With a `shape`, it checks that the labels fit an array of that shape."""
     axes = [
-        Axis(name, np.array(labels.coords[name]), labels.coord_units.get(name))
+        Axis(name, np.array(labels.coords[name]), labels.coord_units.get(name), is_fixed=name in labels.fixed)
         if name is not None and name in labels.coords
         else Axis(name)
         for name in labels.dims
@@ -244,4 +287,5 @@ def to_plain(axes: Sequence[Axis], units: str | None) -> Labels:
         {name: tuple(coords.tolist()) for name, coords, _ in located},
         units,
         {name: unit for name, _, unit in located if unit is not None},
+        tuple(axis.name for axis in axes if axis.name and axis.is_fixed),
     )

@@ -13,14 +13,12 @@ from tailrace.graph.ir.precision import (
     as_item,
     cast,
     double,
-    has_double_extremes,
     is_item,
-    multiplies,
     widen_products,
     widen_range,
 )
 from tailrace.graph.rules.calls import USE_APPLY
-from tailrace.graph.rules.extremes import Rounded
+from tailrace.graph.rules.extremes import in_published_type
 
 FOLDS: dict[str, np.ufunc] = {
     "sum": np.add,
@@ -33,7 +31,7 @@ FOLDS: dict[str, np.ufunc] = {
     "any": np.logical_or,
     "all": np.logical_and,
 }
-_EXTREMES = ("min", "max", "nanmin", "nanmax")
+EXTREMES = ("min", "max", "nanmin", "nanmax")
 _WEAK_TYPES = (np.dtype(bool), np.dtype(float), np.dtype(complex))
 """What is computed from times acts as a Python number only in these types: an integer would wrap."""
 
@@ -91,8 +89,7 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
         x = cast(x, dtype)
     if name in ("sum", "mean", "prod", "var"):
         x = widen_products(x)
-    own_dtype, is_rounded = x.dtype, name in _EXTREMES and multiplies(x) and not has_double_extremes(x)
-    wide = widen_range(x) if name in _EXTREMES else x
+    given, wide = x, widen_range(x) if name in EXTREMES else x
     if wide.views != x.views:  # Only a kernel over the same chunks can wait until it is needed.
         x = wide
     if name == "var":
@@ -106,5 +103,5 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
             total = FOLDS[name].reduce(np.ones(1, x.dtype)).dtype
         count = prod(x.shape[axis] for axis in axes) if name == "mean" else None
         result = Reduction(x, Fold(axes, FOLDS[name], total, count), total)
-    view = (Rounded(result, own_dtype) if is_rounded else result).view()
+    view = in_published_type(result, given) if name in EXTREMES else result.view()
     return view if dtype is None else cast(view, dtype)

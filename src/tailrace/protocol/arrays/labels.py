@@ -23,3 +23,9 @@ class Labels(Struct, frozen=True):
     """The unit of the array's values."""
     coord_units: dict[str, str] = {}
     """By axis name: the unit of its coordinates."""
+    fixed: tuple[str, ...] = ()
+    """The axes whose coordinates are not places in the simulation's grid, such as a histogram's bins."""
+
+    def moves(self, name: str) -> bool:
+        """Whether a moving window's shift along an axis of this name is added to the coordinates."""
+        return name in self.coords and name not in self.fixed

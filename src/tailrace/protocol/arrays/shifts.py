@@ -1,7 +1,6 @@
 """How far a moving window has moved on one step."""
 
-from collections.abc import Mapping
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 
@@ -11,10 +10,6 @@ Shift: TypeAlias = tuple[tuple[str, float], ...]
 
 def distance_along(axis: str, shift: Shift) -> np.float64:
     return np.float64(dict(shift).get(axis, 0))
-
-
-def shifted(coords: Mapping[str, Any], shift: Shift) -> dict[str, Any]:
-    return {**coords} | {axis: coords[axis] + distance for axis, distance in shift if axis in coords}
 
 
 def column_name(axis: str) -> str:

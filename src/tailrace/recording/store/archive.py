@@ -25,7 +25,15 @@ from zarr.storage import LocalStore, WrapperStore
 
 from tailrace import storage
 from tailrace.client import Result
-from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
+from tailrace.client.columns import (
+    ROW_LABELS,
+    Axes,
+    ColumnAxis,
+    ValueField,
+    fields_of,
+    fixed_attribute,
+    row_labels,
+)
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.schemas import ResultSchema
@@ -354,7 +362,7 @@ class Archive:
 
     def _variable(self, field: ValueField, siblings: list[ValueField], taken: Container[str]) -> str:
         """The name of the variable that can hold the field without loss. It is made if there is none."""
-        form = hashlib.sha256(msgspec.msgpack.encode((field.value.shape, field.labels))).hexdigest()[:16]
+        form = _form_of(field)
         # Format 1 gave these names a prefix too, and its variables are continued.
         is_reserved = field.name in (*_RESERVED, stores.METADATA) or field.name.startswith((".", "__"))
         base = f"value.{field.name}" if is_reserved else field.name
@@ -382,7 +390,7 @@ class Archive:
                 data = values.storable(axis.coords)
                 about = storage.unit_attributes(axis.units) | {CHECKSUM: checked.axis_checksum(data)}
                 self._add_array(dim, [dim], about, data=data)
-        attributes: dict[str, Any] = {"tailrace_form": form}
+        attributes: dict[str, Any] = {"tailrace_form": form, **fixed_attribute(dims, labels)}
         if place := names.index(field.name):
             attributes[ORDER] = place
         if isinstance(given := siblings[place].value, tuple) and form != _ANY_FORM:
@@ -465,6 +473,13 @@ def _with_rows(spans: list[list[int]], rows: Iterable[int]) -> list[list[int]]:
         start = spans.pop()[0] if spans and spans[-1][1] == row else row
         spans.append([start, row + 1])
     return spans
+
+
+def _form_of(field: ValueField) -> str:
+    """A digest of its shape and labels. Stores hold it, so every release must make it in the same way."""
+    names = "dims", "coords", "units", "coord_units"
+    labels = field.labels and {name: getattr(field.labels, name) for name in names}
+    return hashlib.sha256(msgspec.msgpack.encode((field.value.shape, labels))).hexdigest()[:16]
 
 
 def _axis(array: Array, coords: NDArray[Any]) -> ColumnAxis:

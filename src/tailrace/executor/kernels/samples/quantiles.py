@@ -14,7 +14,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array
-from tailrace.executor.kernels.samples.statistics import Batches, Statistic
+from tailrace.executor.kernels.samples.statistics import Batches, Statistic, missing
 
 BINS = 4096
 METHODS = ("linear", "lower", "higher", "nearest", "midpoint", "inverted_cdf")
@@ -77,8 +77,7 @@ class Quantiles(Statistic):
     """One of NumPy's `METHODS`. "median" is "midpoint" with the rounding of `np.median`, and "weighted" is
     "inverted_cdf" with weights."""
     skips_nan: bool
-    of_none: np.generic
-    """The answer without samples, in the type of every answer."""
+    dtype: np.dtype[Any]
 
     def start(self, batches: Batches, *parameters: Array) -> Weighted:
         edges, totals = parameters
@@ -91,7 +90,7 @@ class Quantiles(Statistic):
     def finish(self, merged: Weighted, *parameters: Array) -> Array:
         (values, weights), (edges, totals) = merged, parameters
         if not len(values) or np.isnan(values[-1]):
-            return np.full(len(self.levels), self.of_none)
+            return np.full(len(self.levels), missing(self.dtype))
         passed_over, wanted = totals.copy(), self._bins(totals)
         passed_over[wanted] = 0
         bins = np.searchsorted(edges[:-1], values.astype(float), "right") - 1
@@ -101,7 +100,7 @@ class Quantiles(Statistic):
         first, last = np.searchsorted(bins, wanted), np.searchsorted(bins, wanted, "right") - 1
         pairs = values[places.clip(first, last)].T
         fractions = np.multiply(self.levels, total - 1) % 1
-        return np.array([*map(self._between, pairs, fractions.tolist())], self.of_none.dtype)
+        return np.array([*map(self._between, pairs, fractions.tolist())], self.dtype)
 
     def _within(self, batches: Batches, edges: Array, bins: Sequence[int] | Array) -> Iterator[Weighted]:
         for values, *given in batches:
@@ -133,5 +132,5 @@ class Quantiles(Statistic):
             return pair[0]
         if self.method == "median":
             return np.median(pair if fraction else pair[:1])
-        level = self.of_none.dtype.type(fraction) if self.of_none.itemsize > pair.itemsize else fraction
+        level = self.dtype.type(fraction) if self.dtype.itemsize > pair.itemsize else fraction
         return np.quantile(pair, level, method=self.method)  # type: ignore[call-overload]

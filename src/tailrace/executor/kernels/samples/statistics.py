@@ -45,6 +45,17 @@ def start_on_chunks(statistic: Statistic, count: int, *inputs: Any) -> Any:
     return statistic.start(batches, *inputs[count:])
 
 
+def missing(dtype: np.dtype[Any]) -> np.generic:
+    """NaN, which stands for a statistic of no samples. Any integer would be taken for a true answer."""
+    if dtype.kind not in "fc":
+        raise ValueError(
+            f"this step has no rows to choose from, and {dtype} has no NaN: give min or max an `initial`, "
+            "or convert the column with astype(float) first"
+        )
+    nan: np.generic = dtype.type(np.nan)
+    return nan
+
+
 @dataclass(frozen=True)
 class Count(Statistic):
     def start(self, batches: Batches, *parameters: Any) -> Array:
@@ -53,10 +64,12 @@ class Count(Statistic):
 
 @dataclass(frozen=True)
 class Total(Statistic):
-    """A ufunc's reduction, which is `of_none` without samples. A partial result has one element or none."""
+    """A ufunc's reduction. A partial result has one element or none."""
 
     ufunc: np.ufunc
-    of_none: np.generic
+    dtype: np.dtype[Any]
+    of_none: Any
+    """The answer without samples, or None if there is no such answer."""
 
     def start(self, batches: Batches, *parameters: Any) -> Array:
         return self.merge(*[self._reduced(values) for (values,) in batches])
@@ -65,10 +78,12 @@ class Total(Statistic):
         return self._reduced(np.concatenate(partials))
 
     def finish(self, merged: Array, *parameters: Any) -> Array:
-        return np.asarray(merged[0] if len(merged) else self.of_none)
+        if len(merged):
+            return np.asarray(merged[0])
+        return np.asarray(missing(self.dtype) if self.of_none is None else self.of_none, self.dtype)
 
     def _reduced(self, values: Array) -> Array:
-        dtype = self.of_none.dtype
+        dtype = self.dtype
         return self.ufunc.reduce(values, dtype=dtype, keepdims=True) if len(values) else np.empty(0, dtype)
 
 

@@ -13,6 +13,7 @@ from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import Derived
 from tailrace.graph.ir.lowering import gather, whole
 from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.homes import ANYWHERE, NOWHERE
 from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays.row_tables import FOUND
@@ -36,6 +37,8 @@ class Combined(Derived):
     """
 
     in_whole_cells = True
+    formulas: Sequence[Expression] = ()
+    """For particles: the maths and the masks that `start` works out for each row."""
 
     def __init__(
         self,
@@ -65,9 +68,10 @@ class Combined(Derived):
         shared = [*(whole(graph, x, lag) for x in self._numbers), *parameters]
         chunks = [gather(graph, x, parts, lag) for x in self._samples]
         # The size of a rank's particles is not known, so nothing else would keep the task beside them.
-        partials = graph.add(
-            CALL, (self._start,), [*chunks, *shared], nbytes, graph.homes.where_pinned(chunks[0])
-        )
+        # A constant or the time is known everywhere, and so gives the task no place.
+        homes = graph.homes.where_pinned(chunks[0])
+        homes[homes == ANYWHERE] = NOWHERE
+        partials = graph.add(CALL, (self._start,), [*chunks, *shared], nbytes, homes)
         merged = graph.narrow(self._merge, Groups.of_all(partials), nbytes)
         return graph.add(CALL, (self._conclude,), [*parameters, merged], answer_bytes or nbytes)
 

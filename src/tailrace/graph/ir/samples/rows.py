@@ -101,6 +101,7 @@ def over_rows(
     field = Combined(statistic, answer, sent, parameters, step_numbers, start)
     # A lag carries the answer, since keeping the particles and passing over them again would cost far more.
     field.replayable = field.repeats = False
+    field.formulas = [*conditions, *variables]
     return field
 
 
