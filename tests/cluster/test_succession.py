@@ -77,9 +77,10 @@ def test_without_its_contact_file_the_cluster_starts_empty_and_a_client_follows_
     assert eventually(lambda: client.status().epoch >= contact.read(cluster.path).epoch)
     assert [job.name for job in client.status().jobs] == ["recipe"]
     token = contact.read(cluster.path).token
-    stop(second)
-    os.remove(cluster.path)
-    cluster.start_scheduler(TAILRACE_TOKEN=token)
+    with paused(eventually(cluster.stand_ins)):  # One that led would put the file back.
+        stop(second)
+        os.remove(cluster.path)
+        cluster.start_scheduler(TAILRACE_TOKEN=token)
     eventually(lambda: not (status := client.status()).jobs and len(status.workers) == 2)
     with one_rank(cluster.path) as put:
         job = client.submit({"max": client.array("phi").max(axis=(1, 2))})
@@ -159,9 +160,10 @@ def test_the_jobs_outlive_a_contact_file_that_names_no_cluster(cluster):
 def test_workers_bring_no_jobs_to_an_empty_cluster_at_the_same_address(cluster):
     first, _ = cluster.start_with_a_recipe()
     before = contact.read(cluster.path)
-    stop(first)
-    os.remove(cluster.path)
-    cluster.start_scheduler("--port", before.port, TAILRACE_TOKEN=before.token)
+    with paused(eventually(cluster.stand_ins)):
+        stop(first)
+        os.remove(cluster.path)
+        cluster.start_scheduler("--port", before.port, TAILRACE_TOKEN=before.token)
     cluster.workers.line("starts again, empty")
     with tailrace.Client(cluster.path) as client:
         assert await_workers_jobs(client, cluster.path) == []
@@ -244,12 +246,21 @@ def test_workers_that_were_given_an_address_bring_no_jobs_to_an_empty_cluster(cl
     first = cluster.start_scheduler()
     before = contact.read(cluster.path)
     token = {"TAILRACE_TOKEN": before.token}
-    cluster.enter_context(Command("worker", before.address, "--count", 2, env=token))
+    cluster.workers = cluster.enter_context(Command("worker", before.address, "--count", 2, env=token))
     with tailrace.Client(cluster.path) as client:
         eventually(lambda: len(client.status().workers) == 2)
         client.submit(lambda arrays: {"all": arrays["phi"]}, name="recipe")
-    stop(first)
-    os.remove(cluster.path)
-    cluster.start_scheduler("--port", before.port, **token)
+    with paused(eventually(cluster.stand_ins)):
+        stop(first)
+        os.remove(cluster.path)
+        cluster.start_scheduler("--port", before.port, **token)
     with tailrace.Client(cluster.path) as client:
         assert await_workers_jobs(client, cluster.path) == []
+
+
+def test_a_scheduler_refuses_beside_a_living_one_whose_contact_file_has_just_been_removed(cluster):
+    _, client = cluster.start_with_a_recipe()
+    os.remove(cluster.path)
+    second = cluster.enter_context(Command("scheduler", "--contact-file", cluster.path))
+    assert second.line("still running") and second.wait() == 1
+    assert await_workers_jobs(client, cluster.path) == ["recipe"]

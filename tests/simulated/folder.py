@@ -5,6 +5,10 @@ from pathlib import Path
 
 from tailrace.scheduler.leadership.folder import LogFolder
 
+NO_SPACE = OSError(28, "No space left on device")
+LOG_EPOCHS = 1 << 24
+"""More epochs than a simulated log ever uses."""
+
 
 class MemoryFolder(LogFolder):
     """Listings may lack the latest names, and a link that has worked may report that its name exists."""
@@ -12,6 +16,7 @@ class MemoryFolder(LogFolder):
     def __init__(self):
         super().__init__(Path("contact.json"))
         self.files = {}
+        self.is_full = False
         self._rng = random.Random(0)
 
     def list_numbers(self):
@@ -21,9 +26,14 @@ class MemoryFolder(LogFolder):
         return self.files.get(number)
 
     def link_file(self, number, content):
+        self.check_writable()
         if self.files.setdefault(number, content) is not content or self._rng.random() < 0.3:
             raise FileExistsError
 
     def empty_file(self, number):
         if number in self.files:
             self.files[number] = b""
+
+    def check_writable(self):
+        if self.is_full:
+            raise self._unwritable(NO_SPACE)

@@ -22,7 +22,6 @@ from tailrace.protocol.wire import fragments
 from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
 from tailrace.scheduler.leadership.stand_in import ReplacedScheduler
-from tailrace.scheduler.leadership.succession import LOG_EPOCHS
 from tailrace.scheduler.state_machine import Running, Scheduler
 from tailrace.worker.cluster import relay
 from tailrace.worker.state_machine import Store
@@ -30,6 +29,7 @@ from tailrace.worker.storage import programs
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import particles, users
+from tests.simulated.folder import LOG_EPOCHS
 from tests.simulated.invariants import Invariants
 from tests.simulated.outages import Outages, machine_with_scheduler
 from tests.simulated.successions import Successions

@@ -4,7 +4,7 @@ import hashlib
 import os
 import shutil
 import tempfile
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Annotated, TypeAlias
 from urllib.parse import urlsplit
@@ -132,15 +132,17 @@ def _workers_file(scheduler: Contact) -> Path:
 def write(path: Path, content: object, *, is_update: bool = False) -> None:
     """Writes the contact file, so that only its owner can read it, and never half-written.
 
-    An update keeps the file's mode, and does not bring back a file that has been removed.
+    An update keeps the mode of the file that it replaces.
     """
     try:
-        with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
-            draft.write(msgspec.json.encode(content))
-            draft.flush()
-            os.fsync(draft.fileno())  # A file that a loss of power has left empty would end the cluster.
-        if is_update:
-            shutil.copymode(path, draft.name)
-        os.replace(draft.name, path)
+        with ExitStack() as cleanup:
+            with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
+                cleanup.callback(Path(draft.name).unlink, missing_ok=True)
+                draft.write(msgspec.json.encode(content))
+                draft.flush()
+                os.fsync(draft.fileno())  # A file that a loss of power has left empty would end the cluster.
+            if is_update and path.exists():
+                shutil.copymode(path, draft.name)
+            os.replace(draft.name, path)
     except OSError as error:
         raise ClusterError(f"the contact file {path} cannot be written: {error.strerror}") from None

@@ -29,7 +29,7 @@ class Running:
 
     def watch(self, heard: Set[Link], admission: Admission, *, is_lagging: bool) -> None:
         self.silent_ticks = 0 if self.root in heard else self.silent_ticks + 1
-        if admission.progress is None or admission.progress.serial == admission.serial:
+        if admission.progress is None or admission.progress.own_serial == admission.serial:
             self.deaf_ticks = 0
         self.deaf_ticks += 1
         self.lagging_ticks = self.lagging_ticks + 1 if is_lagging else 0

@@ -41,11 +41,15 @@ def serve(
     """Runs a scheduler until it is told to stop. Raises ClusterError once another takes the contact file."""
     # A link on the way may later lead to another cluster's folder, so the real path is used.
     path = contact_file.parent.resolve() / contact_file.name
-    earlier = succession.read_earlier(path)
-    token = succession.choose_token(path, earlier)
+    succession.await_mending(path)
+    predecessor = earlier = succession.read_earlier(path)
+    if earlier and succession.is_copy(path, earlier):
+        logger.warning("%s is a copy of %s, so this is a new, empty cluster", path, earlier.path)
+        predecessor = None
+    token = succession.choose_token(path, predecessor)
 
     async def main(stop: asyncio.Event) -> None:
-        if earlier:
+        if predecessor:
             await succession.check_vacant(path)
         with loops.reserve(host, port) as reserved:
             leader = Leader(

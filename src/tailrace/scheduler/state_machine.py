@@ -151,6 +151,8 @@ class Scheduler(Machine):
                 self.balance.watch(self.placement, self.ticks)
                 is_lagging = self._request_handler.revision != self.placement.revision
                 phase.watch(heard, registry.admission, is_lagging=is_lagging)
+                if phase.regroup_at is not None and self.ticks % TIMEOUTS.beat == 0:
+                    self._reassure_leaving_workers()
                 if failure := self._failure(phase):
                     self.membership.news.append(f"the epoch ends, because {failure}")
                 if failure or self._should_regroup(phase):
@@ -212,6 +214,8 @@ class Scheduler(Machine):
         match message, self.phase:
             case m.Fetched(document), _:
                 self.registry.documents[document] = payload
+            case m.Register(leaving=leaving), Running() as running if self.log.is_stalled:
+                worker.leaving, running.regroup_at = leaving, self.ticks
             case m.Register(leaving=leaving), _:
                 worker.leaving = leaving
                 self.seal()
@@ -363,6 +367,12 @@ class Scheduler(Machine):
         at_boundary = self._boundaries.is_good_time(self.ticks)
         return planned and (at_boundary or bool(self._awaited()) or (moving and self.balance.is_behind))
 
+    def _reassure_leaving_workers(self) -> None:
+        """A worker whose request to leave brings no seal would otherwise take the scheduler for dead."""
+        for worker in self.membership.workers.values():
+            if worker.leaving:
+                self.send(worker.link, m.Beat())
+
     def _may_recall_a_worker(self) -> bool:
         placement = self.placement
         return bool(placement.benched) and self.membership.would_change(
@@ -402,7 +412,7 @@ class Scheduler(Machine):
         awaited = self._awaited()
         admission.reasons.awaited = name_workers(awaited) if awaited else ""
         for progress in phase.progress_reports if registry.run else ():
-            if admission.progress and progress.serial > admission.progress.serial:
+            if admission.progress and progress.own_serial > admission.progress.own_serial:
                 phase.deaf_ticks = 0
             self.balance.hear(progress.timings, self.placement)
             admission.absorb(progress, now)

@@ -318,6 +318,8 @@ class Store(Machine):
                 self._lobby.hand_out(message)
             case m.Ping():
                 self._control_links.ping()
+            case m.Beat():
+                self._scheduler_link.note_postponed_seal()
             case m.Wait(fatal=True):
                 self.refusal = message.reason
             case m.Wait():  # It applies again on a new link.
@@ -624,6 +626,7 @@ class Store(Machine):
         own = ProgressReport(
             epoch=view.epoch,
             serial=view.run_state.schedule.serial,
+            own_serial=view.run_state.schedule.serial,
             revision=view.placement.revision,
             contracts=ContractSummary(answered=view.placement.revision, adopted=view.placement.revision),
             pipelines=self.pipelines.summary(uploading),

@@ -94,7 +94,8 @@ class StepTimer:
         for driver, timer in self._timers.values():
             pipeline = driver.analysis.pipeline
             period_s = max(self._periods_s) * pipeline.steps.stride * driver.turns
-            own = timer.timing(view.me, view.speed, sum(driver.tile_bytes.values()), period_s)
+            size_bytes = sum(driver.tile_bytes.values())
+            own = timer.timing(view.me, view.speed, size_bytes, period_s, driver.overrunning_s)
             timings[pipeline.id] = max(
                 filter(None, (own, timings.get(pipeline.id))),
                 key=lambda timing: (timing.is_hung, timing.is_full, timing.size_bytes),

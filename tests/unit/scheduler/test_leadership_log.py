@@ -1,17 +1,21 @@
 """The leadership log on a real file system."""
 
 import os
+import resource
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 
 from tailrace.errors import ClusterError
+from tailrace.net import contact
 from tailrace.protocol.control.failure_groups import failure_groups
 from tailrace.protocol.control.placement import Member
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Leader, Roster
 from tailrace.scheduler.leadership.folder import KEPT_ENTRIES, LogFolder
+from tailrace.scheduler.leadership.log import Operation
 from tests.unit.machines import member
 
 
@@ -108,3 +112,77 @@ def test_a_stand_in_calls_few_of_many_workers_but_some_in_every_failure_group(wo
     assert 256 <= len(roster.sample) <= most
     assert set(failure_groups(roster.sample)) == set(failure_groups(members))
     assert all(host in roster.sample for host in roster.stand_in_hosts)
+
+
+def grow(folder, entries):
+    for _ in range(entries):
+        folder.append(latest := folder.read(), latest.next())
+    return folder.read()
+
+
+def contact_of(entry, contact_file):
+    return contact.Contact("first", 1, "token", cluster=entry.cluster, path=str(contact_file))
+
+
+@pytest.mark.parametrize("is_exchanged", [False, True])
+@pytest.mark.parametrize("old_entries", [1, 3, 30])
+def test_an_earlier_clusters_log_deposes_nobody(folder, contact_file, tmp_path, old_entries, is_exchanged):
+    grow(folder, old_entries)
+    folder.path.rename(tmp_path / "backup")
+    succession.claim(contact_file, None, leader("living"))
+    own = grow(folder, 3)
+    if is_exchanged:
+        shutil.rmtree(folder.path)
+    shutil.copytree(tmp_path / "backup", folder.path, dirs_exist_ok=True)
+    assert folder.catch_up(own) == own
+    succession.mend(contact_of(own, contact_file), own)
+    assert (folder.read().leader, folder.read().epoch) == (own.leader, own.epoch)
+    successor = claim(folder, own, "successor")
+    assert successor.leader.id == "successor"
+    assert folder.append(own, own.next()) == successor
+
+
+def test_a_leader_puts_back_its_contact_file_and_the_end_of_its_log(folder, contact_file):
+    own = grow(folder, 3)
+    for path in (contact_file, folder.path / "3", folder.path / "4"):
+        path.unlink()
+    succession.mend(contact_of(own, contact_file), own)
+    assert (folder.read(), contact.read(contact_file)) == (own, contact_of(own, contact_file))
+
+
+def test_a_claim_in_a_copy_of_the_folder_begins_another_cluster(folder, contact_file, tmp_path_factory):
+    earlier = contact_of(folder.read(), contact_file)
+    copy = shutil.copytree(contact_file.parent, tmp_path_factory.mktemp("trial") / "copy")
+    assert succession.claim(copy / contact_file.name, earlier, leader("trial")).cluster != earlier.cluster
+    assert succession.claim(contact_file, earlier, leader("second")).cluster == earlier.cluster
+
+
+def test_a_backup_by_hard_links_stays_whole(folder, tmp_path):
+    os.link(folder.path / "1", backup := tmp_path / "backup")
+    content = backup.read_bytes()
+    grow(folder, KEPT_ENTRIES)
+    assert (backup.read_bytes(), (folder.path / "1").read_bytes()) == (content, b"")
+
+
+@contextmanager
+def no_room_for_files():
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def test_a_read_finds_out_that_the_log_can_no_longer_be_written(folder):
+    read = Operation(folder.read(), None)
+    with no_room_for_files():
+        outcome = read.run(folder)
+    assert "cannot be written" in str(outcome)
+    assert read.run(folder) == folder.read()
+
+
+def test_a_failed_write_of_the_contact_file_leaves_no_draft(contact_file):
+    with pytest.raises(ClusterError, match="cannot be written"), no_room_for_files():
+        contact.write(contact_file, "content")
+    assert list(contact_file.parent.iterdir()) == [contact_file]

@@ -197,3 +197,12 @@ def test_a_cancelled_pipeline_has_stopped_once_all_that_it_wrote_is_committed():
         {1},
         {1: Watermark(1)},
     )
+
+
+def test_a_hang_is_timed_across_the_executors_that_its_deadline_kills():
+    store = DrivenStore()
+    driver = store.machine.pipelines.drivers[1]
+    for step in range(3):
+        driver.died(m.Died(step, "overran its deadline of 5 s", True))
+        store.machine.ticks += 50
+    assert driver.overrunning_s == pytest.approx(10)

@@ -275,3 +275,9 @@ def test_an_executor_is_slow_from_its_second_bad_window_on(durations_s, expected
 def test_a_task_that_is_no_longer_than_an_earlier_one_does_not_hang():
     hung = [bool(timing and timing.is_hung) for timing in Tasks([14, 14, 14]).timings(9)]
     assert hung == [False, True] + 7 * [False]
+
+
+@pytest.mark.parametrize(("overrunning_s", "is_hung"), [(5, False), (10, True)])
+def test_a_new_executor_counts_as_hung_if_those_before_it_kept_overrunning(overrunning_s, is_hung):
+    timing = TaskTimer(Tasks([])).timing(0, 1.0, 100, 1.0, overrunning_s)
+    assert bool(timing and timing.is_hung) is is_hung

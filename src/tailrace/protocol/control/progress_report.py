@@ -155,7 +155,7 @@ class ProgressReport(Message):
     """What a subtree of workers knows of its ranks and pipelines. The default stands for nothing."""
 
     epoch: int = 0
-    serial: int = 0
+    own_serial: int = 0
     """The serial of the sender's latest run state, which shows the scheduler that it is being heard."""
     revision: int = FOREVER
     """The latest revision of the placement that every worker has."""
@@ -173,6 +173,8 @@ class ProgressReport(Message):
     """The workers' measured step times. The root leaves them out while they are unchanged."""
     clock: Clock | None = None
     """The run's checkpoints and times. Only the root reports them."""
+    serial: int = FOREVER
+    """The serial of the latest run state that every worker has, and that no fault can therefore undo."""
 
     @property
     def present(self) -> bool:
@@ -182,7 +184,7 @@ class ProgressReport(Message):
     def merge(self, other: "ProgressReport") -> "ProgressReport":
         return ProgressReport(
             epoch=self.epoch,
-            serial=self.serial,
+            own_serial=self.own_serial,
             revision=min(self.revision, other.revision),
             settled=self.settled and other.settled,
             reached=max(self.reached, other.reached),
@@ -194,6 +196,7 @@ class ProgressReport(Message):
             pipelines=self.pipelines.merge(other.pipelines),
             timings=self.timings.merge(other.timings),
             clock=self.clock or other.clock,
+            serial=min(self.serial, other.serial),
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:

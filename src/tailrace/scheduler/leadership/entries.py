@@ -101,7 +101,7 @@ class Entry(Struct, frozen=True):
 
     def follows(self, known: "Entry") -> bool:
         """Whether this is news to a reader of the known entry. A stale read or an old copy is none."""
-        return self.epoch > known.epoch or self.cluster != known.cluster
+        return self.epoch > known.epoch
 
     def in_force(self, installed: Mapping[str, int]) -> Roster:
         """The epoch that the next must build on. `installed` is as in `Roster.never_began`."""
@@ -113,9 +113,10 @@ class Entry(Struct, frozen=True):
     def claimed_by(self, leader: Leader) -> "Entry":
         return replace(self.next(), leader=leader)
 
-    def emptied_by(self, leader: Leader, cluster: str) -> "Entry":
+    def emptied_by(self, leader: Leader, cluster: str, least_epoch: int) -> "Entry":
         """The first entry of a new cluster, which builds on nothing."""
-        return Entry(self.number + 1, cluster, leader, self.epoch + 1, has_ended_another=True)
+        epoch = max(self.epoch + 1, least_epoch)
+        return Entry(self.number + 1, cluster, leader, epoch, has_ended_another=True)
 
     def installing(self, placement: Placement, installed: Mapping[str, int]) -> "Entry":
         roster = Roster(

@@ -2,7 +2,11 @@
 
 An append is a compare-and-swap. It links a finished draft to the next number, and `link` fails if that name
 exists. The file server decides that, so a stale cache can only make a reader try a number that is taken.
-No name is ever removed, or a scheduler that wakes from a pause could take it again. Old files are emptied.
+No name is ever removed, or a scheduler that wakes from a pause could take it again. Old files are replaced
+by empty ones. No file is changed in place, since a backup may share it by a hard link.
+
+A restored backup may leave older entries at the end of the log. Their epochs show that they are older, and
+the log goes on behind them.
 
 Every call here may block for as long as the file system stalls.
 """
@@ -13,12 +17,15 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.scheduler.leadership.entries import Entry
 
 KEPT_ENTRIES = 16
+TRIAL_BYTES = 4096
+"""Too many to be kept in a file's inode, so that they need room on the disk."""
 
 
 class LogFolder:
@@ -45,18 +52,37 @@ class LogFolder:
         Only that result tells who has won. NFS repeats a `link` whose answer was lost, and then reports that
         the name exists. For the same reason, a caller may repeat an append that has raised ClusterError.
         """
-        if known and (found := self.catch_up(known)) != known:
-            return found
+        if known and (found := self.read(known.number, known.number + 1)):
+            if found.follows(known):
+                return found
+            entry = replace(entry, number=max(entry.number, found.number + 1))
         try:
             self.link_file(entry.number, msgspec.json.encode(entry))
         except FileExistsError:
-            if (winner := self.read(entry.number)) and winner.number >= entry.number:
+            winner = self.read(entry.number)
+            if winner and winner.number >= entry.number and (known is None or winner.follows(known)):
                 return winner
             raise ClusterError(f"the file system does not yet show the end of the log {self.path}") from None
         except OSError as error:
-            raise ClusterError(f"the log {self.path} cannot be written: {error.strerror}") from None
+            raise self._unwritable(error) from None
         self.empty_file(entry.number - KEPT_ENTRIES)
         return entry
+
+    def restore(self, entry: Entry) -> Entry:
+        """Puts the leader's latest entry back if the log has lost it. Returns the latest entry afterwards."""
+        found = self.read(entry.number, entry.number + 1)
+        return self.append(found, entry) if found is None or entry.follows(found) else found
+
+    def check_writable(self) -> None:
+        """Raises ClusterError if an append would fail now. Only a write shows that a quota is used up."""
+        try:
+            with tempfile.TemporaryFile(dir=self.path, prefix="draft-") as draft:
+                draft.write(bytes(TRIAL_BYTES))
+        except OSError as error:
+            raise self._unwritable(error) from None
+
+    def _unwritable(self, error: OSError) -> ClusterError:
+        return ClusterError(f"the log {self.path} cannot be written: {error.strerror}")
 
     def list_numbers(self) -> list[int]:
         with suppress(FileNotFoundError):
@@ -80,4 +106,6 @@ class LogFolder:
 
     def empty_file(self, number: int) -> None:
         with suppress(OSError):
-            os.truncate(self.path / str(number), 0)
+            if (old := self.path / str(number)).exists():
+                (empty := self.path / f"draft-empty-{number}").touch(0o600)
+                empty.replace(old)

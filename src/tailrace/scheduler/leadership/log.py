@@ -10,7 +10,7 @@ from tailrace.scheduler.leadership.folder import LogFolder
 
 
 class Operation(NamedTuple):
-    """An append, or else a read."""
+    """An append, or else a read. A read that brings no news also checks that an append would work."""
 
     known: Entry
     entry: Entry | None
@@ -18,7 +18,11 @@ class Operation(NamedTuple):
     def run(self, folder: LogFolder) -> Entry | str:
         """Returns the latest entry, or what went wrong. It blocks."""
         try:
-            return folder.append(self.known, self.entry) if self.entry else folder.catch_up(self.known)
+            if self.entry:
+                return folder.append(self.known, self.entry)
+            if (latest := folder.catch_up(self.known)) == self.known:
+                folder.check_writable()
+            return latest
         except ClusterError as error:
             return str(error)
 

@@ -156,7 +156,8 @@ class WorkersStandIn(StandIn):
         super().closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
-        if self._can_write and self.ticks % TIMEOUTS.beat == 0:  # This tells its worker that it could lead.
+        could_lead = self._can_write and not self.log.is_stalled
+        if could_lead and self.ticks % TIMEOUTS.beat == 0:  # Its worker counts on it while these come.
             self.send(self._worker_link, Beat())
         if self.ticks - self._told_at > TIMEOUTS.beat:
             self._vacancy = None

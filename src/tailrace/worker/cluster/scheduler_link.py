@@ -36,6 +36,10 @@ class SchedulerLink:
     def heard(self) -> None:
         self._answered, self._unheard_ticks = True, 0
 
+    def note_postponed_seal(self) -> None:
+        """The scheduler has heard that the worker wants to leave, and will seal once its log allows."""
+        self._ignored_ticks = 0
+
     def closed(self) -> None:
         self.link, self._answered, self._told = None, False, []
         self.dial_reach_link(None)

@@ -15,7 +15,7 @@ class StandInLink:
         self._link: Link | None = None
         """It leads to the stand-in's process, which ends when it closes."""
         self._able_link: Link | None = None
-        self._start_at = 0
+        self._able_at = self._start_at = 0
         self._heartbeat_link: Link | None = None
         self._silent_ticks = 0
         self._has_ended = False
@@ -27,12 +27,13 @@ class StandInLink:
 
     @property
     def is_able(self) -> bool:
-        """Whether a stand-in runs, and has said that it can write the leadership log."""
-        return self._link is not None and self._link == self._able_link
+        """Whether a stand-in runs, and has lately said that it can write the leadership log."""
+        is_recent = self._machine.ticks - self._able_at < TIMEOUTS.failover
+        return self._link is not None and self._link == self._able_link and is_recent
 
     def hear_beat(self, link: Link) -> None:
         if link == self._link:
-            self._able_link = link
+            self._able_link, self._able_at = link, self._machine.ticks
 
     def hear(self, link: Link, leading: Leading) -> None:
         if leading.epoch >= self.leading.epoch or not self.heard_leader:

@@ -15,6 +15,7 @@ import psutil
 from tailrace.errors import ClusterError
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity, Work
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
+from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import Died
 from tailrace.worker.execution import descendants, starting
@@ -188,7 +189,7 @@ class Executor:
         if self._deadline_s is not None and (step := self._activity.step()) != IDLE:
             deadline_s = max(self._deadline_s, LOAD_DEADLINE_S) if step == LOADING else self._deadline_s
             if self._activity.spent_ticks() * TICK_S > deadline_s:
-                self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
+                self.kill(f"{OVERRAN} of {deadline_s:g} s", final=True)
 
     def kill(self, cause: str = "", *, final: bool = False) -> Died:
         step = self._activity.step()

@@ -16,7 +16,8 @@ from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, ResultStat
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
-from tailrace.protocol.state_machine import EXECUTOR, Link, Machine, Message, Payload
+from tailrace.protocol.control.step_timings import OVERRAN
+from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Link, Machine, Message, Payload
 from tailrace.protocol.wire import blobs, tasks
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.execution.helpers import HelperManager
@@ -109,6 +110,9 @@ class TaskDriver:
         """By rank and tile: the size of the latest that the executor was given, or should have been."""
         self.has_lacked_room = False
         """Whether a step of this epoch has failed because the worker had no room for its particles."""
+        self.overrunning_s = 0.0
+        """For how long in this epoch one executor after another has overrun the deadline."""
+        self._first_overran_at: int | None = None
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
@@ -229,9 +233,14 @@ class TaskDriver:
                 self._values.pop(message.step, None)
                 self._crashes.pop(message.step, None)
                 self._crashes.pop(None, None)
+                self.overrunning_s, self._first_overran_at = 0.0, None
 
     def died(self, death: m.Died) -> None:
         """Handles the executor's death. A step gets a second try, in case the cause lay elsewhere."""
+        if death.step is not None and death.cause.startswith(OVERRAN):
+            if self._first_overran_at is None:
+                self._first_overran_at = self._machine.ticks
+            self.overrunning_s = (self._machine.ticks - self._first_overran_at) * TICK_S
         self._crashes[death.step] += 1
         between_tasks = death.step is None and self.loaded
         if not death.final and self._crashes[death.step] < TRIES + between_tasks:

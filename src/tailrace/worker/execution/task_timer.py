@@ -50,12 +50,17 @@ class TaskTimer:
         elif self._windows:
             self._windows.append(earlier)
 
-    def timing(self, worker: int, speed: float, size_bytes: int, period_s: float) -> Timing | None:
-        """That of a task that hangs, or else the better of the last two windows."""
+    def timing(
+        self, worker: int, speed: float, size_bytes: int, period_s: float, overrunning_s: float = 0.0
+    ) -> Timing | None:
+        """That of a task that hangs, or else the better of the last two windows.
+
+        A deadline ends an executor, but not what it hung on. `overrunning_s` is how long that has gone on.
+        """
         stuck_s = self._executor.stuck_s()
-        if stuck_s >= max(HUNG_S, OVERDUE * period_s, OVERDUE * self._longest_s):
-            stuck_s -= stuck_s % HUNG_S  # Each change of a timing costs the scheduler a message.
-            return Timing(worker, size_bytes, min(period_s, stuck_s), stuck_s, stuck_s, is_hung=True)
+        if (hung_s := max(stuck_s, overrunning_s)) >= max(HUNG_S, OVERDUE * max(period_s, self._longest_s)):
+            hung_s -= hung_s % HUNG_S  # Each change of a timing costs the scheduler a message.
+            return Timing(worker, size_bytes, min(period_s, hung_s), hung_s, hung_s, is_hung=True)
         if len(self._windows) < 2:
             return None
         own_s, took_s = map(min, *self._windows)

@@ -1,0 +1,22 @@
+# A living cluster and its files
+
+## Problem
+
+The contact file and the log were believed over the cluster itself. A cleaner, a restored backup or a copy of the folder could therefore end or take a healthy cluster (4501, 4502, 4506, 4512).
+And nobody knew that the log could not be written until an epoch had been sealed for an append (4505, 4520, 4525).
+
+## Rules
+
+- **Epochs alone order entries, across clusters too.** A new cluster's first epoch is the time in microseconds. It used to be random, so any other cluster's entry had to count as later.
+- **The leader puts its files back,** every 2 s: the contact file, and the log's latest entry. If older entries lie at the end of the log, appends go behind them, still by `link()`.
+- **A new scheduler that finds no contact file waits up to 6 s for it,** if the log's leader still listens. It has no token with which to ask that leader.
+- **A claim in a copy of the log begins another cluster.** The contact file names the place where it was written.
+- **Each read of the log also tries a write.** Planned changes of workers wait while that fails, and a stand-in stops saying that it could lead.
+
+## Limits
+
+Clocks now matter in one case: the whole folder is removed while its leader is paused, and the new scheduler's clock is behind by more than the old cluster's age. The old cluster then wins.
+A copy cannot be recognised on a machine that does not see the original, if the scheduler that it names no longer answers.
+A change of workers in the 2 s after the disk has filled is still sealed, and waits for room.
+
+`tests/model` was not extended. It has one log that loses nothing, for which appends are as they were. Restored logs are covered only by unit tests and by the cases.
