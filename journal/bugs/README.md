@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug, named `NUMBER-name.md`. Numbers below 800 were known in 0.5.0, and later finds count from 801.
-The open ones are also in the manual's [known issues](../../docs/known-issues.md). Every tester is a model, and is named after the part that it tested.
+The open ones are also in the README's [known issues](../../README.md#known-issues). Every tester is a model, and is named after the part that it tested.
 
 | Numbers | Kind |
 |---|---|
@@ -12,6 +12,8 @@ The open ones are also in the manual's [known issues](../../docs/known-issues.md
 | 5xx | An analysis holds up the simulation, or a higher priority. |
 | 6xx | The client, the commands or the dashboard mislead. |
 | 7xx | The checks hide faults. |
+| 41xx to 48xx | Known in `b4ebbfcf`: redistribution, states, the disk, memory, the cluster, answers, connectors and files, in that order. |
+| 5xxx | Found after `b4ebbfcf`. |
 
 The harms, worst first, are **lost** (confirmed data), **wrong** (an answer), **hole** (security), **stops** (a crash or hang) and **promise** (any other).
 An entry has this form. Bugs of one cause share the account of their design.

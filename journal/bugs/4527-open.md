@@ -1,0 +1,17 @@
+# 4527
+
+State: open. Harm: stops. Found by a model that tested or read `b4ebbfcf`.
+
+## How it showed, and its likely cause
+
+This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+
+A job that crashes each scheduler only after it has recovered is never set aside, and an innocent newer job may be cancelled first (journal/leadership.md:79). From reading.
+
+## Fix
+
+None has landed.
+
+## Test
+
+None yet.
