@@ -25,3 +25,5 @@ A program that counted on the 0 must pass `initial=0`.
 ## What else was tried or weighed
 
 Integer results for groups would be exact, but would have nothing to give an unused label, and would change the type of saved states.
+
+Two tests of the ADIOS2 engine had counted on the made-up 0. They now ask for it with `initial=0`, and assert the same values.

@@ -53,7 +53,7 @@ def plain_recipe(arrays):
         "sum": arrays["phi"].sum(axis=(1, 2)),
         "load": arrays["load"] + arrays["mesh/area"].sum(),
         "count": arrays["e"].count(),
-        "last": arrays["e"]["id"].max(),
+        "last": arrays["e"]["id"].max(initial=0),
     }
 
 
@@ -118,7 +118,7 @@ def openpmd_recipe(arrays):
         "front": (arrays["E/z"].coords["z"] + 0 * arrays["E/z"]).max(axis=(1, 2)),
         "z": e["position/z"].sum(),
         "charge": e["charge"].sum(),
-        "last": e["id"].max(),
+        "last": e["id"].max(initial=0),
     }
 
 
