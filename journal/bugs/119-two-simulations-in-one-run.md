@@ -1,6 +1,6 @@
 # 119: Two simulations are spliced into one run
 
-State: fixed. Harm: wrong. Found by the clients' tester.
+State: partly fixed. Harm: wrong. Found by the clients' tester. What remains is bug 4508.
 
 ## How it showed
 

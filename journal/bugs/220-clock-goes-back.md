@@ -1,6 +1,6 @@
 # 220: A clock that goes back disturbs other states
 
-State: a limit, which the manual states. Harm: wrong. Found by the operator tester.
+State: partly fixed. Harm: wrong. Found by the operator tester. What remains is bug 4213.
 
 ## How it showed
 

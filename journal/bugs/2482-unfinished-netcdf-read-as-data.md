@@ -1,6 +1,6 @@
 # 2482: What a killed model never wrote is read as data
 
-State: fixed. Harm: wrong. Found by the tester of endings, files and the dashboard.
+State: partly fixed. Harm: wrong. Found by the tester of endings, files and the dashboard. What remains is bug 4817 to 4819.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 3223: A float64 factor hides a float32 product from a sum
 
-State: fixed. Harm: wrong. Found by the record tester. It is in 0.6.0 too.
+State: partly fixed. Harm: wrong. Found by the record tester. It is in 0.6.0 too. What remains is bug 4207.
 
 ## How it showed
 

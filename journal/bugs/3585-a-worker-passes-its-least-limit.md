@@ -21,3 +21,7 @@ It was not traced. Two recent changes were suspected, and neither is the cause. 
 ## Fix
 
 A step claims four times its peak, so that such analyses take turns sooner on a tight worker. That is a margin, and no proof. Its cost in time on such workers was not measured.
+
+## Later
+
+The margin was taken back once the cause was known. See [4413](4413-a-first-step-claims-no-memory.md).

@@ -1,6 +1,6 @@
 # 402: A proof of the token is good at any process
 
-State: fixed. Harm: hole. Found by reading the code.
+State: partly fixed. Harm: hole. Found by reading the code. What remains is bug 4510.
 
 ## How it showed
 

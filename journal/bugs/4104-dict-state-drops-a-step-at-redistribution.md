@@ -1,6 +1,6 @@
 # 4104: Dict state drops a step at redistribution
 
-State: open. Harm: lost. Found by the tester `leads`, a model.
+State: fixed. Harm: lost. Found by the tester `leads`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ No fault. At its first `redistribute`, with `wait_for_analysis`, a dict's state 
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3421](3421-a-dicts-lags-warm-up-again.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/leads/dict_state_drops_a_step_at_redistribution.py`, as an expected failure.
+See 3421. It has none of its own yet.

@@ -1,6 +1,6 @@
 # 4105: Stream misses steps at redistribution
 
-State: open. Harm: lost. Found by the tester `leads`, a model.
+State: fixed. Harm: lost. Found by the tester `leads`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ No fault. A stream whose reader takes 0.3 s a step has no result at all, not eve
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3422](3422-a-streams-state-starts-afresh.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/leads/stream_misses_steps_at_redistribution.py`, as an expected failure.
+See 3422. It has none of its own yet.

@@ -1,6 +1,6 @@
 # 4112: Healed cut makes ranks drop steps
 
-State: open. Harm: lost. Found by the tester `record`, a model.
+State: fixed. Harm: lost. Found by the tester `record`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ One fault. A worker is cut off for 8 s, the ranks redistribute meanwhile, and th
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3526](3526-a-returning-worker-ends-a-ranks-leg.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/record/healed_cut_makes_ranks_drop_steps.py`, as an expected failure.
+See 3526. It has none of its own yet.

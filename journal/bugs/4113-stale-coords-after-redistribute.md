@@ -1,6 +1,6 @@
 # 4113: Stale coords after redistribute
 
-State: open. Harm: wrong. Found by the tester `answers`, a model.
+State: fixed. Harm: wrong. Found by the tester `answers`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ The guard against stale coordinates is lost at a redistribution. A dict's job th
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3604](3604-coordinates-lose-their-axis.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/answers/stale_coords_after_redistribute.py`, as an expected failure.
+See 3604. It has none of its own yet.

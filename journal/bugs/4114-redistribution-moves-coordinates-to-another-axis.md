@@ -1,6 +1,6 @@
 # 4114: Redistribution moves coordinates to another axis
 
-State: open. Harm: wrong. Found by the tester `clients`, a model.
+State: fixed. Harm: wrong. Found by the tester `clients`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ After the first `redistribute`, a dict's job applies `x.coords["r"]` (and maths 
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3604](3604-coordinates-lose-their-axis.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/clients/redistribution_moves_coordinates_to_another_axis.py`, as an expected failure.
+See 3604. It has none of its own yet.

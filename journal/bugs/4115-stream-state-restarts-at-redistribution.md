@@ -1,6 +1,6 @@
 # 4115: Stream state restarts at redistribution
 
-State: open. Harm: wrong. Found by the tester `clients`, a model.
+State: fixed. Harm: wrong. Found by the tester `clients`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ A stream's state starts afresh at each redistribution: `client.stream({"mean": t
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3422](3422-a-streams-state-starts-afresh.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/clients/stream_state_restarts_at_redistribution.py`, as an expected failure.
+See 3422. It has none of its own yet.

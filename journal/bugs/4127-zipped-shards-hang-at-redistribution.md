@@ -1,6 +1,6 @@
 # 4127: Zipped shards hang at redistribution
 
-State: open. Harm: stops. Found by the tester `clients`, a model.
+State: fixed. Harm: stops. Found by the tester `clients`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ streams.md's own example, `zip(upper, lower)` of two shards, hangs at the first 
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3422](3422-a-streams-state-starts-afresh.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/clients/zipped_shards_hang_at_redistribution.py`, as an expected failure.
+See 3422. It has none of its own yet.

@@ -1,6 +1,6 @@
 # 4131: Stream refused after loss and redistribute
 
-State: open. Harm: stops. Found by the tester `record`, a model.
+State: fixed. Harm: stops. Found by the tester `record`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ One fault. A stream runs on four workers with little memory to spare, and surviv
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3422](3422-a-streams-state-starts-afresh.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/record/stream_refused_after_loss_and_redistribute.py`, as an expected failure.
+See 3422. It has none of its own yet.

@@ -1,6 +1,6 @@
 # 4133: Stream reader grows with each leg
 
-State: open. Harm: stops. Found by the tester `stress`, a model.
+State: fixed. Harm: stops. Found by the tester `stress`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ A stream's reader that keeps nothing grows by 5.8 MB at every redistribution, wi
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3422](3422-a-streams-state-starts-afresh.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/stress/stream_reader_grows_with_each_leg.py`, as an expected failure.
+See 3422. It has none of its own yet.

@@ -1,6 +1,6 @@
 # 4308: Quick checkpoints are never saved
 
-State: open. Harm: lost. Found by the tester `leads`, a model.
+State: fixed. Harm: lost. Found by the tester `leads`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,8 @@ With a checkpoint every 0.1 s, three small sums that lie a few steps apart, and 
 
 ## Fix
 
-None has landed.
+The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3401](3401-no-checkpoint-becomes-whole.md), but that was not traced, and the case's relatives have not been tried.
 
 ## Test
 
-`tests/known/cases/leads/quick_checkpoints_are_never_saved.py`, as an expected failure.
+See 3401. It has none of its own yet.

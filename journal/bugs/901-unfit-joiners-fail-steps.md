@@ -1,6 +1,6 @@
 # 901: Two joiners without a module fail a job's accepted steps
 
-State: fixed. Harm: lost. Found by the core tester.
+State: partly fixed. Harm: lost. Found by the core tester. What remains is bug 4504.
 
 The fix below was later withdrawn for that of [982](982-lower-job-benches-workers.md): a missing module now counts as an error of its analysis, and fails its steps.
 

@@ -5,6 +5,7 @@ with its arguments. A script exits with 1 on its fault, 0 once that is cured, an
 """
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -27,6 +28,8 @@ def open_bugs():
 @pytest.mark.timeout(2 * LIMIT_S)
 @pytest.mark.parametrize(("script", "arguments"), list(open_bugs()))
 def test_the_promise_holds(script, arguments, tmp_path):
+    for variable in set(re.findall(r"PYTHON_0\d0", (CASES / script).read_text())) - os.environ.keys():
+        pytest.skip(f"{variable} must name a Python that has that release of Tailrace")
     command = ["timeout", "--kill-after=20", str(LIMIT_S), sys.executable, CASES / script, *arguments]
     environment = os.environ | {"PYTHONPATH": str(CASES), "TAILRACE_REPO": str(ROOT)}
     assert subprocess.call(command, cwd=tmp_path, env=environment, stdin=subprocess.DEVNULL) == 0

@@ -1,4 +1,4 @@
-# 4522: Slurm array member kills the others
+# 4522
 
 State: open. Harm: stops. Found by the tester `operator`, a model.
 
@@ -14,4 +14,4 @@ None has landed.
 
 ## Test
 
-`tests/known/cases/operator/slurm_array_member_kills_the_others.py`, as an expected failure.
+None yet.
