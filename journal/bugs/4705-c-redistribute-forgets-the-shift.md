@@ -1,17 +1,23 @@
-# 4705: C redistribute forgets the shift
+# 4705: `tailrace_redistribute` forgets the shift
 
-State: open. Harm: wrong. Found by the tester `clients`, a model.
+State: fixed. Harm: wrong. Found by the tester `clients`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+In C and Fortran `tailrace_redistribute` silently drops the standing `tailrace_shift`: a pulse at z = 103 is reported at z = 3, as `ok` with `shift == {}`, until the solver next calls `tailrace_shift`. The new `OpenBridge` is made without `old.shift`. 0.6.0 has neither call. The tester `outside` found it too.
 
-In C and Fortran `tailrace_redistribute` silently drops the standing `tailrace_shift`: a pulse at z = 103 is reported at z = 3, as `ok` with `shift == {}`, until the solver next calls `tailrace_shift`. The new `OpenBridge` is made without `old.shift` (native/calls.py:194). 0.6.0 has neither call. The tester `outside` found it too.
+## Cause
+
+The call replaces the record of an open bridge, to void its buffers and staged arrays, and copied only the receipts and the failure.
 
 ## Fix
 
-None has landed.
+The shift is copied too. The record's other fields all belong to the old blocks.
 
 ## Test
 
-`tests/known/cases/clients/c_redistribute_forgets_the_shift.py`, as an expected failure.
+`test_a_c_rank_keeps_its_shift_and_its_step_through_mistakes` in `tests/cluster/bridge/test_refused_puts.py`.
+
+## Cost
+
+None that was measured.

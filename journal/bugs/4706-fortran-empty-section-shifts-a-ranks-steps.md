@@ -1,17 +1,30 @@
-# 4706: Fortran empty section shifts a ranks steps
+# 4706: An empty Fortran section puts a rank one step behind
 
-State: open. Harm: wrong. Found by the tester `clients`, a model.
+State: fixed. Harm: wrong. Found by the tester `clients`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Fortran: an empty section of particles whose bounds differ by more than one, such as `x(2:n)` with n = 0, is refused ("needs a layout with one axis") and uses no step. A solver that passes no `stat`, as in the manual, is then one step behind on that rank for good: steps 1 to 3 are `ok` but mix two time steps (2, 3, 4 for 1, 2, 3), and the last is `lost`. gfortran 12 gives such a section a negative extent, which is passed on unclamped. 0.6.0 has no particles. The tester `outside` found it too.
 
-Fortran: an empty section of particles whose bounds differ by more than one, such as `x(2:n)` with n = 0, is refused ("needs a layout with one axis") and uses no step. A solver that passes no `stat`, as in the manual, is then one step behind on that rank for good: steps 1 to 3 are `ok` but mix two time steps (2, 3, 4 for 1, 2, 3), and the last is `lost`. gfortran 12 gives such a section a negative extent, which is passed on unclamped (native/source/descriptor.c:34, native/structs.py:170). 0.6.0 has no particles. The tester `outside` found it too.
+## Cause
+
+There were two. gfortran 12 gives `x(2:0)` the extent -1, which was refused. And any refused put used up no step, so a rank that went on regardless gave its next time step the number of the others' last one. A Python rank that caught the error did the same.
 
 ## Fix
 
-None has landed.
+A negative extent counts as 0.
+
+The time tells a second try from the next step (`bridge/refusals.py`). If one of several ranks follows a refused put with another time, it first gives the refused step up, as an interrupted put does. If that step was to bring the static arrays, the next one must.
+A program that gives no time, or always the same, tells nothing. Its next put is another try, as the manual has always said.
 
 ## Test
 
-`tests/known/cases/clients/fortran_empty_section_shifts_a_ranks_steps.py`, as an expected failure.
+`beam.f90` now puts such sections. `tests/cluster/bridge/test_refused_puts.py` has refused puts in Python and C, with and without a second try.
+
+## Cost
+
+One more call in each put, which was not timed.
+
+## What did not work
+
+Letting every refused put use up its step was rejected on paper. A program that corrects its put, as the manual allows, would then be one step ahead.

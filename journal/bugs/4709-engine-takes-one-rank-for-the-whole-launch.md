@@ -1,17 +1,23 @@
-# 4709: Engine takes one rank for the whole launch
+# 4709: Under an unknown launcher, each process of the engine is rank 0 of 1
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Under a launcher that is not in the table (MPICH's own `mpiexec.gforker`, which sets PMI_RANK and PMI_SIZE), each process takes itself for rank 0 of 1. If the output has only particles and one rank comes first, its 50 of 100 are published as all, as `ok`.
 
-Under a launcher that is not in the table (MPICH's own `mpiexec.gforker`, which sets PMI_RANK and PMI_SIZE), each process takes itself for rank 0 of 1. If the output has only particles and one rank comes first, its 50 of 100 are published as all, as `ok` (bridge/launch.py:99-100).
+## Cause
+
+The table of launchers serves to name a launch, so it has only those that give a name. The engine took any other for no launcher.
 
 ## Fix
 
-None has landed.
+Outside the table, the variables of PMI and PMIx tell the rank. If they do not tell the size, the engine asks for `Ranks`.
 
 ## Test
 
-`tests/known/cases/outside/engine_takes_one_rank_for_the_whole_launch.py`, as an expected failure.
+`test_a_launcher_that_is_not_in_the_table_still_tells_the_rank` in `tests/unit/native/test_engine_settings.py`.
+
+## Cost
+
+None that was measured.

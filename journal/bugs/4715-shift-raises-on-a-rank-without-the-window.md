@@ -1,17 +1,27 @@
-# 4715: Shift raises on a rank without the window
+# 4715: A shift raises on a rank that holds none of the window
 
-State: open. Harm: stops. Found by the tester `clients`, a model.
+State: fixed. Harm: stops. Found by the tester `clients`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`put(..., shift={"z": ...})` raises `ValueError`, and so aborts the simulation, on a rank that holds no block of the moving array but has some other named axis. The same call works if that rank has no named axis. The names are checked against the rank's own blocks only, although only rank 0's shift counts.
 
-`put(..., shift={"z": ...})` raises `ValueError`, and so aborts the simulation, on a rank that holds no block of the moving array but has some other named axis. The same call works if that rank has no named axis. The names are checked against the rank's own blocks only, although only rank 0's shift counts (bridge/arrays/arguments.py:53).
+## Cause
+
+A rank checked the names against its own blocks, although it leaves out the arrays of which it holds nothing.
 
 ## Fix
 
-None has landed.
+A rank checks the names only if it holds a block with a moving axis, or is the only rank.
 
 ## Test
 
-`tests/known/cases/clients/shift_raises_on_a_rank_without_the_window.py`, as an expected failure.
+`test_a_rank_without_the_window_takes_its_shift` in `tests/cluster/bridge/test_refused_puts.py`.
+
+## Cost
+
+With several ranks and no `moving=`, a misspelt axis is no longer refused. It shows as that name in `result.shift`.
+
+## What did not work
+
+Checking on rank 0 alone, whose shift counts, was rejected on paper. Rank 0 may be the one without the window.

@@ -1,17 +1,23 @@
-# 4721: Engine cannot name an array with brackets
+# 4721: The engine's lists cannot name an array with brackets
 
-State: open. Harm: stops. Found by the tester `physicist`, a model.
+State: fixed. Harm: stops. Found by the tester `physicist`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+An array with brackets in its name, `node_data[0]/values`, cannot be named in `Static` or `Ignore`: the simulation dies at step 1, told to name it there. The manual gives only `*` a meaning, but the lists go through `fnmatch`.
 
-An array with brackets in its name, `node_data[0]/values`, cannot be named in `Static` or `Ignore`: the simulation dies at step 1, told to name it there. The manual gives only `*` a meaning, but the lists go through `fnmatch` (native/engine/settings.py:120).
+## Cause
+
+The lists went through `fnmatch`, which gives `[`, `]` and `?` a meaning.
 
 ## Fix
 
-None has landed.
+A pattern is escaped, and only its `*` becomes a wildcard.
 
 ## Test
 
-`tests/known/cases/physicist/engine_cannot_name_an_array_with_brackets.py`, as an expected failure.
+`test_only_a_star_has_a_meaning_in_a_list` in `tests/unit/native/test_engine_settings.py`.
+
+## Cost
+
+None that was measured.

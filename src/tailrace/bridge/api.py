@@ -23,6 +23,7 @@ from tailrace.bridge.launch import is_named, place_in_launch, simulation_name
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.receipt import Receipt, limit_s
+from tailrace.bridge.refusals import Refusals
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import AcceptancePredictor
@@ -138,6 +139,7 @@ class Bridge:
         """It makes the simulation's own threads take turns with the next step."""
         self._copying: int | None = None
         """The step that `put` is copying."""
+        self._refusals = Refusals(self._machine, self._give_up_step)
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
@@ -217,13 +219,17 @@ class Bridge:
         `shift` is for a moving window. By axis, it has what to add to the declared coordinates on this step.
         """
         # A full garbage collection walks all of the solver's objects, so it must wait until `put` is over.
-        is_collecting = gc.isenabled()
+        is_collecting, step = gc.isenabled(), self._machine.handoff.position
         try:
             if is_collecting:
                 gc.disable()
+            step += self._refusals.move_on(time)
             return self._put(
-                arrays, time, wait, checkpoint, () if shift is None else self._arguments.check_shift(shift)
+                arrays, time, wait, checkpoint, () if shift is None else self._check_shift(shift)
             )
+        except BaseException:
+            self._refusals.note(step, time, checkpoint)
+            raise
         finally:
             if is_collecting:
                 gc.enable()
@@ -238,7 +244,7 @@ class Bridge:
         step, promise = machine.handoff.position, machine.promise
         checked = self._arguments.check(arrays, step, promise.unwanted if promise.step == step else ())
         timestamp = float(step if time is None else time)
-        if step == machine.blocks_since[-1]:
+        if machine.statics.arrays is None:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
         if starved and machine.needs_news:
@@ -303,6 +309,24 @@ class Bridge:
         if copied:  # Under overload, the skipped steps would hide what the others cost.
             machine.stall_s = stall_s
         return receipt
+
+    def _check_shift(self, shift: Mapping[str, float]) -> Shift:
+        return self._arguments.check_shift(shift, self.size)
+
+    def _give_up_step(self, checkpoint: bool) -> None:
+        """Uses up the next step, as a put does that is interrupted before it has copied anything."""
+        self._check_process()
+        machine = self._machine
+        with self._step_lock, self._lock:
+            if machine.closing:
+                return
+            unwanted, step = machine.release_wants(), machine.position
+            self._arguments.give_up(step)
+            machine.begin(checkpoint)
+            machine.interrupt(step)
+            for name in unwanted:  # The simulation took those answers for the step that it now puts.
+                machine.wants(name)
+        self._loop.call_soon_threadsafe(self._shell.flush)
 
     def redistribute(self, arrays: Mapping[str, Block | Sequence[Block] | Particles]) -> None:
         """From the next step on, this rank holds these blocks. All ranks must call it before the same step.

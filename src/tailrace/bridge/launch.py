@@ -96,9 +96,13 @@ def place_in_launch(size: int, comm: object) -> Place:
 def process_in_launch() -> tuple[int | None, int | None]:
     """This process's number and the number of processes. Each is None if the launcher does not tell it."""
     launcher = _launcher(1)
-    if launcher is None or not launcher.process:
-        return 0, 1
-    return _number_in(launcher.process), _number_in(launcher.size)
+    if launcher and launcher.process:
+        return _number_in(launcher.process), _number_in(launcher.size)
+    # Any launcher of MPI programs speaks PMI or PMIx, even one that gives its launch no name.
+    for variable in ("PMI_RANK", "PMI_ID", "PMIX_RANK"):
+        if variable in os.environ:
+            return _number_in(variable), _number_in("PMI_SIZE")
+    return 0, 1
 
 
 def _processes_of(comm: object) -> list[int]:

@@ -176,7 +176,7 @@ class Rank(Machine):
         self.note_puts()
         step, session = self.position, self._session_of(self.position)
         if any(block.static for block in as_list(self.blocks[name])):
-            return step == self.blocks_since[-1]
+            return self.statics.arrays is None
         if name in self.promise.unwanted or session is None:
             wanted = False
         elif reservation := session.buffers.reserved.get(step):

@@ -135,7 +135,8 @@ class Calls:
         return self._find(handle).bridge.wants(structs.text(name))
 
     def shift(self, handle: int, axis: bytes | None, distance: float) -> int:
-        self._find(handle).shift[structs.text(axis)] = distance
+        opened = self._find(handle)
+        opened.shift.update(opened.bridge._check_shift({structs.text(axis): distance}))
         return 0
 
     def buffer(self, handle: int, given: bytes | None, number: Pointer, out: Pointer) -> int:
@@ -156,6 +157,17 @@ class Calls:
 
     def put(self, handle: int, time: float, arrays: Pointer, length: int, wait: int, out: Pointer) -> int:
         opened = self._find(handle)
+        refusals = opened.bridge._refusals
+        if refusals.move_on(time):
+            opened.left_over.clear()
+        number = opened.bridge._machine.position
+        try:
+            return _fill_receipt(out, self._put(opened, time, arrays, length, wait))
+        except BaseException:  # The put may have been refused before the bridge saw it.
+            refusals.note(number, time, bool(wait & CHECKPOINT))
+            raise
+
+    def _put(self, opened: OpenBridge, time: float, arrays: Pointer, length: int, wait: int) -> Receipt:
         if wait & ~CHECKPOINT not in WAITS:
             raise ValueError(f"`wait` must be one of enum tailrace_wait, not {wait}")
         step, opened.staged = opened.staged, {}
@@ -176,7 +188,7 @@ class Calls:
         opened.lent_at.clear()
         opened.left_over.clear()
         opened.receipts.append(receipt)
-        return _fill_receipt(out, receipt)
+        return receipt
 
     def stage(self, handle: int, array: Pointer) -> int:
         opened = self._find(handle)
@@ -191,7 +203,9 @@ class Calls:
         old = self._find(handle)
         arrays, memories = _declaration(blocks, length)
         old.bridge.redistribute(arrays)
-        self._open[handle] = OpenBridge(old.bridge, memories, receipts=old.receipts, failure=old.failure)
+        self._open[handle] = OpenBridge(
+            old.bridge, memories, receipts=old.receipts, shift=old.shift, failure=old.failure
+        )
         return 0
 
     def wait_for_receipt(self, handle: int, out: Pointer, timeout_s: float) -> int:

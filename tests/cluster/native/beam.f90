@@ -36,6 +36,7 @@ program beam
       id(i) = 2_c_int64_t**60 + rank * MOST + i - 1
       p(i) = particle(position(1, i), u(i), id(i))
     end do
+    if (n == 0) n = -1 - step  ! Sections are empty however far the end lies before the start.
     select case (mod(step, 3))
     case (0)
       call tailrace_put(bridge, dble(step), "e/x", p(1:n)%x, "e/u", p(1:n)%u, "e/id", p(1:n)%id, receipt=receipt)

@@ -35,6 +35,7 @@ class PutArguments:
         }
         """For the nodal blocks that hold a neighbour's face: the index of what is left without it."""
         self._axes = {axis for block in self._blocks.values() for axis in block.dims or ()}
+        self._holds_window = any(block.moving for block in self._blocks.values())
         self._has_lists = any(isinstance(held, list) for held in declared.values())
         self._scratch: dict[BlockKey, Pool] = {}
         self._lent: dict[BlockKey, NDArray[Any]] = {}
@@ -45,12 +46,13 @@ class PutArguments:
             raise self._undeclared(name)
         return self._declared[name]
 
-    def check_shift(self, given: Mapping[str, float]) -> Shift:
-        """A rank without named axes, such as one that holds no block, cannot check the names."""
+    def check_shift(self, given: Mapping[str, float], ranks: int) -> Shift:
+        """A name may be that of an array on other ranks, so not every rank can tell that it is wrong."""
+        knows_names = self._holds_window or (ranks == 1 and self._axes)
         if not isinstance(given, Mapping):
             raise TypeError(f'shift is a dict by the names of axes, such as {{"z": 0.5}}, not {given!r}')
         for axis, distance in given.items():
-            if self._axes and axis not in self._axes:
+            if knows_names and axis not in self._axes:
                 raise ValueError(
                     f"shift names the axis {axis!r}, but this rank declared {sorted(self._axes)}"
                 )
@@ -80,6 +82,12 @@ class PutArguments:
                 if due and name not in checked and array_name(name) not in unwanted:
                     raise ValueError(f"{array_name(name)!r} was declared, and is missing from step {step}")
         return checked
+
+    def give_up(self, step: int) -> None:
+        """The step will never be put. If it was to bring the static arrays, the next one must."""
+        self._lent = {}
+        if step == self._first_step:
+            self._first_step += 1
 
     def _undeclared(self, name: BlockKey) -> ValueError:
         return ValueError(f"{name!r} was not declared; this rank declared {list(self._declared)}")

@@ -1,8 +1,9 @@
 """The engine's parameters, as the program's settings file gives them."""
 
 import difflib
+import re
 from collections.abc import Mapping
-from fnmatch import fnmatchcase
+from functools import cache
 from math import ceil
 from typing import Annotated
 
@@ -119,6 +120,10 @@ def listed(names: str) -> list[str]:
 
 def matches(name: str, patterns: str) -> bool:
     """Whether one of the patterns, which commas separate, fits the name or a group that it lies in."""
-    return any(
-        fnmatchcase(name, pattern) or fnmatchcase(name, f"{pattern}/*") for pattern in listed(patterns)
-    )
+    return any(expression.fullmatch(name) for expression in _expressions(patterns))
+
+
+@cache
+def _expressions(patterns: str) -> list[re.Pattern[str]]:
+    """Only `*` has a meaning in a pattern, since names may hold any other sign."""
+    return [re.compile(re.escape(pattern).replace(r"\*", ".*") + "(/.*)?") for pattern in listed(patterns)]

@@ -141,7 +141,7 @@ int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s);
 int tailrace_wants(tailrace_bridge *bridge, const char *name);
 
 /* For a moving window: from the next put on, the coordinates along this axis are the declared ones plus
- * `distance`. Rank 0's value counts. */
+ * `distance`, also after tailrace_redistribute. Rank 0's value counts. A call that fails changes nothing. */
 int tailrace_shift(tailrace_bridge *bridge, const char *axis, double distance);
 
 /* Memory to compute the next step's block into: row-major, with no ghost cells, and with undefined
@@ -153,12 +153,13 @@ void *tailrace_buffer(tailrace_bridge *bridge, const char *name);
 void *tailrace_block_buffer(tailrace_bridge *bridge, const char *name, int number);
 
 /* Offers one step and returns its status. The arrays may be overwritten as soon as it returns.
- * A failed call uses up no step. `receipt` may be NULL. */
+ * `receipt` may be NULL. A failed call uses up no step, so it can be made again with the same `time`. If
+ * one of several ranks goes on to another time instead, it gives that step up, and keeps up with the rest. */
 int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
                  tailrace_receipt *receipt);
 
 /* Copies an array now and adds it to the next put, for one that is out of reach by then. Returns 0.
- * It outlives a put that fails, unless its name is then staged again or put whole. */
+ * It outlives a put that fails, unless its name is then staged again or put whole, or the step is given up. */
 int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array);
 
 /* From the next step on, this rank holds these blocks. All ranks call it before the same step, each with

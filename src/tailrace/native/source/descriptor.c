@@ -31,7 +31,8 @@ const void *tailrace_describe(const CFI_cdesc_t *array, int rank, tailrace_layou
     layout->dtype = dtype_of(array->type);
     layout->ndim = rank;
     for (int axis = 0; axis < rank && axis < TAILRACE_MAX_DIMS; axis++) {
-        layout->shape[axis] = array->dim[axis].extent;
+        /* gfortran gives an empty section such as x(2:0) a negative extent. */
+        layout->shape[axis] = array->dim[axis].extent < 0 ? 0 : array->dim[axis].extent;
         layout->strides_bytes[axis] = array->dim[axis].sm;
     }
     return array->base_addr;

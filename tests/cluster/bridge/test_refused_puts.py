@@ -1,0 +1,62 @@
+"""A mistake on one rank spoils no later call, and never joins the ranks' different time steps."""
+
+from contextlib import ExitStack
+from itertools import islice
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster.native import BARE, HERE, build, running
+from tests.cluster.playing import published, run
+from tests.system import PATIENCE_S
+
+
+@pytest.mark.parametrize("careless_rank", [0, 1])
+@pytest.mark.parametrize("tries_again", [False, True])
+def test_a_rank_keeps_in_step_after_a_refused_put(careless_rank, tries_again, cluster, client):
+    with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
+        job = client.submit({"u": client.array("u", timeout=PATIENCE_S) + 0})
+        for step in range(6):
+            for bridge in ranks.bridges:
+                bridge.wait_for_analysis(PATIENCE_S)
+            for bridge in ranks.bridges:
+                if (step, bridge.rank) == (1, careless_rank):
+                    with pytest.raises(ValueError, match="shape"):
+                        bridge.put({"u": np.zeros(7)}, step)
+                    if not tries_again:
+                        continue
+                assert bridge.put({"u": np.full(1, float(step))}, step).step == step
+    good = {result.step: result.value.tolist() for result in published(job)["u"] if result.status == "ok"}
+    assert good == {step: [step, step] for step in good}
+    assert {0, 5} <= good.keys() and (1 in good) == tries_again
+
+
+def test_no_step_is_put_without_the_static_arrays_of_one_that_was_given_up(tmp_path):
+    arrays = {"area": tailrace.Block((2,), (0,), (1,), "f8", static=True)}
+    with tailrace.Bridge(tmp_path / "none.json", rank=0, size=2, arrays=arrays) as bridge:
+        for step in range(2):
+            with pytest.raises(ValueError, match=f"missing from step {step}"):
+                bridge.put({}, step)
+        assert bridge.wants("area")
+        assert bridge.put({"area": np.ones(1)}, 2).step == 2
+        assert bridge.put({}, 3).step == 3
+
+
+def test_a_rank_without_the_window_takes_its_shift(tmp_path):
+    arrays = {"profile": tailrace.Block((2,), (0,), (1,), "f8", dims=("r",))}
+    with tailrace.Bridge(tmp_path / "none.json", rank=0, size=2, arrays=arrays) as bridge:
+        assert bridge.put({"profile": np.ones(1)}, shift={"z": 0.5}).step == 0
+
+
+def test_a_c_rank_keeps_its_shift_and_its_step_through_mistakes(cluster, client, tmp_path):
+    program = build(HERE / "window.c", tmp_path, "-Wall", "-Wextra", "-Werror")
+    job = client.submit(lambda arrays: {"u": arrays["u"] + 0})
+    with ExitStack() as stack:
+        stack.callback(job.cancel)
+        hosts = [stack.enter_context(running(program, cluster.address, rank, env=BARE)) for rank in "01"]
+        assert [host.wait(PATIENCE_S) for host in hosts] == [0, 0]
+        results = list(islice(job.results("u", timeout=PATIENCE_S), 5))
+    good = {result.step: (result.value.tolist(), result.shift) for result in results if result.status == "ok"}
+    assert good == {step: ([step, step], {"z": 100}) for step in good}
+    assert good.keys() - {3} == {0, 1, 4}
