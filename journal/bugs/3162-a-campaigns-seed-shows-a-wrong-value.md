@@ -23,6 +23,11 @@ Judging it in the coordinator would have needed no wait. But lags and windows ar
 
 The wait for a job of the run before now uses the true first step too. It had asserted that the recipe came before the run's first put.
 
+That left a second cause, which the testers `leads` and `record` showed on real processes: 51 steps for 91. The earlier run's steps 31 to 35 had failed, so its state read "after step 30, unchanged until 36". The next run had gone back to 32, and analysed them.
+`snapshots.usable` now counts such a claim only up to the step from which the state's run was superseded.
+
 ## Test
+
+`test_a_state_stays_the_same_only_up_to_where_its_run_was_superseded` in `tests/unit/campaign/test_lineage.py`.
 
 `test_a_replacement_says_which_steps_its_origin_lacks_where_it_really_begins` in `tests/simulated/jobs/test_campaigns.py`.

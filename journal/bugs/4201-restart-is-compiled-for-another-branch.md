@@ -1,17 +1,21 @@
-# 4201: Restart is compiled for another branch
+# 4201: A restart is compiled for another branch's method
 
-State: open. Harm: lost. Found by the tester `leads`, a model.
+State: fixed. Harm: lost. Found by the tester `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A POD with `method="auto"` was sketched. A trial under another simulation name then used the full method. The production restart was compiled for the full method too, and so started afresh beside its good sketch. The `reason` blamed the shape.
 
-After a trial with the full method under another simulation name, the production restart of an `"auto"` POD is compiled for the full method, and starts afresh beside its good sketch. The `reason` blames the shape, and offers nothing to adopt. The method is guessed from the latest state of any run (campaign/recipes.py:115).
+## Cause
+
+The scheduler chooses an origin only once the job exists, but the job's method must fit that origin. So the compiler had a guess of its own: the latest state of any run.
 
 ## Fix
 
-None has landed.
+The compiler gets the campaign's runs, and asks the scheduler's own functions (`campaign/origins.py`). The choice of a sliced state's old blocks had a second such guess, which is gone too.
+
+If only the restart's first time can choose between two runs with different methods, the job is compiled for the likelier one.
 
 ## Test
 
-`tests/known/cases/leads/restart_is_compiled_for_another_branch.py`, as an expected failure.
+`test_a_restart_is_compiled_for_the_method_of_its_own_simulation` in `tests/unit/campaign/test_campaign_states.py`.

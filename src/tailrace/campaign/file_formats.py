@@ -23,7 +23,7 @@ from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, S
 
 S = TypeVar("S", bound=Struct)
 
-FORMAT = 4
+FORMAT = 5
 _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
 """The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
@@ -54,6 +54,7 @@ class _Run(Struct):
     grid: tuple[int, ...] = ()
     is_orphan: bool = False
     is_dismissed: bool = False
+    has_known_end: bool = False
 
 
 class _Identity(Struct):

@@ -26,7 +26,7 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     The last states of an analysis that was changed or removed neither count nor go.
     """
     states = _with_shared_checkpoints(history.snapshots)
-    protected = set(side_states.wanted(History(history.segments, states)))
+    protected = set(side_states.wanted_on_disk(History(history.segments, states)))
     useful = protected.union(_without_passed_ends(states))
     states = [state for state in states if state in useful]
     stops = snapshots.surviving(history.segments)

@@ -230,9 +230,12 @@ def test_saves_go_on_after_a_rollback_has_thinned_out_the_state_that_a_run_resum
                 assert (result.value, result.since, result.reason) == (stop, 0, "")
                 job.save(tmp_path, keep_bytes)
 
-    run(job := client.submit(analyses, name="count"), 0, 6, 11, 16, 21, 26)
+    run(job := client.submit(analyses, name="count"), 0, 6, 11, 16, 21)
     job.cancel()
-    run(job := client.submit(analyses, name="count", resume=tmp_path), 25, 26)
-    run(job, 5, 6, 7, 11, keep_bytes=1)
+    run(job := client.submit(analyses, name="count", resume=tmp_path), 20, 21)
+    # The superseded states go once the rollback has come as far, since it may be a trial until then.
+    run(job, 5, 6, 7, 11, 21, 22, 26, keep_bytes=1)
     job.cancel()
-    assert {state.step for state in files.read_history(tmp_path).snapshots if state.is_checkpoint} == {5, 10}
+    saved = files.read_history(tmp_path)
+    kept = {(state.run, state.step) for state in saved.snapshots if state.is_checkpoint}
+    assert kept == {(saved.segments[-1].run, step) for step in (20, 25)}

@@ -23,7 +23,7 @@ DATA = np.random.default_rng(0).normal(size=(24, 36, 6))
 TIMES = np.cumsum(np.random.default_rng(1).uniform(0.5, 2, len(DATA)))
 
 
-def _answered(order, documents_by_name):
+def answered(order, documents_by_name):
     """What a helper says, other than its questions."""
     helper, said, message, payload = HelperTask(), [], order, b""
     while True:
@@ -53,7 +53,7 @@ class Chain:
         seeds, self.remark = {}, past.remark
         for partition in spec.state_bytes if past.origin else ():  # Each has a worker of its own.
             order = campaign_messages.Resume(7, 7, [partition], past.origin, past.with_history)
-            *said, (done, _) = _answered(order, {"7": documents.pack(job)})
+            *said, (done, _) = answered(order, {"7": documents.pack(job)})
             seeds |= {seed.partition: packing.PackedState(state, {}) for seed, state in said}
             if done.error:
                 past, self.remark, seeds = (
@@ -95,7 +95,7 @@ class Chain:
     def _compiled(self, analysis, run):
         order = campaign_messages.Compile(1, "job", run.id, None, str(self.directory), 1 << 30, 1)
         recipe = recipes.pack(lambda arrays: {"x": analysis(arrays["u"])})
-        *_, (compiled, job) = _answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
+        *_, (compiled, job) = answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
         assert not compiled.error, compiled.error
         return documents.unpack(job, JobSpec), compiled.saved
 

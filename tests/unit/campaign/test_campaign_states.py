@@ -13,15 +13,19 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import files, recipes, retention
+from tailrace.campaign.file_formats import encode_history
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.executor import packing
 from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.placement import recipe_document
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
 from tests.system import ROOT
+from tests.unit.campaign.chain import answered
 from tests.unit.harness import grid
 
 SHAPE = (36, 20)
@@ -177,7 +181,7 @@ def test_format_1_claims_no_early_steps_for_analyses_that_began_at_unknown_diffe
 
 def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
     path = shutil.copytree(SAMPLE, tmp_path / "states") / files.MANIFEST
-    for text, message in [('{"format": 5}', "format 5.*upgrade"), ('{"format": 1, "hist', "damaged")]:
+    for text, message in [('{"format": 99}', "format 99.*upgrade"), ('{"format": 1, "hist', "damaged")]:
         path.write_text(text)
         with pytest.raises(ValueError, match=message):
             files.read_history(path.parent)
@@ -276,7 +280,7 @@ def test_a_wrong_first_step_does_not_thin_out_the_true_state(
     clock = snapshots.Clock(
         (), tuple(snapshots.Moment(step, step + shift) for step in (first_step, steps[-1]))
     )
-    segments[-1] = replace(segments[-1], clock=clock)
+    segments[-1] = replace(segments[-1], clock=clock, end=steps[-1])
     segments += [Segment("c", steps[-1], steps[-1], "b", snapshots.Clock((), clock.times[1:]))] * is_followed
     kept = retention.to_keep(History(segments, kept + timed_states("b", steps, shift)), {1}, 1)
     assert [state for state in kept if state.run == "a"] == [true] * is_leftoverd
@@ -316,3 +320,25 @@ def test_the_last_states_of_edited_analyses_take_no_room_from_the_others(room_by
         kept = retention.to_keep(history, {1, edited.line}, room_bytes)
     assert sum(state.line == 1 for state in kept) >= least
     assert {state.step for state in kept if state.line == 2} >= {20, 30}
+
+
+def test_a_restart_is_compiled_for_the_method_of_its_own_simulation(tmp_path):
+    """The field is so large that "auto" sketches it. A later trial has used the full method."""
+    shape = 8000, 4000
+
+    def pod(method):
+        return lambda x: tailrace.incremental_pca(x, 1, spare=0, components=False, method=method, version=1)
+
+    history = History([], [])
+    for number, (name, method) in enumerate([("production", "auto"), ("trial", "full")]):
+        made = compiled(pod(method), (1, 1), shape).analyses[0].states.signature
+        history.segments.append(Segment(name, 0, 1, simulation=name))
+        history.snapshots.append(Snapshot("x", made, number, name, number, number, 0, 1, True, folder=name))
+    (tmp_path / files.MANIFEST).write_bytes(encode_history(history))
+    layouts = assemble([{"phi": tailrace.Block(shape, (0, 0), shape, "float64")}])
+    run = Run("restart", layouts, [""], [None], 0.2, first_step=1, simulation="production")
+    order = campaign_messages.Compile(1, "job", run.id, None, str(tmp_path), 1 << 30, 1)
+    recipe = recipes.pack(lambda arrays: {"x": pod("auto")(arrays["phi"])})
+    *_, (_, job) = answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
+    sketch, full = (state.signature.shapes for state in history.snapshots)
+    assert documents.unpack(job, JobSpec).analyses[0].states.signature.shapes == sketch != full

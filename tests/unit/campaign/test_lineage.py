@@ -5,6 +5,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from tailrace.campaign import retention
+from tailrace.protocol.restarts import adoption
 from tailrace.protocol.state import lineage, side_states, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Snapshot
 
@@ -396,3 +398,57 @@ def test_a_restart_with_other_arrays_counts_against_old_ranks_if_the_recipe_serv
         timed("b", 20, range(20, 60), follows="a"), launch="new", arrays="uv", unserved=not is_served
     )
     assert lineage.was_restarted(History([old, new]), replace(old, run="c", first_step=28), 0) == is_served
+
+
+def test_a_state_stays_the_same_only_up_to_where_its_run_was_superseded():
+    """The steps 31 to 35 of "a" have failed, and "b" has gone back to 32 and analysed them."""
+    state = replace(checkpoint("a", 36), state_version=30)
+    history = History([Segment("a", 0, 36), Segment("b", 32, 50, "a")], [state])
+    assert [state.step for state in snapshots.usable(history, "x")] == [32]
+
+
+@pytest.mark.parametrize("trial_steps", [0, 3])
+@pytest.mark.parametrize("first_step", [30, 40])
+@pytest.mark.parametrize("has_time", [False, True])
+def test_a_trial_that_has_closed_hides_no_later_checkpoint(trial_steps, first_step, has_time):
+    production = timed("a", 0, range(40), (30, 40))
+    trial = replace(timed("b", 10, range(10, 10 + trial_steps), follows="a"), has_known_end=True)
+    assert parent([production, trial], first_step, first_step if has_time else None) == "a"
+
+
+def test_a_rollback_that_has_closed_is_followed_as_far_as_it_came():
+    rollback = replace(timed("b", 10, range(10, 30), (20, 30), "a"), has_known_end=True)
+    assert parent([timed("a", 0, range(40), (30, 40)), rollback], 30, 30) == "b"
+
+
+@pytest.mark.parametrize(
+    ("name", "first_step", "end"), [("variant", 10, 90), ("variant", 40, 90), ("base", 10, 35)]
+)
+def test_a_directory_keeps_the_last_checkpoints_of_a_run_that_a_branch_or_a_trial_left(name, first_step, end):
+    marks = range(first_step + 5, end + 1, 5)
+    runs = [
+        named("base", "a", 0, range(40), (30, 40)),
+        named(name, "b", first_step, range(first_step, end), marks, "a"),
+    ]
+    states = [checkpoint("a", step) for step in (10, 20, 30, 40)] + [checkpoint("b", step) for step in marks]
+    history = History(runs, [replace(state, size_bytes=1) for state in states])
+    kept = {(state.run, state.step) for state in retention.to_keep(history, {1}, 2)}
+    assert kept == {("a", 30), ("a", 40), ("b", end - 5), ("b", end)}
+
+
+def test_memory_keeps_the_last_checkpoint_of_a_simulation_that_another_has_branched_off():
+    runs = [
+        named("base", "a", 0, range(40), (30, 40)),
+        named("variant", "b", 10, range(10, 90), (80, 90), "a"),
+    ]
+    states = [checkpoint("a", 30), checkpoint("a", 40), checkpoint("b", 80), checkpoint("b", 90)]
+    assert checkpoint("a", 40) in side_states.worth_keeping(History(runs, states), "x", 2)
+
+
+@pytest.mark.parametrize("name", ["", "A", "B"])
+def test_an_adoption_is_due_although_another_member_has_a_later_state_for_that_checkpoint(name):
+    named_state = replace(checkpoint("a", 20), state_version=18)
+    states = [named_state, checkpoint("b", 20)]
+    assert not adoption.is_spent(restarted(History(SCAN, states), 20, simulation=name), "x", named_state, 20)
+    later = History([*SCAN, Segment("d", 20, 30, "a")], [*states, checkpoint("d", 30)])
+    assert adoption.is_spent(restarted(later, 30, simulation=name), "x", named_state, 30)

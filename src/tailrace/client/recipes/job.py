@@ -92,7 +92,7 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
         held = campaign.history
         saved = History([*held.segments, *saved.segments], [*held.snapshots, *saved.snapshots])
     for analysis, name in request.adopt.items():
-        if adoption.is_spent(saved.snapshots, analysis, name, FOREVER) or adoption.find(
+        if adoption.has_later_state(saved.snapshots, analysis, name, FOREVER) or adoption.find(
             saved.snapshots, name
         ):
             continue

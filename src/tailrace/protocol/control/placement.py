@@ -346,6 +346,8 @@ class Campaign(Struct, frozen=True):
     """Names that recorder's process."""
     saved_run: str = ""
     """The latest run that has been saved in `saved`."""
+    resumed_run: str = ""
+    """The newest run in the directory that it resumes from, as that was when it was submitted."""
     adopt: dict[str, str] = {}
     """By analysis: the name or the path of a state that it is to go on from, whatever made that."""
     saved_states: list[tuple[int, int]] = []

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts.changes import why_unfit
-from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot
+from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, usable
 
 MOST_LISTED = 8
 
@@ -34,12 +34,26 @@ def find(states: Iterable[Snapshot], name: str) -> Snapshot | None:
     return max(named, key=lambda state: (state.step, state.held), default=None)
 
 
-def is_spent(states: Iterable[Snapshot], analysis: str, name: str, first_step: int) -> bool:
-    """Whether the analysis has a later state before that step, so that the adoption is over."""
+def has_later_state(states: Iterable[Snapshot], analysis: str, name: str, first_step: int) -> bool:
+    """Whether the analysis has gone past the named state before that step, so that it may be long gone."""
     last_step = last_step_of(name)
     return any(
         state.analysis == analysis and last_step < state.state_version < first_step for state in states
     )
+
+
+def is_spent(history: History, analysis: str, named: Snapshot, first_step: int) -> bool:
+    """Whether the latest run begins at a later checkpoint than the one that the state was named for.
+
+    A later state shows that if it comes from a run that could have adopted the named one, or from the latest
+    run's own ancestry. Another member of a scan shows nothing, whatever steps its states hold.
+    """
+    states = history.snapshots
+    heirs = {segment.run for segment in history.segments if segment.first_step > named.state_version}
+    later = [state for state in states if state.run in heirs or state.run == history.segments[-1].run]
+    if not named.is_exact_for(first_step):
+        later += usable(history, analysis) if history.segments[-1].parent else states
+    return has_later_state(later, analysis, name_of(named), first_step)
 
 
 def as_made_by(state: Snapshot, analysis: str, new: Signature) -> Snapshot:
@@ -64,12 +78,18 @@ def due(
     signatures = {analysis.name: analysis.states.signature for analysis in job.analyses}
     adopted = {}
     for analysis, name in wanted.items():
-        if last_step_of(name) >= first_step or is_spent(history.snapshots, analysis, name, first_step):
+        state = find([*history.snapshots, *elsewhere], name)
+        is_over = (
+            is_spent(history, analysis, state, first_step)
+            if state
+            else has_later_state(history.snapshots, analysis, name, first_step)
+        )
+        if is_over or last_step_of(name) >= first_step:
             continue
         if (signature := signatures.get(analysis)) is None:
             known = [other for other, found in signatures.items() if found]
             raise ValueError(f"adopt names {analysis!r}, but the analyses with a state are {known}")
-        if (state := find([*history.snapshots, *elsewhere], name)) is None:
+        if state is None:
             raise ValueError(not_found(history, analysis, name))
         adopted[analysis] = as_made_by(state, analysis, signature)
         if cause := why_unfit(adopted[analysis].signature, signature):

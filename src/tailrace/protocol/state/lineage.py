@@ -12,7 +12,16 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.state import legs, parents
-from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving, surviving_in
+from tailrace.protocol.state.snapshots import (
+    Clock,
+    History,
+    Moment,
+    Segment,
+    Snapshot,
+    surviving,
+    surviving_in,
+    usable,
+)
 
 RECENT_SEGMENTS = 256
 
@@ -61,6 +70,12 @@ def was_restarted(history: History, sequel: Segment, first_step: int) -> bool:
     )
 
 
+def is_rolled_back(segments: Sequence[Segment], run: str) -> bool:
+    """Whether the latest run does not go on from that run's last checkpoint."""
+    stop = surviving(segments).get(run, -1)
+    return any(segment.run == run and stop < segment.last_restart for segment in segments)
+
+
 def with_run(history: History, new: Segment) -> History:
     """Adds a run after the one that it restarted from. A run that a job has served keeps its place."""
     known = next((segment for segment in history.segments if segment.run == new.run), None)
@@ -85,6 +100,11 @@ def with_parent(history: History, parent: str) -> History:
     if latest.awaits_time:
         latest = replace(latest, follows=parent, is_orphan=not parent, candidates=(), long_shots=())
     return History([*earlier, latest], history.snapshots)
+
+
+def usable_by_outcome(history: History, analysis: str) -> list[list[Snapshot]]:
+    """For each parent that the latest run may have, the likeliest first: the states that it could use."""
+    return [usable(with_parent(history, parent), analysis) for parent in outcomes(history.segments[-1])]
 
 
 def decided(history: History, first: Moment | None) -> History:
@@ -198,6 +218,7 @@ def _merged(older: Segment, newer: Segment) -> Segment:
         clock=older.clock.merge(newer.clock),
         unserved=older.unserved and newer.unserved,
         is_dismissed=older.is_dismissed or newer.is_dismissed,
+        has_known_end=older.has_known_end or newer.has_known_end,
     )
 
 

@@ -2,7 +2,8 @@
 
 The runs of a campaign form trees: a run that counts from 0 is a root, and a restart is a child of the run
 that put the step before its first. Each tree offers one candidate, from the ancestry of its latest run. So
-what a rollback has superseded stays superseded, however little is known of the run that rolled back.
+what a rollback has superseded stays superseded, however little is known of the run that rolled back. Only if
+that run is known to have ended before the step, as a trial does, is the superseded one offered too.
 
 The simulation's name and the candidates' steps narrow them down as the restart forms. Its first time then has
 the last word. If that leaves none or several, the restart is an orphan, and its analyses start afresh.
@@ -11,6 +12,7 @@ the last word. If that leaves none or several, the restart is an orphan, and its
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.run_times import Fit, fit, is_even, moments_of
 from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
 
@@ -28,7 +30,12 @@ def candidates(history: History, new: Segment) -> Candidates:
     namesakes = [segment for segment in runs if segment.simulation == new.simulation != ""]
     if _offered(history, namesakes, step):  # A new name says nothing, since each batch job may have its own.
         runs = namesakes
-    offered = likely = _offered(history, runs, step)
+    # A run that has ended before the step did not write the checkpoint, so it hides no run that did.
+    last_legs = {legs.whole_run(run.run): run for run in runs}
+    too_short = {whole for whole, leg in last_legs.items() if leg.has_known_end and leg.end < step}
+    hidden = _offered(history, [run for run in runs if legs.whole_run(run.run) not in too_short], step)
+    found = [*_offered(history, runs, step), *(run for run in hidden if can_restart(history, run, step))]
+    offered = likely = [segment for segment in history.segments if segment in found]
 
     def narrow(is_better: Callable[[Segment], bool]) -> None:
         nonlocal likely

@@ -3,7 +3,7 @@
 Memory has room for a few of them, and a directory keeps them all.
 """
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from operator import attrgetter
 
 from tailrace.protocol.state import parents
@@ -16,7 +16,7 @@ from tailrace.protocol.state.snapshots import (
     furthest,
     surviving,
     surviving_in,
-    usable,
+    surviving_states,
 )
 
 
@@ -30,7 +30,7 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
     while len(segments) > 1 and segments[-1].unserved:  # Such a run has made no state that needs the room.
         segments.pop()
     history = History(segments, [state for state in history.snapshots if state.analysis == analysis])
-    alive = usable(history, analysis)
+    alive = surviving_states(history, analysis)
     kept = furthest(alive, checkpoints)
     others = _ascending([state for state in history.snapshots if state not in alive])
     if checkpoints < KEPT_CHECKPOINTS or not others:
@@ -50,9 +50,26 @@ def wanted(history: History) -> list[Snapshot]:
     return [
         *(state for run in orphans if run in stops for state in candidates_of(history, run)),
         *_true_origins(history),
-        *_of_other_simulations(history),
+        *_last_states(history, _heads(history.segments)),
         *(state for run in orphans if run not in stops for state in candidates_of(history, run)),
     ]
+
+
+def wanted_on_disk(history: History) -> list[Snapshot]:
+    """The side states, and the last states of each run that the simulation may yet return to.
+
+    Those are the latest run of each name, even if another has gone on from it, and each run that a trial has
+    rolled back. A rollback may be a trial until it has come as far as the run that it supersedes.
+    """
+    segments, root_of = history.segments, parents.roots(history.segments)
+    runs = _latest_by_name(segments)
+    furthest_later: dict[tuple[str, str], int] = {}
+    for segment in reversed(segments):
+        simulation = root_of[segment.run], segment.simulation
+        if segment.last_restart > furthest_later.get(simulation, 0):
+            runs.add(segment.run)
+        furthest_later[simulation] = max(segment.end, furthest_later.get(simulation, 0))
+    return [*wanted(history), *_last_states(history, runs - {segment.run for segment in segments[-1:]})]
 
 
 def candidates_of(history: History, run: str) -> list[Snapshot]:
@@ -69,11 +86,22 @@ def candidates_of(history: History, run: str) -> list[Snapshot]:
     return sorted(found, key=lambda state: earlier[state.run])
 
 
-def _of_other_simulations(history: History) -> list[Snapshot]:
-    """The last states of every other tree and named branch. Their last checkpoints come first."""
-    segments, root_of = history.segments, parents.roots(history.segments)
-    latest = {(root_of[s.run], s.simulation, s.is_dismissed): s.run for s in segments}
-    heads = set(latest.values()) - {segment.follows for segment in segments} - surviving(segments).keys()
+def _latest_by_name(segments: Sequence[Segment]) -> set[str]:
+    """The latest run of each name in each tree."""
+    root_of = parents.roots(segments)
+    return set({(root_of[s.run], s.simulation, s.is_dismissed): s.run for s in segments}.values())
+
+
+def _heads(segments: Sequence[Segment]) -> set[str]:
+    """The latest run of every other tree and name, unless another has gone on from its last checkpoint."""
+    last_restarts = {segment.run: segment.last_restart for segment in segments}
+    continued = {s.follows for s in segments if s.first_step >= last_restarts.get(s.follows, 0)}
+    return _latest_by_name(segments) - continued - {segment.run for segment in segments[-1:]}
+
+
+def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
+    """The last states in the ancestry of each of these runs. Their last checkpoints come first."""
+    segments = history.segments
     ranked: list[tuple[int, Snapshot]] = []
     for head in (segment.run for segment in reversed(segments) if segment.run in heads):
         stops = surviving_in(segments, head)

@@ -8,7 +8,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
-from tailrace.protocol.state.snapshots import History, Snapshot
+from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.state_machine import Message
 
 HELPER = "helper"
@@ -117,6 +117,8 @@ class Compile(Message):
     adopt: dict[str, str] = {}
     is_dict: bool = False
     """These three are as in `Campaign`."""
+    runs: list[Segment] = []
+    """The campaign's runs, of which `earlier` has the states."""
 
 
 class Fragment(Message):

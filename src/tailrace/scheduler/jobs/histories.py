@@ -40,16 +40,14 @@ class Histories:
         )
 
     def note_run(self) -> None:
-        """Enters the run in the history of each recipe that came before it, without waiting for a job.
+        """Enters the run in the history of each recipe that it concerns, without waiting for a job.
 
         Whether a sequel belongs there is known only once the saved runs have been read.
         """
-        run, first_step = self._registry.open_run, self.first_step()
+        run, first_step = self._registry.run, self.first_step()
         if run is None or first_step is None or run.is_sequel:
             return
-        for campaign in [
-            c for c in self._registry.table.campaigns.values() if c.awaits(run.id) and c.joined != run.id
-        ]:
+        for campaign in [c for c in self._registry.table.campaigns.values() if self._must_note(c, run.id)]:
             if all(segment.run != run.id for segment in campaign.history.segments):
                 segment = lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation)
                 history = lineage.with_run(self.with_live_states(campaign, 0), segment)
@@ -57,6 +55,22 @@ class Histories:
                     lineage.recent(history.segments, campaign.runs_in_use()), campaign.history.snapshots
                 )
                 self._registry.table.put_campaign(replace(campaign, history=history))
+
+    def _must_note(self, campaign: Campaign, run: str) -> bool:
+        """A run that is over before its recipe comes may have been a rollback, which must not be forgotten.
+
+        It is left out if the job has served it before, or if the directory has no run or a newer one.
+        The ids of runs rise with the time at which their schedulers started.
+        """
+        if not campaign.awaits(run):
+            return False
+        if self._registry.open_run:
+            return campaign.joined != run
+        campaigns = self._registry.table.campaigns.values()
+        namesakes = (
+            other for other in campaigns if campaign.name == other.name or campaign.saved == other.saved
+        )
+        return "" < campaign.resumed_run < run and all(run not in other.runs_in_use() for other in namesakes)
 
     def settle_predecessor(self, campaign: Campaign) -> None:
         """Decides which run the campaign's latest follows, once its first time is known or will never be."""
@@ -113,8 +127,15 @@ class Histories:
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress = self._registry.admission.progress
         clock = progress.clock if reached and progress and progress.clock else Clock()
+        has_stopped = progress is not None and progress.ranks.have_named_their_end
+        has_known_end = has_stopped and reached >= self._registry.admission.run_state.end
         segments = [
-            replace(segment, end=max(segment.end, reached), clock=segment.clock.merge(clock))
+            replace(
+                segment,
+                end=max(segment.end, reached),
+                clock=segment.clock.merge(clock),
+                has_known_end=segment.has_known_end or has_known_end,
+            )
             if run and segment.run == run.id
             else segment
             for segment in history.segments

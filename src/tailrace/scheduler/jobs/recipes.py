@@ -54,7 +54,8 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
     """Whether a replacement belongs to the campaign of the recipe that it replaces, and so gets its history.
 
     It does not if it names the directory of another campaign, or leaves a recorder's for an empty one between
-    two runs, which is how a user starts over. Nor does it if an older copy has taken the directory's place.
+    two runs, which is how a user starts over. Nor does it if it names a copy from before a rollback, or if
+    such a copy has taken the directory's place.
     """
     if old.is_dict:
         return False
@@ -62,9 +63,11 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
         return not old.is_older_copy(request.resumed_runs)
     if not request.resumed_runs:
         return is_mid_run or not old.is_kept
-    return (latest := request.resumed_runs[-1]) in [segment.run for segment in old.history.segments[-1:]] or (
-        not old.is_kept and any(attempt.run == latest for attempt in old.attempts)
-    )
+    latest, segments = request.resumed_runs[-1], old.history.segments
+    if latest in [segment.run for segment in segments[-1:]]:
+        return True
+    is_own = not old.is_kept and any(attempt.run == latest for attempt in old.attempts)
+    return is_own and not lineage.is_rolled_back(segments, latest)
 
 
 def _memory_bytes(placement: Placement) -> int:
@@ -107,6 +110,7 @@ class Campaigns:
             request.resume,
             request.campaign,
             adopt=request.adopt,
+            resumed_run=max(request.resumed_runs, default=""),
         )
         if registry.run and registry.admission.run_state.schedule.reached > registry.run.first_step:
             new = replace(new, joined=registry.run.id)

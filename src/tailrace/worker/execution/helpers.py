@@ -319,6 +319,7 @@ class HelperManager:
                 campaign.saved_run,
                 campaign.adopt,
                 campaign.is_dict,
+                campaign.history.segments,
             )
             yield (campaign.document, placement.run), order
 

@@ -1,0 +1,25 @@
+# 4218: A short trial displaces the production run
+
+State: partly fixed. Harm: wrong. Found by the tester `operator`, a model.
+
+## How it showed
+
+Production ran to step 39. A trial put the steps 10 to 12, or none, and closed. The restart at 40 followed the trial: 3159 for 861.
+
+## Cause
+
+A run's recorded end was only ever a lower bound, since its cluster may have been killed. So any rollback might have reached step 40, and hid the run that it had superseded.
+
+## Fix
+
+A run now records that all of its ranks have said where they stop (`Segment.has_known_end`, format 5). They do so when they close, raise or exit. One that ended before the step hides no run that has a checkpoint there.
+
+A trial that is killed still looks like a rollback whose last steps never reached the cluster. Following the older run then would bring a blown-up state back in silence. So the restart follows the trial, says which steps it leaves out, and names the other run's state to adopt.
+
+## What did not work
+
+Counting a crash that the cluster saw as a known end was written and taken out again. The steps that a rank puts just before it is killed may never be heard of. A true rollback that is killed right after a checkpoint would then pass for a trial.
+
+## Test
+
+`test_a_trial_that_has_closed_hides_no_later_checkpoint` in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.

@@ -1,0 +1,54 @@
+"""The states that a recipe is compiled to go on from.
+
+The scheduler chooses each origin once the job exists. But the job's methods and blocks must fit that origin,
+so the compiler asks the same functions beforehand.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+
+from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.restarts import adoption
+from tailrace.protocol.state import lineage
+from tailrace.protocol.state.snapshots import History, Signature, Snapshot
+from tailrace.protocol.wire.campaign_messages import Compile
+from tailrace.protocol.wire.documents import Run
+
+
+def history_with(run: Run, order: Compile) -> History:
+    """The campaign's history with this run as its latest."""
+    # Ranks that have outlived a cluster are past all states so far.
+    first_step = FOREVER if run.is_sequel else run.first_step
+    segment = lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation)
+    return lineage.with_run(History(order.runs, order.earlier), segment)
+
+
+def adopted(order: Compile, job: JobSpec, history: History, named: Sequence[Snapshot]) -> dict[str, Snapshot]:
+    """By analysis: the one of the `named` states that it is to adopt."""
+    run = history.segments[-1]
+    # A recipe that joins a run begins no earlier than that run's states so far.
+    first_step = max([run.first_step, *(state.step for state in history.snapshots if state.run == run.run)])
+    found = {}
+    for analysis in job.analyses:
+        state = adoption.find(named, order.adopt.get(analysis.name, ""))
+        signature = analysis.states.signature
+        if state and signature and not adoption.is_spent(history, analysis.name, state, first_step):
+            found[analysis.name] = adoption.as_made_by(state, analysis.name, signature)
+    return found
+
+
+def possible(
+    history: History, analysis: str, adopted: Mapping[str, Snapshot], fits: Callable[[Signature], bool]
+) -> list[Snapshot]:
+    """The analysis' origin for each parent that the latest run may have, the likeliest first.
+
+    The states of one pipeline all have the same form, so one of them stands for all.
+    """
+    found = [
+        state
+        for usable in lineage.usable_by_outcome(history, analysis)
+        for state in [state for state in usable if fits(state.signature)][-1:]
+    ]
+    if (named := adopted.get(analysis)) and fits(named.signature):
+        # A state from after the run's first step is adopted only by a recipe that joins the run later.
+        found = [named] if named.state_version < history.segments[-1].first_step else [*found, named]
+    return list({state.pipeline: state for state in found}.values())

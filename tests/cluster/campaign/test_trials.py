@@ -1,0 +1,72 @@
+"""Trials, backups and late recorders: a restart goes on from the run that wrote its checkpoint."""
+
+import shutil
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+import pytest
+
+from tailrace.campaign import files
+from tests.cluster.batch_jobs import bridge_at, put
+from tests.cluster.campaign.test_adopting import last_of, no_job_is_left, sums  # noqa: F401
+from tests.system import eventually, wait_to_join
+
+RECIPE = partial(sums, 1)
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_production_goes_on_from_its_own_checkpoint_after_a_short_trial(cluster, client, tmp_path, raises):
+    job = client.submit(RECIPE, "edge")
+    for steps in range(2), range(2, 8):
+        last_of(cluster, job, steps)
+        job.save(tmp_path)
+    with suppress(ArithmeticError), bridge_at(cluster.address, 2) as bridge:
+        put(bridge, [2], base=1000)
+        if raises:
+            raise ArithmeticError
+    eventually(lambda: job.latest().ending)
+    job.save(tmp_path)
+    job.cancel()
+    job = client.submit(RECIPE, "edge", resume=tmp_path)
+    assert last_of(cluster, job, range(8, 9)) == (36, 0, [])
+
+
+def test_a_replacement_resumes_from_the_backup_that_it_names(cluster, client, tmp_path):
+    job = client.submit(RECIPE, "edge")
+    last_of(cluster, job, range(4))
+    job.save(tmp_path / "states")
+    shutil.copytree(tmp_path / "states", tmp_path / "backup")
+    last_of(cluster, job, range(2, 4), base=1000)
+    job = client.submit(RECIPE, "edge", resume=tmp_path / "backup", replace=True)
+    assert last_of(cluster, job, range(4, 5)) == (10, 0, [])
+
+
+def test_a_rollback_that_has_closed_before_its_recipe_came_is_noted(cluster, client, tmp_path):
+    job = client.submit(RECIPE, "edge")
+    last_of(cluster, job, range(2))
+    last_of(cluster, job, range(2, 4), base=1000)
+    job.save(tmp_path)
+    job.cancel()
+    with bridge_at(cluster.address, 2) as bridge:
+        wait_to_join(bridge)
+        for step in 2, 3:
+            bridge.put({"u": np.ones(2)}, time=float(step)).wait(60)
+    job = client.submit(RECIPE, "edge", resume=tmp_path)
+    eventually(lambda: job.save(tmp_path) or len(files.read_history(tmp_path).segments) == 3)
+    assert last_of(cluster, job, range(4, 5))[:2] == (5, 0)
+
+
+@pytest.mark.parametrize("damage", ["purged", "garbled"])
+def test_an_adoption_that_is_over_does_not_need_the_other_directory(cluster, client, tmp_path, damage):
+    job = client.submit(RECIPE, "edge")
+    last_of(cluster, job, range(2))
+    job.save(tmp_path)
+    job.cancel()
+    (state,) = {state.folder for state in files.read_history(tmp_path).snapshots if state.analysis == "sum"}
+    job = client.submit(RECIPE, "edge", adopt={"sum": state})
+    assert last_of(cluster, job, range(2, 4)) == (6, 0, [])
+    (tmp_path / files.MANIFEST).unlink()
+    if damage == "garbled":
+        (tmp_path / files.MANIFEST).write_text("{")
+    assert last_of(cluster, job, range(4, 5)) == (10, 0, [])
