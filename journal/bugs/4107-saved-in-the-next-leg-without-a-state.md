@@ -1,17 +1,27 @@
-# 4107: Saved in the next leg without a state
+# 4107: A checkpoint is called saved while the leg before is behind
 
-State: open. Harm: lost. Found by the tester `operator`, a model.
+State: fixed. Harm: lost. Found by the tester of the part `operator`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+After a `redistribute` the recorder said "Saved the states after step 9" while the analysis had reached step 1. A stop on that message and a restart gave 11 for 55.
 
-After a `redistribute` the recorder says "Saved the states after step 9" while the analysis, a few steps behind, has only reached step 1. It needs only an alert in a job of its own, as the manual advises. `tailrace stop` on that message, and the restart at 10 gives 11 for 55, with the rows of 8 accepted steps `missed`. The recorder looks only at the present leg's jobs, and that leg has none yet (recording/keeper.py:318, :374), and `without_state_for` names only analyses that have passed the step (protocol/state/snapshots.py:297).
+## Cause
+
+The recorder looked only at the present leg's jobs, of which there were none yet. And it asked which analyses had passed the checkpoint without a state, so one that had not reached it counted as saved.
 
 ## Fix
 
-None has landed.
+`recording/checkpoints.py` asks the other way round. Every job, of any leg or ancestor, must have its rows up to the checkpoint on disk. Every analysis of the job in force there that has a state must have a listed one that a restart could use with no step left out.
 
 ## Test
 
-`tests/known/cases/operator/saved_in_the_next_leg_without_a_state.py`, as an expected failure.
+`test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind` in `tests/cluster/campaign/test_recorder_backlogs.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+Nothing else was tried.

@@ -1,17 +1,27 @@
-# 4109: Refused leg ends the recorder
+# 4109: A refusal for one leg ends the recorder
 
-State: open. Harm: lost. Found by the tester `operator`, a model.
+State: fixed. Harm: lost. Found by the tester of the part `operator`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+The job was refused for one leg's blocks for longer than `--timeout`. The recorder exited 1, and the next leg's five accepted steps got no row.
 
-If the job is refused for ONE leg's blocks (here a rank over its `put_timeout`) for longer than `--timeout` (60 s; 5 s in the case), the recorder exits 1 and releases the job. The job goes on at the next redistribution, but nothing more of the run is recorded or saved: 5 of 5 accepted steps have no row. The Slurm script restarts only a killed recorder. Known with a smaller harm: known-issues.md admits no results "until the next one". A leg's refusal is judged as a whole run's (recording/keeper.py:400).
+## Cause
+
+A leg's refusal was judged as a whole run's.
 
 ## Fix
 
-None has landed.
+The recorder counts the jobs of all legs. A refusal in a later leg is not final before the run ends. One in the first leg still ends the command, since nothing shows then that the ranks will ever redistribute.
 
 ## Test
 
-`tests/known/cases/operator/refused_leg_ends_the_recorder.py`, as an expected failure.
+`test_the_recording_outlasts_a_leg_for_which_its_job_is_refused` in `tests/cluster/campaign/test_recorder_backlogs.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+Nothing else was tried.

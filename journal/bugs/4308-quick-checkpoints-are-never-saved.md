@@ -1,17 +1,27 @@
-# 4308: Quick checkpoints are never saved
+# 4308: Quick checkpoints are never whole
 
-State: fixed. Harm: lost. Found by the tester `leads`, a model.
+State: fixed. Harm: lost. Found by the tester of the part `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+With a checkpoint every 0.1 s, three sums some steps apart and a slow fsync, none of 400 checkpoints was whole on disk.
 
-With a checkpoint every 0.1 s, three small sums that lie a few steps apart, and a disk whose fsync takes 0.15 s, NONE of 400 checkpoints is whole on disk after 40 s, though 78 to 90 states were written. On a quick disk the longest gaps were 64 to 191 checkpoints. Each save takes each analysis' own latest checkpoints, which match only by chance (recording/keeper.py:341).
+## Cause
+
+That of [3401](3401-no-checkpoint-becomes-whole.md), which had been fixed on a later commit than the tester had.
 
 ## Fix
 
-The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3401](3401-no-checkpoint-becomes-whole.md), but that was not traced, and the case's relatives have not been tried.
+See that entry. With its fix the case had a whole checkpoint at least every 58 steps.
 
 ## Test
 
-See 3401. It has none of its own yet.
+`test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind` in `tests/simulated/jobs/test_recorders.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+Nothing else was tried.

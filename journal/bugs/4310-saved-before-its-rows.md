@@ -1,17 +1,27 @@
-# 4310: Saved before its rows
+# 4310: A checkpoint is called saved before its rows
 
-State: open. Harm: lost. Found by the tester `operator`, a model.
+State: fixed. Harm: lost. Found by the tester of the part `operator`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+With steps 15 s apart, "Saved the states after step 1" came before the row of an analysis that takes 4 s. A stop on that message lost the row.
 
-"Saved the states after step N" is said before that step's rows are on disk, whenever steps are over 10 s apart. No hang or backlog: steps every 15 s, a stateless analysis takes 4 s. `tailrace stop` on that message loses the row. Any reader that has waited 50 polls for its next result counts as hung, and is left out of the check (recording/keeper.py:383).
+## Cause
+
+A reader that had waited 50 polls for a result counted as hung, and was left out of the check.
 
 ## Fix
 
-None has landed.
+No count of polls enters the check (`recording/checkpoints.py`). If the scheduler has suspended an analysis before the checkpoint, the recorder says that the checkpoint is not saved for it, and calls it saved only once that analysis has caught up.
 
 ## Test
 
-`tests/known/cases/operator/saved_before_its_rows.py`, as an expected failure.
+`test_a_checkpoint_is_not_called_saved_before_its_rows_however_long_they_take` in `tests/cluster/campaign/test_recorder_backlogs.py`.
+
+## Cost
+
+While an analysis of the job hangs, no checkpoint is called saved. The other analyses' states are still written.
+
+## What did not work
+
+Nothing else was tried.

@@ -1,17 +1,27 @@
-# 4311: Recorder killed after replace drops rows
+# 4311: A recorder that is killed after a replacement drops rows
 
-State: open. Harm: lost. Found by the tester `operator`, a model.
+State: fixed. Harm: lost. Found by the tester of the part `operator`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+The recorder had followed a `--replace`, was killed, and was run again. Thirteen of 40 accepted steps stayed `missed`, and it exited 0.
 
-A recorder that is killed after it has followed a `--replace`, but before it has written the old job's last steps (at least 6.5 s of them, and any backlog), never records them when it is run again: 13 of 40 accepted steps are `missed` for good, and it exits 0. The load script met it by chance. On a replacement the manifest's `job_id` is overwritten and `replaced_id` is not set (recording/keeper.py:310), so the next recorder does not look for the old job (cli/submit.py:212) and releases it. 0.6.0 has it too.
+## Cause
+
+Following a replacement overwrote the manifest's `job_id` without setting `replaced_id`. The next recorder did not know of the old job, and released it.
 
 ## Fix
 
-None has landed.
+The recorder sets `replaced_id`. The next one also follows every recipe that the cluster keeps for this recording, which covers several replacements in a row.
 
 ## Test
 
-`tests/known/cases/operator/recorder_killed_after_replace_drops_rows.py`, as an expected failure.
+`test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job` in `tests/cluster/campaign/test_recorder_backlogs.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+Nothing else was tried.

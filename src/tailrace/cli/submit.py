@@ -222,13 +222,18 @@ def _ended_runs(client: Client, job: RecipeJob) -> list[str]:
 def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list[RecipeJob]:
     """The jobs that may have results which the recording lacks, oldest first.
 
-    Those are the ones that it names, and any later one that was submitted with its states.
+    Those are the ones that it names, those that the cluster keeps for their recorder, and any later one that
+    was submitted with its states.
     """
+    campaigns = {job: job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)}
+    named = {contents.replaced_id, contents.job_id}
+    for campaign in campaigns.values():
+        if contents.job_id in campaign.recorded:
+            named.update(campaign.recorded)
     found: list[RecipeJob] = []
-    for job in (job for job in client.jobs() if isinstance(job, RecipeJob)):
-        campaign = job.campaign()
+    for job, campaign in campaigns.items():
         is_later = files.leads_to(campaign.saved, states) and (campaign.is_active or bool(found))
-        if job.id in (contents.replaced_id, contents.job_id) or (job.name == contents.job and is_later):
+        if job.id in named or (job.name == contents.job and is_later):
             found.append(job)
     return found
 

@@ -26,9 +26,10 @@ from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state import legs
-from tailrace.protocol.state.snapshots import Segment, without_state_for
+from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
+from tailrace.recording.checkpoints import Announcer, Progress
 from tailrace.recording.confirmations import Confirmer
 from tailrace.recording.manifest import STATES
 from tailrace.recording.recorder import Reading, Recorder
@@ -38,7 +39,10 @@ logger = logging.getLogger("tailrace")
 LONGEST_RETRY_S = 60.0
 """A save that failed is tried again after a pause, which doubles up to this long."""
 STALLED_POLLS = 50
-"""After so many polls without a result, an analysis no longer holds up the same analysis of a later job."""
+"""After so many polls without a result, an analysis no longer holds up the same analysis of a later job.
+
+That decides only in which order their rows are stored.
+"""
 
 
 class _Task(Thread):
@@ -126,11 +130,7 @@ class Keeper:
         """The present run's latest checkpoint that every state has passed."""
         self._awaited: set[int] = set()
         """Its later checkpoints."""
-        self._lacking: dict[tuple[str, int | None], list[str]] = {}
-        """By run and checkpoint: the analyses whose states had gone when those were first saved."""
-        self._latest_whole: dict[tuple[str, int], int | None] = {}
-        """By run and checkpoint: the latest one up to there that was then saved for every analysis."""
-        self._announced: tuple[str, int] | None = None
+        self._announcer = Announcer()
         self._refused_at: dict[Attempt, float] = {}
         self._aborted: dict[str, str] = {}
         """The reason of each run that was seen to end without being closed."""
@@ -167,8 +167,8 @@ class Keeper:
             self._confirmer.follow(self._campaign, recipes, self._newly_written())
             occasion = self._occasion()
             self._saver.advance(occasion, partial(self._save, occasion) if self._campaign.is_active else None)
-            self._announce()
             is_ending, error = self._outcome()
+            self._announce()
             if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                 return error
             time.sleep(POLL_S)
@@ -261,10 +261,13 @@ class Keeper:
         return [campaign for campaign in self._placement.campaigns if campaign.id in self._recipes]
 
     def _jobs(self, run: str) -> list[JobEntry]:
-        """The run's jobs that the cluster retains, oldest first."""
+        """The jobs of all of the run's legs that the cluster retains, oldest first."""
         listed = {job.id: job for job in self._placement.jobs}
         attempts = [
-            attempt for campaign in self._campaigns() for attempt in campaign.attempts if attempt.run == run
+            attempt
+            for campaign in self._campaigns()
+            for attempt in campaign.attempts
+            if legs.is_same_run(attempt.run, run)
         ]
         return [listed[attempt.job] for attempt in attempts if attempt.job in listed]
 
@@ -334,7 +337,9 @@ class Keeper:
         campaign = self._campaign
         self._recorder.note_runs(campaign.history.segments)
         if self._recorder.manifest.job_id != campaign.id:
-            self._recorder.note(job_id=campaign.id, recipe="")
+            # If this recorder is killed, the next must still find the backlog of the replaced recipes.
+            oldest = next((other.id for other in self._campaigns() if other.id != campaign.id), 0)
+            self._recorder.note(job_id=campaign.id, replaced_id=oldest, recipe="")
 
     def _is_noted(self) -> bool:
         recorder, campaign = self._recorder, self._campaign
@@ -384,49 +389,25 @@ class Keeper:
 
     def _save(self, occasion: _Occasion) -> None:
         campaign, room_bytes = self._campaign, self._states_bytes
-        loops.call(
-            saving.save(
-                self._directory, campaign.id, campaign.name, self._states, room_bytes, True, self._trusted
-            )
+        save = saving.save(
+            self._directory, campaign.id, campaign.name, self._states, room_bytes, True, self._trusted
         )
-        if occasion.checkpoint is not None and (occasion.run, occasion.checkpoint) not in self._lacking:
-            self._note_saved(occasion.run, occasion.checkpoint)
-
-    def _note_saved(self, run: str, checkpoint: int) -> None:
-        saved = files.read_history(self._states)
-        marked = {state.step - 1 for state in saved.snapshots if state.run == run and state.is_checkpoint}
-        steps = [checkpoint, *sorted((step for step in marked if step < checkpoint), reverse=True)]
-        whole = (step for step in steps if not without_state_for(saved, run, step + 1))
-        self._latest_whole[run, checkpoint] = next(whole, None)
-        self._lacking[run, checkpoint] = without_state_for(saved, run, checkpoint + 1)
+        self._announcer.note_save(loops.call(save), occasion.run, occasion.checkpoint)
 
     def _announce(self) -> None:
-        """A checkpoint counts as saved once the rows up to it are on disk too."""
-        unannounced = self._saver.unannounced
-        while unannounced and self._has_rows(*unannounced[0]):
-            run, checkpoint = unannounced.pop(0)
-            if lacking := self._lacking.get((run, checkpoint)):
-                names = ", ".join(map(repr, lacking))
-                logger.warning("The directory has no state of %s after step %d.", names, checkpoint)
-            whole = self._latest_whole[run, checkpoint]
-            if whole is not None and (run, whole) != self._announced:
-                self._announced = (run, whole)
-                logger.info("Saved the states after step %d.", whole)
-
-    def _has_rows(self, run: str, checkpoint: int) -> bool:
-        listed = self._placement.pipelines()
-        for follower in (follower for follower in self._followers if follower.job.run == run):
-            first = (
-                self._run_state.first_of(listed.get(follower.pipeline.id, follower.pipeline))
-                if run == self._placement.run
-                else 0
+        listed = {job.id: job.by_name() for job in self._placement.jobs}
+        analyses = [
+            Progress(
+                follower.job.run,
+                follower.job.id,
+                listed[follower.job.id][follower.pipeline.name],
+                FOREVER if follower.is_done else follower.reading.next_step,
             )
-            owed = first is not None and follower.pipeline.steps.between(
-                max(first, follower.reading.next_step), checkpoint + 1
-            )
-            if owed and not (follower.is_done or follower.is_stalled):
-                return False
-        return True
+            for follower in self._followers
+            if follower.job.id in listed
+        ]
+        for warning in self._announcer.announce(analyses, self._run_state):
+            self._say(warning)
 
     def _outcome(self) -> tuple[bool, ClusterError | None]:
         """Whether the command has nothing more to record, and the error that it ends with."""
@@ -438,7 +419,7 @@ class Keeper:
             for a in campaign.attempts
         }
         for attempt in attempts.values():
-            jobs = self._jobs(run := attempt.run)
+            jobs = self._jobs(run := attempt.run)  # A refusal for one leg's blocks ends nothing.
             if attempt.error:
                 refusal = self._recipes[campaign.id].refusal(attempt)
                 if not jobs and run not in self._over and until != "cancelled" and self._is_final(attempt):
@@ -465,7 +446,12 @@ class Keeper:
         return self._is_recorded(None), error if campaign.state == "replaced" else None
 
     def _is_final(self, refused: Attempt) -> bool:
-        """A lack of room is final only once further workers have had the command's timeout to join."""
+        """A lack of room is final only once further workers have had the command's timeout to join.
+
+        In a run that redistributes, no refusal is final before its end, since the next blocks may fit.
+        """
+        if legs.is_later_leg(refused.run) and self._campaign.is_active:
+            return self._has_ended(refused.run)
         waited_s = time.monotonic() - self._refused_at.setdefault(refused, time.monotonic())
         may_change = (
             refused.refused_at_bytes and self._campaign.is_active and not self._has_ended(refused.run)
@@ -503,8 +489,6 @@ class _Saver:
     """Makes one save at a time, and tries one that fails again."""
 
     def __init__(self) -> None:
-        self.unannounced: list[tuple[str, int]] = []
-        """The runs and checkpoints whose states are saved."""
         self.task: _Task | None = None
         self._begun: _Occasion | None = None
         self._saved: _Occasion | None = None
@@ -556,7 +540,4 @@ class _Saver:
         elif error:
             raise error
         else:
-            before = self._saved and (self._saved.run, self._saved.checkpoint)
-            if occasion.checkpoint is not None and (occasion.run, occasion.checkpoint) != before:
-                self.unannounced.append((occasion.run, occasion.checkpoint))
             self._saved, self._pause_s = occasion, storage.RETRY_S

@@ -25,7 +25,7 @@ def finish_despite(fault, monkeypatch):
         return saver.has_finished(occasion)
 
     eventually(has_finished)
-    assert saver.unannounced == [("run", 9)]
+    assert saver.has_saved(occasion) and not faults
 
 
 @pytest.mark.parametrize(
