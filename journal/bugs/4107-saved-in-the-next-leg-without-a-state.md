@@ -16,7 +16,7 @@ The recorder looked only at the present leg's jobs, of which there were none yet
 
 ## Test
 
-`test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind` in `tests/cluster/campaign/test_recorder_backlogs.py`.
+`test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind` in `tests/cluster/campaign/test_recorder_backlogs.py`. Without the fix it fails because the checkpoint is never announced. Only the tester's case shows the early announcement, and it passes now.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The recorder sets `replaced_id`. The next one also follows every recipe that the
 
 ## Test
 
-`test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job` in `tests/cluster/campaign/test_recorder_backlogs.py`.
+`test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job` in `tests/cluster/campaign/test_recorder_backlogs.py`. That test also passes without the fix, for a reason that was not found. So only the tester's case shows the fix: it failed before, and passes now.
 
 ## Cost
 

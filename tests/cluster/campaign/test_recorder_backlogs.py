@@ -97,9 +97,10 @@ def test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job
     recipe = RECIPE.replace("u[:, 0] > 100", "gated(u)")
     with keeping(recipe) as first, bridge_at(cluster.address, 0) as bridge:
         put(bridge, range(2))
+        replaced = client.job("edge").id
         with Command("submit", cluster.address, tmp_path / "edge.py", "--replace") as replacing:
             assert replacing.wait() == 0
-        eventually(lambda: manifest.read(tmp_path / "kept").job_id == client.job("edge").id)
+        eventually(lambda: manifest.read(tmp_path / "kept").job_id != replaced)
         first.process.kill()
         first.wait()
         (tmp_path / "gate").touch()
