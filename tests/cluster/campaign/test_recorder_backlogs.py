@@ -1,5 +1,6 @@
 """What the recorder says and writes while an analysis is behind, replaced, or refused for one leg."""
 
+import itertools
 import subprocess
 import time
 from contextlib import ExitStack, contextmanager
@@ -53,6 +54,10 @@ def statuses(folder, analysis):
     return tailrace.open_results(folder / "kept")[analysis].status.to_series().to_dict()
 
 
+def placement(client):
+    return client.job("edge").directory.placement
+
+
 def saved(folder):
     return files.read_history(folder / "kept/states")
 
@@ -94,8 +99,7 @@ def test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind(cluster
 def test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job(
     cluster, client, keeping, tmp_path
 ):
-    recipe = RECIPE.replace("u[:, 0] > 100", "gated(u)")
-    with keeping(recipe) as first, bridge_at(cluster.address, 0) as bridge:
+    with keeping(RECIPE) as first, bridge_at(cluster.address, 0) as bridge:
         put(bridge, range(2))
         replaced = client.job("edge").id
         with Command("submit", cluster.address, tmp_path / "edge.py", "--replace") as replacing:
@@ -103,12 +107,15 @@ def test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job
         eventually(lambda: manifest.read(tmp_path / "kept").job_id != replaced)
         first.process.kill()
         first.wait()
-        (tmp_path / "gate").touch()
-        with keeping(recipe) as second:
-            put(bridge, range(2, 4))
+        steps = itertools.count(2)
+        while any(job.campaign == replaced and not job.is_over for job in placement(client).jobs):
+            put(bridge, [next(steps)])
+        assert (last := next(steps)) > 2, "the old job has no backlog"
+        with keeping(RECIPE) as second:
+            put(bridge, [last])
             bridge.close()
             assert second.wait() == 0
-    assert statuses(tmp_path, "high") == dict.fromkeys(range(4), "ok")
+    assert statuses(tmp_path, "high") == dict.fromkeys(range(last + 1), "ok")
 
 
 @pytest.mark.slow
