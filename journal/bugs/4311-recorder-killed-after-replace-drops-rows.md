@@ -16,7 +16,7 @@ The recorder sets `replaced_id`. The next one also follows every recipe that the
 
 ## Test
 
-`test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job` in `tests/cluster/campaign/test_recorder_backlogs.py`. That test also passes without the fix, for a reason that was not found. So only the tester's case shows the fix: it failed before, and passes now.
+`test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job` in `tests/cluster/campaign/test_recorder_backlogs.py`.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## What did not work
 
-Nothing else was tried.
+The first test passed without the fix too. It ran the recorder again while the old job was still running, and a running job was always found. The old job must be over.
