@@ -1,6 +1,6 @@
 # 2482: What a killed model never wrote is read as data
 
-State: partly fixed. Harm: wrong. Found by the tester of endings, files and the dashboard. What remains is bug 4817 to 4819.
+State: fixed. Harm: wrong. Found by the tester of endings, files and the dashboard. Bugs 4817 to 4819 completed the fix.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A classic file is opened once more as a buffer in memory, where the library rais
 
 ## Test
 
-`test_what_a_killed_model_never_wrote_is_not_taken_for_data` in `tests/unit/client/test_offline.py`, and the damaged files in `tests/cluster/cli/test_replay.py`.
+`test_what_a_killed_model_never_wrote_is_not_taken_for_data` in `tests/unit/client/test_saved_output.py`, and the damaged files in `tests/cluster/cli/test_replay.py`.
 
 ## Cost
 

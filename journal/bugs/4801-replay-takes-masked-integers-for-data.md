@@ -1,17 +1,27 @@
 # 4801: Replay takes masked integers for data
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A packed sea temperature whose land netCDF4 had masked, with no `_FillValue` attribute, had a mean of -70.7 for 15.
 
-Masked cells that netCDF4 wrote with its defaults (no `_FillValue` attribute) are replayed as data in integer, packed or scaled variables: a mean temperature of -70.7 for 15. Only unscaled floats are masked (datasets/arrays.py:103, datasets/netcdf.py:42). A relative of 2482.
+## Cause
+
+xarray masks only a declared fill value. Our own check looked for the default of floats in the unpacked values, where that of integers is some other number.
 
 ## Fix
 
-None has landed.
+`Missing` in `datasets/netcdf.py` sends the stored type's default fill value through the variable's own decoding, and compares with that.
 
 ## Test
 
-`tests/known/cases/outside/replay_takes_masked_integers_for_data.py`, as an expected failure.
+`test_packed_values_are_unpacked_and_only_the_files_fill_value_is_missing` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+A writer that packs into the whole range of int16, and declares no fill value, gets NaN for -32767. netCDF4 masks that value too.
+
+## What else was tried or weighed
+
+The earlier rule refused only a step in which every value was the fill, so that such a writer lost nothing. It could not see a coastline.

@@ -1,17 +1,27 @@
 # 4803: Replay truncates to the first iterations type
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+After `make_constant(0)` at iteration 0, a current of [0, 0.75, 1.5] was replayed as [0, 0, 1].
 
-`replay` casts every openPMD iteration to the first one's type. After `make_constant(0)` at iteration 0, a current of [0, 0.75, 1.5] is [0, 0, 1], as `ok`. Particles' columns are cast too (datasets/openpmd.py:49,93, cli/replay.py:194).
+## Cause
+
+Every iteration was cast to the first one's type.
 
 ## Fix
 
-None has landed.
+The pass that reads each iteration's time also notes its types. Stored values decide the common type, and a constant widens it only if its value does not fit. A cast that would still lose a value raises.
 
 ## Test
 
-`tests/known/cases/outside/replay_truncates_to_the_first_iterations_type.py`, as an expected failure.
+`test_the_type_holds_the_values_of_all_iterations` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+One more look at each component of each iteration as the series opens.
+
+## What else was tried or weighed
+
+NumPy's promotion of all types was rejected on paper: one float constant 0.0 would make 64-bit ids floats.

@@ -1,17 +1,27 @@
 # 4804: Unit si overflows single precision
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Masses of 1e-5 in units of 1.989e40 kg were infinite.
 
-`unitSI` is applied in float32: masses of 1e-5 in units of 1.989e40 kg are infinite for 1.989e35 (datasets/openpmd_standard.py:94,103).
+## Cause
+
+`unitSI` was applied in the stored type, float32.
 
 ## Fix
 
-None has landed.
+A component whose `unitSI` is not 1 is float64, in `replay` and in the engine, which share the rule.
 
 ## Test
 
-`tests/known/cases/outside/unit_si_overflows_single_precision.py`, as an expected failure.
+`test_single_precision_is_scaled_beyond_its_range` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+Such a field takes twice the bytes on the rank and on the wire, and its type changes, so a saved state of it may start afresh. That was not timed. WarpX writes SI units, and is not affected.
+
+## What else was tried or weighed
+
+Keeping float32 for units between 1e-19 and 1e19 would have spared most codes. But a density of 1e33 per cubic centimetre overflows with a unit of only 1e6, and the type must be declared before any value is seen.

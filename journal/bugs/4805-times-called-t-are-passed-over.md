@@ -1,17 +1,23 @@
 # 4805: Times called t are passed over
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Times that xarray had saved as a coordinate `t` along an axis `step` were replaced by the steps' numbers: a derivative of 0.0029 for 3.
 
-If xarray saved the times as a coordinate `t` along an axis `step`, the steps' numbers silently replace them: a derivative of 0.0029 for 3. Only a coordinate called `time` is looked at, and `t` only among data variables (datasets/time_axes.py:79, datasets/files.py:96).
+## Cause
+
+Coordinates and data variables were searched by two rules, and only the second knew the name `t`.
 
 ## Fix
 
-None has landed.
+One rule judges both: see [one reader](../one-reader.md).
 
 ## Test
 
-`tests/known/cases/outside/times_called_t_are_passed_over.py`, as an expected failure.
+`test_the_times_are_those_that_the_file_declares` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4806: Temperature is taken for the time
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+An integer coordinate `Time` with `axis="T"` was passed over for a temperature called `t`. The steps got the times 300, 301 and 303.
 
-An integer time coordinate `Time` (0, 60, 120 s, `axis="T"`) is passed over for a temperature called `t`: the steps get the times 300, 301, 303 (datasets/arrays.py:197-199).
+## Cause
+
+Any integer coordinate not called `time` was taken for a count of steps, whatever its attributes said, and any series called `t` for the times.
 
 ## Fix
 
-None has landed.
+What the file declares goes before a name. A series `t` with a unit that is not one of time is only a candidate, which the error names.
 
 ## Test
 
-`tests/known/cases/outside/temperature_is_taken_for_the_time.py`, as an expected failure.
+`test_the_times_are_those_that_the_file_declares` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+A time `t` in a code's own units, such as `a/cs`, must be named with `--time` unless it is the axis' own coordinate.

@@ -1,17 +1,23 @@
 # 4807: Replay and evaluate differ on durations
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+On an axis of durations `evaluate` counted seconds, and `replay` the stored milliseconds: a derivative of 0.003 for 3.
 
-On a time axis of durations, as xarray saves them, `evaluate` counts seconds and `replay` the stored integers: a derivative of 0.003 for 3 (`decode_timedelta=False`, datasets/files.py:48,85).
+## Cause
+
+`replay` opened files with options of its own, which left durations undecoded.
 
 ## Fix
 
-None has landed.
+Durations that xarray has saved are converted by their unit, in the one place that converts dates.
 
 ## Test
 
-`tests/known/cases/outside/replay_and_evaluate_differ_on_durations.py`, as an expected failure.
+`test_the_times_are_those_that_the_file_declares` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4808: Evaluate misreads netcdf4s times
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`evaluate` on netCDF4's variables took days for seconds, and missed a coordinate `ocean_time`: derivatives of 259200 and 64800 for 3.
 
-`evaluate` on netCDF4's variables takes "days since" as bare numbers, and the steps' numbers for a coordinate such as `ocean_time`: derivatives of 259200 and 64800 for 3 (datasets/time_axes.py:77-78,88).
+## Cause
+
+Only xarray's arrays were asked for coordinates and dates.
 
 ## Fix
 
-None has landed.
+Every library's arrays have one description: see [one reader](../one-reader.md).
 
 ## Test
 
-`tests/known/cases/outside/evaluate_misreads_netcdf4s_times.py`, as an expected failure.
+`test_dates_are_neither_rounded_nor_wrapped` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

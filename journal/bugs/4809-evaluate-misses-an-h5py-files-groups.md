@@ -1,17 +1,23 @@
 # 4809: Evaluate misses an h5py files groups
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`evaluate` on an h5py file missed `grid/time`, which `replay` found: a derivative of 0.0029 for 3.
 
-`evaluate` on an h5py file does not look into groups. It misses `grid/time`, which `replay` finds, and gives a derivative of 0.0029 for 3 (datasets/arrays.py:114).
+## Cause
+
+Only `replay` walked a file's groups.
 
 ## Fix
 
-None has landed.
+Both list a file with `members` in `datasets/groups.py`.
 
 ## Test
 
-`tests/known/cases/outside/evaluate_misses_an_h5py_files_groups.py`, as an expected failure.
+`test_the_times_of_hdf5_are_found_wherever_they_lie` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

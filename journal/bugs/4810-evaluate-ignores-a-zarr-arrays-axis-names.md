@@ -1,17 +1,23 @@
 # 4810: Evaluate ignores a zarr arrays axis names
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`evaluate` took x of a Zarr array on (x, time) for time.
 
-`evaluate` ignores a Zarr array's `dimension_names`, and takes x of (x, time) for time: [3, 3, 3, 3, 3] for [1, 2, 6] (datasets/time_axes.py:24).
+## Cause
+
+The axis names of Zarr were read only through xarray.
 
 ## Fix
 
-None has landed.
+Every library's arrays have one description: see [one reader](../one-reader.md).
 
 ## Test
 
-`tests/known/cases/outside/evaluate_ignores_a_zarr_arrays_axis_names.py`, as an expected failure.
+`test_zarr_has_its_axis_names_and_its_fill_value` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

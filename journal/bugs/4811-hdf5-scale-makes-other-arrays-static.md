@@ -1,17 +1,23 @@
 # 4811: Hdf5 scale makes other arrays static
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+One dimension scale in an HDF5 file made the arrays without one static, so each result had their whole history.
 
-One dimension scale in an HDF5 file makes arrays without one static, if they lie in a group or can grow. Each result of energy / power then has the whole history, [3, 6, 12] for 3. netCDF's invented `phony_dim` counts as an axis name (datasets/files.py:52-59, datasets/arrays.py:172).
+## Cause
+
+Any file with a scale went to the netCDF library, which makes up names for other axes. An array whose named axes lack time is static.
 
 ## Fix
 
-None has landed.
+Plain HDF5 stays with h5py, and a made-up name counts as none. An array is static only if all its axes have names.
 
 ## Test
 
-`tests/known/cases/outside/hdf5_scale_makes_other_arrays_static.py`, as an expected failure.
+`test_a_dimension_scale_gives_the_times_and_makes_no_other_array_static` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4812: Replay misses hdf5 links
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A `time` that was a soft link was replaced by the steps' numbers.
 
-An HDF5 `time` that is a soft link is not seen, and the steps' numbers replace it: a derivative of 0.0029 for 3. `visititems` also skips external links and second hard links (datasets/files.py:44).
+## Cause
+
+h5py's `visititems` visits objects, not names.
 
 ## Fix
 
-None has landed.
+`members` follows every link, and stops at cycles. A `time` whose link is broken is refused.
 
 ## Test
 
-`tests/known/cases/outside/replay_misses_hdf5_links.py`, as an expected failure.
+`test_the_times_of_hdf5_are_found_wherever_they_lie` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4813: Column of times is passed over
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A `time` of the shape (n, 1), as MATLAB saves it, was replaced by the steps' numbers.
 
-An HDF5 `time` of the shape (n, 1), as MATLAB saves it, is silently replaced by the steps' numbers: 0.0029 for 3 (datasets/time_axes.py:46).
+## Cause
+
+Only an array with one axis could be the times.
 
 ## Fix
 
-None has landed.
+A single row or column counts as a series.
 
 ## Test
 
-`tests/known/cases/outside/column_of_times_is_passed_over.py`, as an expected failure.
+`test_the_times_of_hdf5_are_found_wherever_they_lie` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

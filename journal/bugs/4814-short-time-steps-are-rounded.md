@@ -1,17 +1,23 @@
 # 4814: Short time steps are rounded
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+With steps of 2.5 microseconds since the year 1, a derivative was 2.5 and 3.75 for 3.
 
-Times in "seconds since" a date are rounded to whole nanoseconds, or microseconds for early dates. With steps of 2.5 us a derivative is 2.5 and 3.75 for 3, as `ok` (datasets/files.py:48, datasets/time_axes.py:94-99).
+## Cause
+
+The numbers became dates, which are whole microseconds, and then numbers again.
 
 ## Fix
 
-None has landed.
+The first number is subtracted, and the rest multiplied by their unit.
 
 ## Test
 
-`tests/known/cases/outside/short_time_steps_are_rounded.py`, as an expected failure.
+`test_dates_are_neither_rounded_nor_wrapped` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+`evaluate` on a dataset that xarray has already decoded gets the rounded dates, which cannot be undone. Pass the file as netCDF4 opens it.

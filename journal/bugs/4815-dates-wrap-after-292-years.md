@@ -1,17 +1,23 @@
 # 4815: Dates wrap after 292 years
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+In a run from 1850 to 2200, day 109572 had the time of day -103932.
 
-Dates wrap after 292 years: in a run from 1850 to 2200, day 109572 has the time of day -103932. The difference overflows int64 nanoseconds (datasets/time_axes.py:95).
+## Cause
+
+The difference of two dates overflowed 64 bits of nanoseconds.
 
 ## Fix
 
-None has landed.
+A file's numbers never become dates. Dates that the analyst gives are subtracted as whole seconds and fractions.
 
 ## Test
 
-`tests/known/cases/outside/dates_wrap_after_292_years.py`, as an expected failure.
+`test_dates_are_neither_rounded_nor_wrapped` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,27 @@
 # 4816: Zarr 3 fill value is data
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+In Zarr 3, a step that was never written was published as -9999.
 
-In Zarr 3 with named axes, an unwritten step with `fill_value=-9999` is published as data. In Zarr 2 it is NaN, as commands.md says (datasets/files.py:85).
+## Cause
+
+xarray takes Zarr 2's fill value for missing data, and not Zarr 3's.
 
 ## Fix
 
-None has landed.
+A fill value other than 0 marks what was not written, if the array names its axes.
 
 ## Test
 
-`tests/known/cases/outside/zarr_3_fill_value_is_data.py`, as an expected failure.
+`test_zarr_has_its_axis_names_and_its_fill_value` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+A named array that was made by `zarr.ones` has NaN for its ones, as it has in Zarr 2.
+
+## What else was tried or weighed
+
+Asking which chunks exist does not work: Zarr leaves out a chunk that holds only the fill value.

@@ -1,17 +1,23 @@
 # 4817: Unwritten unsigned record is data
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A record of uint16 that a killed model never wrote had a mean of 65535.
 
-Bug 2482 is not fixed for unsigned types: a record that a killed model never wrote has a mean of 65535, as `ok` (datasets/netcdf.py:46).
+## Cause
+
+The fix of 2482 knew the default fill values of signed types only.
 
 ## Fix
 
-None has landed.
+All types have theirs. A plain integer cannot be NaN, so a step that holds one is refused.
 
 ## Test
 
-`tests/known/cases/outside/unwritten_unsigned_record_is_data.py`, as an expected failure.
+`test_integers_that_were_never_written_are_refused` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+A camera's saturated 65535 in a variable that declares no fill value is refused too. netCDF4 masks it.

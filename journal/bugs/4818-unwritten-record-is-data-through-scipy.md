@@ -1,17 +1,23 @@
 # 4818: Unwritten record is data through scipy
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Through xarray's SciPy engine, an unwritten record had a mean of 9.97e36.
 
-Bug 2482 is not fixed through xarray's SciPy engine: the unwritten record has a mean of 9.97e36, as `ok`. The fix needs `encoding["source"]`, which `astype` drops too (datasets/arrays.py:102).
+## Cause
+
+That value was masked only if xarray still knew the array's file.
 
 ## Fix
 
-None has landed.
+It is missing in the floats of any file or xarray array, since no measurement has exactly that value.
 
 ## Test
 
-`tests/known/cases/outside/unwritten_record_is_data_through_scipy.py`, as an expected failure.
+`test_floats_that_were_never_written_are_missing_without_the_netcdf_library` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

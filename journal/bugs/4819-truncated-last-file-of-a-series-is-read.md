@@ -1,17 +1,23 @@
 # 4819: Truncated last file of a series is read
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+With `open_mfdataset`, a truncated last file gave a mean of 276.3 for 280.
 
-Bug 2482 is not fixed for `open_mfdataset`: only the first file is checked, so a truncated last file gives a mean of 276.3 for 280, as `ok` (datasets/netcdf.py:19).
+## Cause
+
+xarray's `source` names only the first file, and only that was checked.
 
 ## Fix
 
-None has landed.
+The other files are found in the array's Dask graph.
 
 ## Test
 
-`tests/known/cases/outside/truncated_last_file_of_a_series_is_read.py`, as an expected failure.
+`test_every_file_of_a_series_must_be_whole` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+It depends on how xarray wraps its arrays, which the test would show. A series that the analyst has already loaded cannot be checked.

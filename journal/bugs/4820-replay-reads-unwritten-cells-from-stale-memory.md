@@ -1,17 +1,23 @@
 # 4820: Replay reads unwritten cells from stale memory
 
-State: open. Harm: wrong. Found by the tester `physicist`, a model.
+State: fixed. Harm: wrong. Found by the tester `physicist`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`replay` of WarpX's BP5 files with a refined level published stale heap memory, such as another array's 1e12, as `ok`.
 
-`replay` of WarpX's BP5 files with a refined level publishes stale heap memory as `ok`: `E_lvl1/y` had 6.8e8 and 4.7e-310 in cells that were never written, and in the case a level that holds only 1 has the peak 1e12 of another array. The engine refuses that array, and WarpX's HDF5 files give 0. `load_chunk()` leaves unwritten cells unset, and `available_chunks` is not asked (datasets/openpmd.py:38). The tester `outside` found it too.
+## Cause
+
+`load_chunk` leaves the cells that no block covers unset.
 
 ## Fix
 
-None has landed.
+The blocks are listed by `available_chunks`. Other cells are NaN, and such integers or particles are refused.
 
 ## Test
 
-`tests/known/cases/physicist/replay_reads_unwritten_cells_from_stale_memory.py`, as an expected failure.
+`test_cells_that_were_never_written_are_nan` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+A byte for each cell of a mesh in several blocks. The HDF5 backend does not say what was written, and gives 0 there.

@@ -1,17 +1,23 @@
 # 4821: Replay takes no particle output for no particles
 
-State: open. Harm: wrong. Found by the tester `physicist`, a model.
+State: fixed. Harm: wrong. Found by the tester `physicist`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+FBPIC's output with particles on every fourth iteration gave `ok` counts of 0 on the others, and a time average of 25 for 100.
 
-`replay` of stock FBPIC output with fields every 5 iterations and particles every 20 says `ok`, 0 electrons and 0 charge on three steps in four. The time-averaged weight is 4.1e10 for about 1.6e11 (25 for 100 in the case). A species that was not written counts as empty, though a missing mesh raises, and FBPIC and WarpX write empty species with their records (datasets/openpmd.py:90). Conversely `result.shift` falls back to 0 on iterations without meshes (:143). The tester `outside` found it too.
+## Cause
+
+A species that an iteration lacked counted as empty, and a test demanded that.
 
 ## Fix
 
-None has landed.
+Reading it there is an error, as it is for a mesh. A job that does not read it is not affected. A moving mesh is refused if an iteration does not say where its window is.
 
 ## Test
 
-`tests/known/cases/physicist/replay_takes_no_particle_output_for_no_particles.py`, as an expected failure.
+`test_a_species_that_was_not_written_is_not_empty_and_spoils_no_mesh` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+A code that leaves an empty species out can no longer have it replayed. The file cannot show which of the two is meant.

@@ -1,17 +1,23 @@
 # 4822: Evaluate ignores the times of dedalus and hw2d
 
-State: open. Harm: wrong. Found by the tester `physicist`, a model.
+State: fixed. Harm: wrong. Found by the tester `physicist`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`evaluate` found no arrays in a snapshot file of Dedalus, and on its group `tasks` used the steps' numbers: a derivative of -0.46 for -21.9. hw2d's column of times was passed over too.
 
-`evaluate` on Dedalus' own snapshot file finds no arrays, although `replay` runs the same recipe on it. On the obvious next try, `file["tasks"]`, it silently uses step numbers for the attached `sim_time`: a derivative of -0.46 for -21.9 (0.03 for 3 in the case). hw2d's `time` of shape (steps, 1) is silently passed over too, also by `replay` (argument `hw2d`). A relative of the fixed 2481 (datasets/arrays.py:132, datasets/time_axes.py:46).
+## Cause
+
+`evaluate` read neither groups nor dimension scales.
 
 ## Fix
 
-None has landed.
+Every library's arrays have one description: see [one reader](../one-reader.md). The column is bug 4813.
 
 ## Test
 
-`tests/known/cases/physicist/evaluate_ignores_the_times_of_dedalus_and_hw2d.py`, as an expected failure.
+`test_a_dimension_scale_gives_the_times_and_makes_no_other_array_static` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4823: Replay dies on hdf5 with half floats
 
-State: open. Harm: stops. Found by the tester `outside`, a model.
+State: fixed. Harm: stops. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`replay` died of SIGSEGV on an HDF5 file with dimension scales and a float16 array.
 
-`replay` dies of SIGSEGV or SIGABRT, with no word, on an HDF5 file with dimension scales and a float16 array. It hands any such file to the netCDF library (datasets/files.py:45-48).
+## Cause
+
+Any file with a scale went to the netCDF library, which does not know that type.
 
 ## Fix
 
-None has landed.
+Only a file that netCDF has marked as its own goes there.
 
 ## Test
 
-`tests/known/cases/outside/replay_dies_on_hdf5_with_half_floats.py`, as an expected failure.
+`test_what_else_a_file_holds_spoils_nothing` in `tests/cluster/cli/test_replay.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

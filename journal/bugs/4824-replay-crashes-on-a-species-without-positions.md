@@ -1,17 +1,23 @@
 # 4824: Replay crashes on a species without positions
 
-State: open. Harm: stops. Found by the tester `outside`, a model.
+State: fixed. Harm: stops. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`replay` ended in an IndexError on a species with a constant record and no `position`.
 
-`replay` ends in an IndexError traceback on a species with a constant record and no `position`. openPMD-api writes that, and the engine carries it (datasets/openpmd.py:95).
+## Cause
+
+Only the positions counted a species' particles.
 
 ## Fix
 
-None has landed.
+Without them its stored columns count, and else its constant ones.
 
 ## Test
 
-`tests/known/cases/outside/replay_crashes_on_a_species_without_positions.py`, as an expected failure.
+`test_a_constant_column_needs_no_positions` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+None.

@@ -1,17 +1,23 @@
 # 4825: Packed field at rest is refused
 
-State: open. Harm: promise. Found by the tester `outside`, a model.
+State: fixed. Harm: promise. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A packed field that started from rest was refused as never written.
 
-A field that starts from rest, packed by the usual formula (least value -32767, `_FillValue` -32768), is refused: step 0 "was never written". The declared fill value is ignored (datasets/netcdf.py:49-50). 0.6.0's `evaluate` reads the same file rightly.
+## Cause
+
+The check for the default fill value ignored that the file declared another.
 
 ## Fix
 
-None has landed.
+The default counts only where none is declared.
 
 ## Test
 
-`tests/known/cases/outside/packed_field_at_rest_is_refused.py`, as an expected failure.
+`test_packed_values_are_unpacked_and_only_the_files_fill_value_is_missing` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4826: Hdf5 with a time scale is refused
 
-State: open. Harm: promise. Found by the tester `outside`, a model.
+State: fixed. Harm: promise. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+An HDF5 file with a scale on its first axis only was refused with an AttributeError.
 
-An HDF5 file whose time is a dimension scale on the first axis only, the plainest use of scales, cannot be replayed: "'NoneType' object has no attribute 'dimensions'" (datasets/files.py:52-59).
+## Cause
+
+The netCDF library needs a scale on every axis or on none.
 
 ## Fix
 
-None has landed.
+Plain HDF5 stays with h5py.
 
 ## Test
 
-`tests/known/cases/outside/hdf5_with_a_time_scale_is_refused.py`, as an expected failure.
+`test_what_else_a_file_holds_spoils_nothing` in `tests/cluster/cli/test_replay.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4827: Netcdf with a type of its own is refused
 
-State: open. Harm: promise. Found by the tester `outside`, a model.
+State: fixed. Harm: promise. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A netCDF-4 file that defined a type, such as xarray's complex numbers, was refused with an AttributeError.
 
-A netCDF-4 file that defines a type, such as xarray's complex numbers, cannot be replayed, even with `--array`: "'Datatype' object has no attribute 'is_scale'" (datasets/files.py:44,54).
+## Cause
+
+A named type has a `dtype`, and was taken for an array.
 
 ## Fix
 
-None has landed.
+netCDF4 lists the variables. Its pairs of `r` and `i` are complex numbers.
 
 ## Test
 
-`tests/known/cases/outside/netcdf_with_a_type_of_its_own_is_refused.py`, as an expected failure.
+`test_what_else_a_file_holds_spoils_nothing` in `tests/cluster/cli/test_replay.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4828: Netcdf group with its own times is refused
 
-State: open. Harm: promise. Found by the tester `outside`, a model.
+State: fixed. Harm: promise. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A netCDF-4 file with a group that had its own axis `time` was refused whole.
 
-A netCDF-4 file with a group that has its own axis `time` is refused whole, even with `--array`: "not aligned with its parents" (datasets/files.py:95).
+## Cause
+
+All groups were aligned in one tree, to inherit coordinates.
 
 ## Fix
 
-None has landed.
+Each array looks for its coordinates in its own group, and then above. Only the arrays that are replayed must have one number of steps.
 
 ## Test
 
-`tests/known/cases/outside/netcdf_group_with_its_own_times_is_refused.py`, as an expected failure.
+`test_what_else_a_file_holds_spoils_nothing` in `tests/cluster/cli/test_replay.py`.
+
+## Cost
+
+If such a group has arrays, `--array` must say which of the two series is meant.

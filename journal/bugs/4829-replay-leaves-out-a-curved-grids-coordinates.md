@@ -1,17 +1,23 @@
 # 4829: Replay leaves out a curved grids coordinates
 
-State: open. Harm: promise. Found by the tester `outside`, a model.
+State: fixed. Harm: promise. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A curved grid's R(y, x) was neither a label nor an array.
 
-A curved grid's R(y, x), or any variable that CF's `coordinates` names, is in a replay neither a label nor an array: "there is no array 'R'" (datasets/files.py:96).
+## Cause
+
+Only xarray's data variables were replayed.
 
 ## Fix
 
-None has landed.
+Every variable is an array, but for times, shifts and each axis' own coordinate.
 
 ## Test
 
-`tests/known/cases/outside/replay_leaves_out_a_curved_grids_coordinates.py`, as an expected failure.
+`test_what_else_a_file_holds_spoils_nothing` in `tests/cluster/cli/test_replay.py`.
+
+## Cost
+
+None beyond that of [the design](../one-reader.md).

@@ -1,17 +1,23 @@
 # 4830: Openpmd mesh without labels is refused
 
-State: open. Harm: promise. Found by the tester `outside`, a model.
+State: fixed. Harm: promise. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A mesh of three axes with openPMD-api's default attributes was refused for its `dims` ('mode', 'mode', 'x').
 
-A 3-D mesh with openPMD-api's default attributes is refused by `replay`, and raises in the simulation under the engine, with a message about `dims` ('mode', 'mode', 'x') that names neither the mesh nor axisLabels. The geometry is never read (datasets/openpmd_standard.py:54).
+## Cause
+
+Every axis without a label was taken for the modes of cylindrical geometry.
 
 ## Fix
 
-None has landed.
+Only that geometry has such an axis. Labels that do not fit a mesh are ignored, and its axes are `dim_1` and so on.
 
 ## Test
 
-`tests/known/cases/outside/openpmd_mesh_without_labels_is_refused.py`, as an expected failure.
+`test_the_librarys_default_labels_name_no_axis_of_a_mesh` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+None.

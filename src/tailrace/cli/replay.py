@@ -4,6 +4,7 @@ One process reads, and has a bridge for each rank. So a chunk of the file is unp
 share it.
 """
 
+import posixpath
 import re
 import time
 from collections import Counter
@@ -24,16 +25,28 @@ from tailrace.datasets import time_axes
 from tailrace.datasets.arrays import SavedArray, SavedRun
 from tailrace.datasets.files import open_arrays
 from tailrace.datasets.particles import SavedParticles, are_particles
+from tailrace.datasets.stored import Described, Stored
 from tailrace.errors import ClusterError
 from tailrace.net.loops import raise_file_limit
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.labels import TIME_DIM
+from tailrace.protocol.arrays.shifts import column_name
 
 PUT_TIMEOUT_S = 60.0
 """No solver waits here, and the timeout also limits how large a rank's block may be."""
 PROGRESS_S = 5.0
 MOST_NUMBERED = 3
 """So many arrays whose names differ only in numbers may be the components of a vector."""
+STEP_NUMBERS = "step"
+"""This value of `--time` asks for the steps' numbers, unless the file has such an array."""
+_OPTIONS = {
+    "`time_dim`": "--time-dim",
+    "in `static`": "with --static",
+    "`static`": "--static",
+    r"`time=range\(\d+\)`": f"--time {STEP_NUMBERS}",
+    "`time`": "--time",
+    "use fewer arrays": "choose some with --array",
+}
 
 
 class Choice(NamedTuple):
@@ -49,10 +62,11 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
     raise_file_limit()
     with open_arrays(path) as stored, ExitStack() as stack:
         try:
-            run, particles, times = _chosen(stored, choice)
-        except (KeyError, ValueError) as error:  # The reader names the arguments of `evaluate`.
-            reason = error.args[0].replace("`time_dim`", "--time-dim").replace("in `static`", "with --static")
-            raise ValueError(reason.replace("`static`", "--static").replace("`time`", "--time")) from None
+            run, particles = _opened(stored, choice)
+            times, source = _times(run, choice.time)
+            shifts = [run.shift(step) for step in range(len(times))]
+        except (KeyError, ValueError) as error:
+            raise ValueError(_in_options(error.args[0])) from None
         arrays = list(run.opened.values())
         blocks = {array.name: _blocks(array, ranks) for array in arrays}
         owned = [{name: cut[rank] for name, cut in blocks.items() if cut[rank:]} for rank in range(ranks)]
@@ -67,6 +81,8 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
         ]
         names = ", ".join([*blocks, *declared])
         note(f"Replaying {len(times)} steps of {names}, from time {times[0]:g} to {times[-1]:g}")
+        static = ", ".join(array.name for array in arrays if array.time_axis is None)
+        note(f"The times are {source}. " + (f"Static arrays: {static}" if static else "No array is static."))
         noted_at = time.monotonic()
         for step, now in enumerate(times):
             for bridge in bridges:
@@ -74,7 +90,7 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
             _put(
                 step,
                 now,
-                run.shift(step),
+                shifts[step],
                 [array for array in arrays if step == 0 or array.time_axis is not None],
                 particles,
                 bridges,
@@ -88,38 +104,60 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
         note(f"Replayed {len(times)} steps")
 
 
-def _chosen(stored: Any, choice: Choice) -> tuple[SavedRun, list[SavedParticles], NDArray[np.float64]]:
+def _in_options(reason: str) -> str:
+    """The reader's errors name the arguments of `evaluate`."""
+    for argument, option in _OPTIONS.items():
+        reason = re.sub(argument, option, reason)
+    return reason
+
+
+def _opened(stored: dict[str, Any], choice: Choice) -> tuple[SavedRun, list[SavedParticles]]:
+    run = SavedRun(stored, choice.static, choice.time_dim)
+    names = choice.names or [name for name in run.names if name != choice.time and _is_data(run, name)]
     numbered = Counter(
-        re.sub(r"[0-9]+", "N", str(name))
-        for name in stored
-        if not (time_axes.axis_names(stored[name]) or are_particles(stored[name]))
+        re.sub(r"[0-9]+", "N", name)
+        for name, array in run.stored.items()
+        if not (any(array.dims) or are_particles(stored[name]))
     )
-    if choice.time_dim is None and (
-        series := [name for name, count in numbered.items() if count > MOST_NUMBERED]
-    ):
+    series = [name for name in names if numbered[re.sub(r"[0-9]+", "N", name)] > MOST_NUMBERED]
+    if choice.time_dim is None and series:
         raise ValueError(
-            f"the arrays {series[0]!r} may be one step each, which replay cannot play: "
+            f"the arrays such as {series[0]!r} may be one step each, which replay cannot play: "
             "stack them along a time axis, or give --time-dim if each has one"
         )
-    run = SavedRun(stored, choice.static, choice.time_dim)
-    clock = choice.time
-    if clock is not None and clock not in stored:
-        clock_values = next(
-            (x.coords[clock] for x in stored.values() if clock in getattr(x, "coords", ())), None
-        )
-        if clock_values is None:
-            raise ValueError(f"--time is {clock!r}, but the arrays are {list(stored)}")
-    else:
-        clock_values = stored.get(clock)
-    fields = [
-        name for name in run.names if name != clock and not time_axes.could_be_times(name, stored[name])
-    ]
-    particles = {name: run.particles(name) for name in choice.names or fields}
+    particles = {name: run.particles(name) for name in names}
     for name in (name for name, species in particles.items() if not species):
         run.open(name)
-    if not len(times := run.times(clock_values)):
+    return run, [*filter(None, particles.values())]
+
+
+def _is_data(run: SavedRun, path: str) -> bool:
+    """The times, the shifts and each axis' coordinates are labels. No bridge takes a `long double`."""
+    array, name = run.stored[path], posixpath.basename(path)
+    if isinstance(array, Described) and array.stored_dtype.char in "gG":
+        return False
+    if not array.is_series:
+        return True
+    is_shift = any(
+        name == column_name(dim) and name in other.coords
+        for other in run.stored.values()
+        for dim in filter(None, other.dims)
+    )
+    is_axis = array.dims == (name,) or getattr(array.array, "is_scale", False)
+    return not (is_axis or is_shift or time_axes.are_times(path, array))
+
+
+def _times(run: SavedRun, clock: str | None) -> tuple[NDArray[np.float64], str]:
+    """Each step's time, and the words for where it is from."""
+    given = None if clock is None else run.find(clock)
+    if clock == STEP_NUMBERS and not given:
+        given, clock = Stored(np.arange(run.steps)), None
+    elif clock is not None and not given:
+        raise ValueError(f"--time is {clock!r}, but the arrays are {list(run.stored)}")
+    if not run.steps:
         raise ValueError("the file has no steps")
-    return run, [*filter(None, particles.values())], times
+    times, found = run.times(given)
+    return times, repr(clock or found) if clock or found else "the steps' numbers"
 
 
 def _blocks(array: SavedArray, ranks: int) -> list[Block]:
@@ -190,9 +228,4 @@ def _slices(block: Block) -> Any:
 
 
 def _read(array: SavedArray, step: int) -> NDArray[Any]:
-    try:
-        return array.read(step, tuple((0, length, 1) for length in array.shape)).astype(
-            array.dtype, copy=False
-        )
-    except Exception as error:  # Each library has errors of its own for a damaged chunk.
-        raise ValueError(f"step {step} of {array.name!r} cannot be read: {error}") from error
+    return array.read(step, tuple((0, length, 1) for length in array.shape)).astype(array.dtype, copy=False)

@@ -1,18 +1,20 @@
 """Saved arrays, as a simulation would have put them. They may be files larger than memory."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from functools import cached_property
-from math import prod
+from math import isfinite, prod
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
-from tailrace.datasets import netcdf, time_axes
+from tailrace.datasets import time_axes
+from tailrace.datasets.groups import members
 from tailrace.datasets.particles import SavedParticles, are_particles
+from tailrace.datasets.stored import Stored, describe
 from tailrace.graph.rules import labelling
-from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.boxes import Span
+from tailrace.protocol.arrays.coordinates import canonical, unit_in
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.shifts import column_name
 
@@ -21,52 +23,55 @@ READ_AHEAD_BYTES = 1 << 30
 
 
 class SavedArray:
-    def __init__(self, name: str, stored: Any, time_axis: int | None) -> None:
+    def __init__(self, name: str, stored: Stored, time_axis: int | None) -> None:
         """A static array has no `time_axis`."""
         self.name, self.stored, self.time_axis = name, stored, time_axis
         self.shape = tuple(length for axis, length in enumerate(stored.shape) if axis != time_axis)
         """That of one step."""
+        self._chunk_steps = 1 if time_axis is None else max(1, stored.chunk_length(time_axis))
         self._slabs: dict[tuple[Span, ...], tuple[range, NDArray[Any]]] = {}
         """For each box that has been read: the latest steps, and their values."""
 
     @cached_property
     def dtype(self) -> np.dtype[Any]:
-        """That of the values which are read. A packed netCDF variable declares the type that it stores."""
-        is_declared = time_axes.is_xarray(self.stored) or 0 in self.stored.shape
-        sample = self.stored if is_declared else self._load(0, [(0, 1, 1)] * len(self.shape))
-        dtype: np.dtype[Any] = np.dtype(sample.dtype).newbyteorder("=")
-        return dtype
+        """That of the values which are read. A packed variable declares the type that it stores."""
+        return self.stored.dtype.newbyteorder("=")
 
-    @property
+    @cached_property
     def labels(self) -> Labels | None:
-        """Those of an xarray array, as a simulation would declare them."""
-        if not time_axes.is_xarray(stored := self.stored):
+        """As a simulation would declare them. It has none unless each axis has a name of its own."""
+        dims = [dim for axis, dim in enumerate(self.stored.dims) if dim and axis != self.time_axis]
+        if len(set(dims)) != len(self.shape) or not (any(self.stored.dims) or self.stored.attrs):
             return None
-        dims = [dim for axis, dim in enumerate(stored.dims) if axis != self.time_axis]
-        axes = [labelling.of_constant(stored, dim) for dim in dims]
-        return labelling.to_plain(axes, stored.attrs.get("units"))
+        axes = [self._axis(dim, length) for dim, length in zip(dims, self.shape, strict=True)]
+        return labelling.to_plain(axes, unit_in(self.stored.attrs))
+
+    def _axis(self, dim: str, length: int) -> labelling.Axis:
+        """Coordinates that are dates, or that have gaps, are left out."""
+        if (coordinate := self.stored.coords.get(dim)) and coordinate.shape == (length,):
+            values = canonical(coordinate.load())
+            if values.dtype.kind in "iuU" or (values.dtype.kind == "f" and np.isfinite(values).all()):
+                return labelling.Axis(dim, values, unit_in(coordinate.attrs))
+        return labelling.Axis(dim)
 
     @cached_property
     def shifts(self) -> dict[str, list[float]]:
-        """By axis: a moving window's shift on each step, from an xarray coordinate such as `z_shift`."""
-        if self.time_axis is None or not time_axes.is_xarray(stored := self.stored):
+        """By axis: a moving window's shift on each step, from a coordinate such as `z_shift`."""
+        dims, coords = self.stored.dims, self.stored.coords
+        if self.time_axis is None or not dims:
             return {}
-        found = {
-            dim: stored.coords[column_name(dim)] for dim in stored.dims if column_name(dim) in stored.coords
-        }
-        along_time = (stored.dims[self.time_axis],)
-        return {dim: shifts.values.tolist() for dim, shifts in found.items() if shifts.dims == along_time}
+        found = {dim: coords[column_name(dim)] for dim in dims if dim and column_name(dim) in coords}
+        along_time = (dims[self.time_axis],)
+        return {dim: shifts.load().tolist() for dim, shifts in found.items() if shifts.dims == along_time}
 
     def read(self, step: int, box: tuple[Span, ...]) -> NDArray[Any]:
         """One step's values, perhaps with a mask."""
-        values, whole = self._read(step, box), tuple((0, length, 1) for length in self.shape)
-        if netcdf.is_unwritten(self.stored, values) and netcdf.is_unwritten(
-            self.stored, self._load(step, whole)
-        ):
-            raise ValueError(
-                f"step {step} of {self.name!r} has only netCDF's fill value, so it was never written"
-            )
-        return values
+        try:
+            return self.stored.marked(self._read(step, box))
+        except MemoryError:
+            raise
+        except Exception as error:  # Each library has errors of its own for a damaged chunk.
+            raise ValueError(f"step {step} of {self.name!r} cannot be read: {error}") from error
 
     def _read(self, step: int, box: tuple[Span, ...]) -> NDArray[Any]:
         """A chunk is unpacked once for all the steps in it."""
@@ -82,66 +87,46 @@ class SavedArray:
         steps, values = self._slabs[box]
         return values[step - steps.start, ...]
 
-    @cached_property
-    def _chunk_steps(self) -> int:
-        """How many steps lie in one chunk. Each library has its own word for that."""
-        stored, axis = self.stored, self.time_axis
-        if time_axes.is_xarray(stored) and not stored.chunks:
-            return int(stored.encoding.get("preferred_chunks", {}).get(stored.dims[axis], 1))
-        chunks: Any = stored.chunking() if hasattr(stored, "chunking") else getattr(stored, "chunks", None)
-        return max(1, int(np.max(chunks[axis]))) if chunks and chunks != "contiguous" else 1
-
     def _load(self, steps: int | slice, box: Sequence[Span]) -> NDArray[Any]:
         key: list[int | slice] = [slice(*span) for span in box]
         if self.time_axis is not None:
             key.insert(self.time_axis, steps)
-        values = self.stored[*key, ...]
-        # NumPy's own conversion of a Dask array would drop its mask.
-        values = values.data if time_axes.is_xarray(values) else values
-        loaded: NDArray[Any] = np.asanyarray(values.compute() if hasattr(values, "compute") else values)
-        if not time_axes.is_xarray(self.stored):
-            return netcdf.heeding_attributes(self.name, getattr(self.stored, "attrs", {}), loaded)
-        if "source" in self.stored.encoding and (is_unwritten := loaded == time_axes.NETCDF_FILL).any():
-            return np.where(is_unwritten, np.nan, loaded)
-        return loaded
+        return self.stored.decoded(tuple(key))
 
 
 class SavedRun:
-    """Arrays by name. Only those that are asked for are looked at, so a file may hold anything else."""
+    """Arrays by name. Only those that are asked for are read, so a file may hold anything else."""
 
-    def __init__(
-        self, arrays: Mapping[Any, Any], static: Collection[str], time_dim: str | int | None
-    ) -> None:
-        self._given = {str(name): array for name, array in arrays.items()}
+    def __init__(self, arrays: Any, static: Collection[str], time_dim: str | int | None) -> None:
+        self._given = members(arrays)
+        self.stored = {name: describe(array) for name, array in self._given.items()}
         self._static, self._time_dim = {static} if isinstance(static, str) else set(static), time_dim
         self.opened: dict[str, SavedArray] = {}
         self._particles: dict[str, SavedParticles] = {}
         self._lengths: dict[str, int] = {}
-        if unknown := self._static - self._given.keys():
-            raise KeyError(f"`static` names {sorted(unknown)}, but the arrays are {list(self._given)}")
-        dims = {str(dim) for array in self._given.values() for dim in time_axes.axis_names(array) or ()}
-        if isinstance(time_dim, str) and time_dim not in dims:
-            known = f"the axes are {sorted(dims)}" if dims else "no axis has a name: give its number"
-            raise ValueError(f"`time_dim` is {time_dim!r}, but {known}")
+        if unknown := {name for name in self._static if not self.find(name)}:
+            raise KeyError(f"`static` names {sorted(unknown)}, but the arrays are {list(self.stored)}")
+        if isinstance(time_dim, str):
+            dims = {dim for array in self.stored.values() for dim in array.dims if dim}
+            if time_dim not in dims:
+                known = f"the axes are {sorted(dims)}" if dims else "no axis has a name: give its number"
+                raise ValueError(f"`time_dim` is {time_dim!r}, but {known}")
 
-    @property
+    @cached_property
     def names(self) -> list[str]:
-        """Those of the arrays of numbers. Text, dates and a file's groups are left out."""
-        return [
-            name
-            for name, array in self._given.items()
-            if not isinstance(array, Mapping)
-            and getattr(getattr(array, "dtype", None), "kind", "f") in "biufc"
-        ]
+        """Those of the arrays of numbers. Text and dates are left out."""
+        return [name for name, array in self.stored.items() if array.has_numbers]
+
+    def find(self, name: str) -> Stored | None:
+        """The array of this name, or else such a coordinate of any array."""
+        coordinates = (array.coords[name] for array in self.stored.values() if name in array.coords)
+        return self.stored.get(name) or next(coordinates, None)
 
     def open(self, name: str) -> SavedArray:
         if name not in self.opened:
-            if name not in self.names:
+            if not (stored := self.find(name)) or not stored.has_numbers:
                 raise KeyError(f"there is no array {name!r}; those of numbers are {self.names}")
-            stored = dlpack.readable(self._given[name])
-            if not hasattr(stored, "shape") or hasattr(stored, "iloc"):
-                stored = np.ma.asarray(stored)  # The steps of a list may have masks.
-            netcdf.require_whole(stored)
+            stored.require_whole()
             if (axis := self._time_axis(name, stored)) is not None:
                 self._count_steps(name, stored.shape[axis])
             self.opened[name] = SavedArray(name, stored, axis)
@@ -159,45 +144,67 @@ class SavedRun:
         if len(set(self._lengths.values())) > 1:
             raise ValueError(
                 f"the arrays must have one number of steps on their time axes, but have {self._lengths}: "
-                "name those that have no time axis in `static`"
+                "name those that have no time axis in `static`, or use fewer arrays"
             )
 
-    def _time_axis(self, name: str, stored: Any) -> int | None:
+    @cached_property
+    def _time_name(self) -> str | None:
+        return str(self._time_dim) if self._time_dim else time_axes.find_time_dim(self.stored.values())
+
+    def _time_axis(self, name: str, stored: Stored) -> int | None:
+        """An array is static if all of its axes have names, and the time axis is not among them."""
         if name in self._static or not stored.shape:
             return None
         if isinstance(self._time_dim, int):
             return np.lib.array_utils.normalize_axis_index(self._time_dim, len(stored.shape), name)
-        if (names := time_axes.axis_names(stored)) is None:
+        if any(dims := stored.dims) and self._time_name and self._time_name in dims:
+            return dims.index(self._time_name)
+        if not (dims and dims[0]):
             return 0
-        dim = self._time_dim or time_axes.find_time_dim(self._given.values())
-        return names.index(dim) if dim in names else None
+        if not (all(dims) and self._time_name):
+            raise time_axes.unknown_axis(dims)
+        return None
 
     def shift(self, step: int) -> dict[str, float]:
         """How far the window of the opened arrays has moved."""
         shift: dict[str, float] = {}
         for array in self.opened.values():
             for axis, distances in array.shifts.items():
+                if not isfinite(distances[step]):
+                    raise ValueError(
+                        f"{array.name!r} has no {column_name(axis)} at step {step}: use fewer arrays"
+                    )
                 if shift.setdefault(axis, distances[step]) != distances[step]:
                     raise ValueError(f"the arrays have no common {column_name(axis)} at step {step}")
         return shift
 
-    def times(self, given: ArrayLike | None) -> NDArray[np.float64]:
-        """Those that are given, or else the opened arrays' coordinate, or else the file's array of times."""
-        changing = [(array, array.time_axis) for array in self.opened.values() if array.time_axis is not None]
+    @property
+    def steps(self) -> int:
         if not self._lengths:
             raise ValueError(
                 f"none of the arrays {list(self.opened)} has a time axis: name it with `time_dim`"
             )
-        own = None
-        for array, axis in changing if given is None else ():
-            names = time_axes.axis_names(array.stored)
-            if names and (coordinate := time_axes.coordinate_of(array.stored, names[axis])) is not None:
-                if own is not None and not np.array_equal(own, coordinate):
-                    raise ValueError(f"{array.name!r} has other times than those before it: use xarray.align")
-                own = coordinate
-        only_counts_steps = own is None or (own.dtype.kind in "iu" and own.name != "time")
-        if given is None and only_counts_steps and (name := time_axes.find_times_among(self._given)):
-            own = self._given[name]
-        for species in self._particles.values():
-            own = species.times if own is None else own
-        return time_axes.as_numbers(own if given is None else given, max(self._lengths.values()))
+        return max(self._lengths.values())
+
+    def times(self, given: Stored | None) -> tuple[NDArray[np.float64], str | None]:
+        """Those that are given, or else the file's, with the name that they have there."""
+        steps = self.steps
+        if given:
+            return time_axes.as_numbers(given, steps), None
+        found = {
+            array.name: time_axes.find_times(array.stored, array.time_axis, self.stored, steps)
+            for array in self.opened.values()
+            if array.time_axis is not None
+        }
+        for name, species in self._particles.items():
+            if species.times is not None:
+                found[name] = "time", Stored(species.times)
+        clocks = list((found or {"": time_axes.find_times(None, 0, self.stored, steps)}).items())
+        numbers = [(name, clock[0], time_axes.as_numbers(clock[1], steps)) for name, clock in clocks if clock]
+        if not numbers:
+            return np.arange(steps, dtype=np.float64), None
+        (_, source, times), *others = numbers
+        for name, _, other in others:
+            if not np.array_equal(times, other, equal_nan=True):
+                raise ValueError(f"{name!r} has other times than those before it: use xarray.align")
+        return times, source

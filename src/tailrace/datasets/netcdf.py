@@ -1,4 +1,4 @@
-"""Finds what the libraries pass off as data in a netCDF file: unwritten values, and undecoded ones."""
+"""What the CF conventions and the netCDF format say of stored numbers: which are data, and what they mean."""
 
 import mmap
 import sys
@@ -10,23 +10,49 @@ import numpy as np
 from numpy.typing import NDArray
 
 CLASSIC_MAGIC = b"CDF"
+MASKING_KEYS = ("_FillValue", "missing_value")
+PACKING_KEYS = ("scale_factor", "add_offset", "_Unsigned", "dtype")
+ATTRIBUTES = (
+    *MASKING_KEYS,
+    *PACKING_KEYS,
+    *("valid_range", "valid_min", "valid_max", "units", "calendar", "axis", "standard_name", "coordinates"),
+)
+_FLOAT_FILL = 9.969209968386869e36
+_INTEGER_FILLS = {
+    "int16": 1 - 2**15,
+    "int32": 1 - 2**31,
+    "int64": 2 - 2**63,
+    "uint16": 2**16 - 1,
+    "uint32": 2**32 - 1,
+    "uint64": 2**64 - 2,
+}
+"""The format's defaults. Bytes have too few values to spare one."""
 
 
-def require_whole(stored: Any) -> None:
+def is_netcdf_4(hdf5_file: Any) -> bool:
+    return "_NCProperties" in hdf5_file.attrs or "_nc3_strict" in hdf5_file.attrs
+
+
+def is_bare_axis(hdf5_dataset: Any) -> bool:
+    """h5py shows a netCDF axis that has no coordinates as an array of zeros."""
+    return "not a netCDF variable" in str(hdf5_dataset.attrs.get("NAME"))
+
+
+def axis_name(dim: Any) -> str | None:
+    """The netCDF library makes up names for the axes of plain HDF5."""
+    return None if str(dim).startswith("phony_dim_") else str(dim)
+
+
+def require_whole(path: str) -> None:
     """The netCDF library reads zeros beyond the end of a classic file, but raises beyond that of a buffer."""
-    source = (
-        stored.group().filepath()
-        if hasattr(stored, "chunking")
-        else getattr(stored, "encoding", {}).get("source")
-    )
-    if not source or not Path(source).is_file() or "netCDF4" not in sys.modules:
+    if not Path(path).is_file() or "netCDF4" not in sys.modules:
         return
-    with open(source, "rb") as file:
+    with open(path, "rb") as file:
         if file.read(len(CLASSIC_MAGIC)) != CLASSIC_MAGIC:
             return
         content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
     try:
-        dataset = sys.modules["netCDF4"].Dataset(source, memory=content)
+        dataset = sys.modules["netCDF4"].Dataset(path, memory=content)
     except OSError:  # The library reads a header in large blocks, which a tiny file does not fill.
         return
     with dataset:
@@ -34,30 +60,59 @@ def require_whole(stored: Any) -> None:
             try:
                 variable[(slice(-1, None),) * variable.ndim or ...]
             except RuntimeError:
-                raise ValueError(f"{source} is truncated: the end of {name!r} is missing") from None
+                raise ValueError(f"{path} is truncated: the end of {name!r} is missing") from None
 
 
-def heeding_attributes(name: str, attributes: Mapping[str, Any], values: NDArray[Any]) -> NDArray[Any]:
-    """h5py and Zarr give the numbers as they are stored. This masks missing ones, and refuses packed ones."""
-    # For floats, `scale_factor` more often means the expansion of the universe.
-    if values.dtype.kind in "iu" and ("scale_factor" in attributes or "add_offset" in attributes):
-        raise ValueError(f"{name!r} holds packed integers: open its file with xarray, which unpacks them")
-    for key in "_FillValue", "missing_value":
-        fill = np.asarray(attributes.get(key, ()))
-        if fill.size and fill.dtype.kind in "iuf" and (is_missing := np.isin(values, fill)).any():
-            values = np.ma.masked_where(is_missing, values)
+def default_fill(dtype: np.dtype[Any], encoding: Mapping[str, Any], is_netcdf: bool) -> Any:
+    """What netCDF stores where nothing was written. That of floats is no measurement in any format."""
+    if dtype.kind == "f":
+        return _FLOAT_FILL if dtype.itemsize > 2 else None
+    return _INTEGER_FILLS.get(dtype.name) if is_netcdf and "_FillValue" not in encoding else None
+
+
+def decoded(stored: NDArray[Any], encoding: Mapping[str, Any]) -> NDArray[Any]:
+    """The values as xarray reads them: unpacked, and with NaN for those that are declared missing."""
+    # Of the types that xarray notes, only this one is not about times.
+    attributes = {key: value for key, value in encoding.items() if key != "dtype" or value == "bool"}
+    if not attributes:
+        return stored
+    import xarray as xr
+
+    variable = xr.Variable([f"axis{axis}" for axis in range(stored.ndim)], stored, attributes)
+    values: NDArray[Any] = xr.decode_cf(xr.Dataset({"values": variable}))["values"].to_numpy()
+    may_round = stored.dtype.kind in "iu" and stored.itemsize == 8 and values.dtype.kind == "f"
+    is_packed = "scale_factor" in encoding or "add_offset" in encoding
+    if may_round and not is_packed and (np.abs(values) >= 2**53).any():
+        raise ValueError("it has a fill value, so it is read as floats, which cannot hold its large integers")
     return values
 
 
-def is_unwritten(stored: Any, values: NDArray[Any]) -> bool:
-    """Whether xarray has read nothing but the default fill value of an integer, which it does not mask.
+class Missing:
+    """The values that xarray passes off as data: unwritten ones, and those outside the valid range."""
 
-    Among others such a value may be data, since packing uses the whole range of the type.
-    """
-    encoding = getattr(stored, "encoding", {})
-    dtype = np.dtype(encoding.get("dtype", float))
-    if "source" not in encoding or dtype.kind != "i" or dtype.itemsize == 1:
-        return False
-    scale = encoding.get("scale_factor", 1)
-    fill = (np.iinfo(dtype).min + 1) * scale + encoding.get("add_offset", 0)
-    return bool(abs(float(values.flat[0]) - fill) < abs(scale) / 2 and (values == values.flat[0]).all())
+    def __init__(
+        self, dtype: np.dtype[Any], encoding: Mapping[str, Any], unwritten: Any, attrs: Mapping[str, Any]
+    ) -> None:
+        """`dtype` and `unwritten` are as they are stored."""
+
+        def as_read(stored: Any) -> Any:
+            return decoded(np.array([stored], dtype), encoding)[0]
+
+        self._unwritten = None if unwritten is None else as_read(unwritten)
+        ends = attrs.get("valid_min"), attrs.get("valid_max")
+        ends = attrs["valid_range"] if np.shape(attrs.get("valid_range", ())) == (2,) else ends
+        # A range of another type may be meant for the unpacked values. netCDF4 ignores it too.
+        low, high = (as_read(end) if np.asarray(end).dtype.name == dtype.name else None for end in ends)
+        self._low, self._high = (high, low) if encoding.get("scale_factor", 1) < 0 else (low, high)
+
+    def as_nan(self, values: NDArray[Any]) -> NDArray[Any]:
+        for test, number in (np.equal, self._unwritten), (np.less, self._low), (np.greater, self._high):
+            if number is None or not (is_missing := test(values, number)).any():
+                continue
+            if values.dtype.kind != "f":
+                raise ValueError(
+                    f"it holds {values[is_missing][0]}, which is its fill value or outside its valid range, "
+                    "and an integer cannot be NaN: declare which value is missing with a `_FillValue`"
+                )
+            values = np.where(is_missing, np.nan, values)
+        return values

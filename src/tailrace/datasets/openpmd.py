@@ -1,5 +1,6 @@
 """The meshes and particles of an openPMD series, in SI units, with a step for each iteration."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -24,7 +25,15 @@ class _Series:
         options = '{"defer_iteration_parsing": true, "verify_homogeneous_extents": false}'
         self.series = openpmd_api.Series(str(path), openpmd_api.Access.read_only, options)
         self.numbers = sorted(self.series.iterations)
+        self.types: defaultdict[tuple[str, str, str], _Types] = defaultdict(_Types)
+        """By species, record and component. A mesh has no species."""
         self._open: int | None = None
+
+    def note_types(self, iteration: Any) -> None:
+        for species, records in [("", iteration.meshes), *iteration.particles.items()]:
+            for name, record in records.items():
+                for part, component in record.items():
+                    self.types[species, name, part].add(component)
 
     def iteration(self, step: int) -> Any:
         if self._open not in (None, step):
@@ -32,13 +41,64 @@ class _Series:
         self._open = step
         return self.series.iterations[self.numbers[step]].open()
 
-    def load(self, component: Any, key: Any = ...) -> Any:
-        """Some values of a component of the open iteration, in SI units."""
+    def load(self, component: Any, dtype: np.dtype[Any], key: Any = ...) -> Any:
+        """Some values of a component of the open iteration, in SI units. Those never written are NaN."""
         values = (
             component.load_chunk() if all(component.shape) else np.empty(component.shape, component.dtype)
         )
         self.series.flush()
-        return standard.in_si(values[key], component.unit_SI)
+        is_unwritten = _unwritten(component)[key]
+        values = np.where(is_unwritten, 0, values[key]) if (has_gaps := is_unwritten.any()) else values[key]
+        values = np.asarray(standard.in_si(values, component.unit_SI))
+        if values.dtype != dtype and not _holds(dtype, values):
+            raise ValueError(f"it is {values.dtype} here, and the other iterations' {dtype} cannot hold it")
+        if has_gaps and dtype.kind not in "fc":
+            raise ValueError("a part of it was never written, and an integer cannot be NaN")
+        values = values.astype(dtype, copy=False)
+        return np.where(is_unwritten, np.nan, values) if has_gaps else values
+
+
+def _unwritten(component: Any) -> Any:
+    """ADIOS2 stores only the blocks that were written, and the library leaves the rest of a buffer unset."""
+    blocks = [] if component.constant or not all(component.shape) else component.available_chunks()
+    if component.constant or any(list(block.extent) == list(component.shape) for block in blocks):
+        return np.broadcast_to(False, component.shape)
+    is_unwritten = np.ones(component.shape, bool)
+    for block in blocks:
+        is_unwritten[*map(slice, block.offset, np.add(block.offset, block.extent))] = False
+    return is_unwritten
+
+
+def _holds(dtype: np.dtype[Any], values: Any) -> bool:
+    """Whether a type has exactly these values."""
+    if values.dtype.kind == "c" and dtype.kind != "c":
+        return False
+    with np.errstate(all="ignore"):
+        cast = values.astype(dtype)
+        back = (cast if values.dtype.kind == "c" else cast.real).astype(values.dtype)
+    return all(np.array_equal(other, values, equal_nan=True) for other in (cast, back))
+
+
+class _Types:
+    """Finds one type that holds a component's values in all iterations."""
+
+    def __init__(self) -> None:
+        self._stored: set[np.dtype[Any]] = set()
+        self._constants: list[Any] = []
+
+    def add(self, component: Any) -> None:
+        dtype = standard.dtype_in_si(component.dtype, component.unit_SI)
+        if not all(component.shape):
+            self._constants.append(np.zeros((), dtype))
+        elif component.constant:  # Its type is often only that of a literal, as in `make_constant(0)`.
+            value = np.asarray(component.get_attribute("value"), component.dtype)
+            self._constants.append(standard.in_si(value, component.unit_SI))
+        else:
+            self._stored.add(dtype)
+
+    def common(self) -> np.dtype[Any]:
+        dtype = np.result_type(*self._stored or [self._constants[-1].dtype])
+        return np.result_type(dtype, *{value.dtype for value in self._constants if not _holds(dtype, value)})
 
 
 class _Component(BackendArray):
@@ -46,7 +106,7 @@ class _Component(BackendArray):
         self._series, self._mesh, self._component = series, mesh, component
         first = series.iteration(0).meshes[mesh][component]
         self.shape = (len(series.numbers), *first.shape)
-        self.dtype = standard.dtype_in_si(first.dtype, first.unit_SI)
+        self.dtype = series.types["", mesh, component].common()
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
@@ -57,7 +117,7 @@ class _Component(BackendArray):
         meshes, number = self._series.iteration(key[0]).meshes, self._series.numbers[key[0]]
         if self._mesh not in meshes or tuple(meshes[self._mesh][self._component].shape) != self.shape[1:]:
             raise ValueError(f"iteration {number} has no mesh {self._mesh!r} of the shape {self.shape[1:]}")
-        return self._series.load(meshes[self._mesh][self._component], key[1:])
+        return self._series.load(meshes[self._mesh][self._component], self.dtype, key[1:])
 
 
 class _Species(Sequence["_Table"]):
@@ -69,15 +129,13 @@ class _Species(Sequence["_Table"]):
         """By name: the record, its component and its type."""
         self.units: dict[str, str] = {}
         for key, record in series.iteration(first_step).particles[name].items():
-            for part, component in record.items() if key != OFFSET else ():
+            for part, _ in record.items() if key != OFFSET else ():
                 column = key if record.scalar else f"{key}/{part}"
-                self.columns[column] = (
-                    key,
-                    part,
-                    standard.column_dtype(key, component.dtype, component.unit_SI),
-                )
+                dtype = standard.column_dtype(key, series.types[name, key, part].common(), 1)
+                self.columns[column] = key, part, dtype
                 if unit := standard.units_of(record.unit_dimension):
                     self.units[column] = unit
+        self.dtypes = {column: dtype for column, (_, _, dtype) in self.columns.items()}
 
     def __len__(self) -> int:
         return len(self.times)
@@ -87,15 +145,30 @@ class _Species(Sequence["_Table"]):
 
     def load(self, step: int, column: str) -> Any:
         key, part, dtype = self.columns[column]
-        if self._name not in _species_in(iteration := self._series.iteration(step)):
+        number, species = self._series.numbers[step], self._series.iteration(step).particles
+        if self._name not in species:
+            raise ValueError(f"the species {self._name!r} was not written in iteration {number}")
+        if not len(records := species[self._name]):
             return np.empty(0, dtype)
-        records = iteration.particles[self._name]
-        values = self._series.load(records[key][part]).astype(dtype, copy=False)
-        if records[key][part].constant:  # FBPIC gives its charge and mass the length 1.
-            (_, position), *_ = records[POSITION].items()
-            values = np.broadcast_to(values[:1], position.shape)
+        what = f"the column {column!r} of {self._name!r} in iteration {number}"
+        if key not in records or part not in dict(records[key].items()):
+            raise ValueError(f"{what} is missing")
         has_offset = key == POSITION and OFFSET in records
-        return values + self._series.load(records[OFFSET][part]) if has_offset else values
+        component, *offsets = (records[name][part] for name in ([key, OFFSET] if has_offset else [key]))
+        if any(_unwritten(written).any() for written in (component, *offsets)):
+            raise ValueError(f"some rows of {what} were never written")
+        values = self._series.load(component, dtype)
+        if component.constant:  # FBPIC gives its charge and mass the length 1.
+            values = np.broadcast_to(values[:1], _rows(records))
+        return sum((self._series.load(offset, dtype) for offset in offsets), values)
+
+
+def _rows(records: Any) -> int:
+    """The positions count a species' particles, or else its stored columns, or else its constant ones."""
+    counting = [records[POSITION]] if POSITION in records else [record for _, record in records.items()]
+    components = [component for record in counting for _, component in record.items()]
+    stored = [component for component in components if not (component.constant and all(component.shape))]
+    return int(max(component.shape[0] for component in stored or components))
 
 
 class _Table(Mapping[str, Any]):
@@ -115,7 +188,7 @@ class _Table(Mapping[str, Any]):
 
 
 def _species_in(iteration: Any) -> list[str]:
-    """Where a species has no particles, a code may leave it out, or write it without records."""
+    """Where a species has no particles, a code may write it without records."""
     return [name for name, records in iteration.particles.items() if len(records)]
 
 
@@ -136,11 +209,16 @@ def open_series(path: Path) -> Iterator[dict[str, Any]]:
             iteration = series.iteration(step)
             first_steps = dict.fromkeys(_species_in(iteration), step) | first_steps
             times.append(iteration.time * iteration.time_unit_SI)
-            shifts.append(standard.shifts(grids, _grids(iteration)))
+            later = _grids(iteration)
+            shifts.append(standard.shifts(grids, later) if grids.keys() & later.keys() else None)
+            series.note_types(iteration)
         arrays: dict[str, Any] = {
             name: _Species(series, name, step, times) for name, step in first_steps.items()
         }
-        changed = {label: [moved.get(label, 0.0) for moved in shifts] for label in set().union(*shifts)}
+        changed = {  # An iteration without meshes does not say where the window is.
+            label: [np.nan if moved is None else moved.get(label, 0.0) for moved in shifts]
+            for label in set().union(*filter(None, shifts))
+        }
         for name, mesh in series.iteration(0).meshes.items():
             for part, _ in mesh.items():
                 grid = grids[_array_name(name, mesh, part)]

@@ -38,6 +38,10 @@ class Grid(NamedTuple):
 def grid_of(mesh: Mapping[str, Any], position: Sequence[float], shape: Sequence[int]) -> Grid:
     """`mesh` has the record's attributes, and `position` is the component's place within a cell."""
     labels = [str(label) for label in np.ravel(mesh["axisLabels"])]
+    modes = ["mode"] if np.ravel(mesh.get("geometry", ""))[0] == "thetaMode" else []
+    if len(set(labels)) != len(labels) or len(labels) not in (len(shape), len(shape) - len(modes)):
+        # These are the library's default attributes, or others that do not describe this mesh.
+        return Grid(tuple(f"dim_{axis + 1}" for axis in range(len(shape))), {})
     offsets, spacings, scales, positions = (
         np.broadcast_to(np.ravel(numbers)[-len(labels) :], len(labels)).astype(float).tolist()
         for numbers in (mesh["gridGlobalOffset"], mesh["gridSpacing"], mesh["gridUnitSI"], position)
@@ -90,8 +94,9 @@ def units_of(powers: Sequence[float]) -> str | None:
 
 
 def dtype_in_si(stored: Any, unit_si: float) -> np.dtype[Any]:
+    """A code has units of its own because the values in SI units may be beyond the range of float32."""
     dtype: np.dtype[Any] = np.dtype(stored)
-    return dtype if unit_si == 1 else np.result_type(dtype, 1.0)
+    return dtype if unit_si == 1 else np.result_type(dtype, np.float64)
 
 
 def column_dtype(record: str, stored: Any, unit_si: float) -> np.dtype[Any]:
@@ -100,4 +105,4 @@ def column_dtype(record: str, stored: Any, unit_si: float) -> np.dtype[Any]:
 
 
 def in_si(values: NDArray[Any], unit_si: float) -> NDArray[Any]:
-    return values if unit_si == 1 else values * float(unit_si)
+    return values if unit_si == 1 else values * np.float64(unit_si)

@@ -23,12 +23,14 @@ def _names_in(table: Any) -> Sequence[str]:
 
 
 class SavedParticles:
-    """The sequence may also have the attributes `times`, for each step, and `units`, by column."""
+    """The sequence may have the attributes `times`, for each step, and `units` and `dtypes`, by column."""
 
     def __init__(self, name: str, steps: Sequence[Any]) -> None:
         self.name, self._steps = name, steps
         self.times, self.units = getattr(steps, "times", None), getattr(steps, "units", None)
-        self.dtypes: dict[str, np.dtype[Any]] = {}
+        self.dtypes: dict[str, np.dtype[Any]] = getattr(steps, "dtypes", {})
+        if self.dtypes:
+            return
         # An empty list has no type, so the first step that has rows decides.
         for step in range(len(steps)):
             columns = self.read(step, _names_in(steps[0]))

@@ -1,105 +1,164 @@
 """Which axis of some saved arrays is time, and which times it has. What is not evident is refused."""
 
-from collections.abc import Iterable, Mapping
+import posixpath
+import re
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays import dlpack
+from tailrace.datasets.stored import Described, Stored
 
-NETCDF_FILL = np.float64(9.969209968386869e36)
-"""What netCDF gives for a float that was never written. xarray masks it only if the file declares it."""
-_USUAL_NAMES = ("time", "t", "step")
 _TIME_ARRAYS = ("time", "times", "Time", "t", "t_array", "XTIME", "sim_time", "time_whole")
 """What a file calls its steps' times. The last four are those of BOUT++, WRF, Dedalus and Exodus."""
+_UNITS = {
+    "days?|d": 86400.0,
+    "hours?|hrs?|h": 3600.0,
+    "minutes?|mins?": 60.0,
+    "seconds?|secs?|s": 1.0,
+    "milliseconds?|millisecs?|msecs?|ms": 1e-3,
+    "microseconds?|microsecs?|us": 1e-6,
+    "nanoseconds?|ns": 1e-9,
+    "common_years?": 365 * 86400.0,
+}
+"""The seconds in each unit of time, by its spellings."""
 
 
-def is_xarray(array: Any) -> bool:
-    return hasattr(array, "coords") and hasattr(array, "variable")
-
-
-def axis_names(array: Any) -> tuple[Any, ...] | None:
-    """Those of an xarray array or a netCDF variable. The `dims` of h5py are not names."""
-    names = getattr(array, "dims", None) or getattr(array, "dimensions", None)
-    return names if isinstance(names, tuple) else None
-
-
-def find_time_dim(arrays: Iterable[Any]) -> Any:
-    """The name of the time axis among arrays that name their axes."""
-    arrays = list(arrays)
-    names = list(dict.fromkeys(name for array in arrays for name in axis_names(array) or ()))
-    if usual := [name for name in _USUAL_NAMES if name in names]:
-        return usual[0]
-    evident = [
-        name
-        for name in names
-        if "time" in str(name).lower() or any(_time_coordinates(array, name) for array in arrays)
-    ]
-    # xarray calls the first axis `dim_0` if it was given no names, and then time comes first.
-    if len(found := evident or [name for name in names if name == "dim_0"]) != 1:
-        raise ValueError(f"cannot tell which of the axes {found or names} is time: name it with `time_dim`")
-    return found[0]
-
-
-def could_be_times(name: Any, array: Any) -> bool:
-    if str(name).rpartition("/")[2] not in _TIME_ARRAYS or len(getattr(array, "shape", ())) != 1:
-        return False
-    # h5py shows a netCDF axis that has no coordinates as an array of zeros.
-    is_bare_axis = "not a netCDF variable" in str(getattr(array, "attrs", {}).get("NAME"))
-    return not is_bare_axis and np.asarray(array[:1]).dtype.kind in "iufMm"
-
-
-def find_times_among(arrays: Mapping[Any, Any]) -> str | None:
-    """The name of the array that has the steps' times, in a file that has no coordinates for them."""
-    found = [name for name, array in arrays.items() if could_be_times(name, array)]
+def find_time_dim(arrays: Collection[Stored]) -> str | None:
+    """The name of the time axis, or None if no named axis could be it."""
+    names = list(dict.fromkeys(name for array in arrays for name in array.dims if name))
+    if plain := sorted((name for name in names if name.lower() == "time"), reverse=True):
+        return plain[0]
+    coordinates = [coordinate for array in arrays for coordinate in array.coords.values()]
+    marked = {name for name in names for other in coordinates if other.dims == (name,) and _is_marked(other)}
+    found = (
+        sorted(marked.union([name for name in ("t", "step") if name in names][:1]))
+        or [name for name in names if "time" in name.lower() or name in _TIME_ARRAYS]
+        # xarray calls the first axis `dim_0` if it was given no names, and then time comes first.
+        or [name for name in names if name == "dim_0"]
+    )
     if len(found) > 1:
-        raise ValueError(f"each of {found} could have the steps' times: pass one as `time`")
+        raise unknown_axis(found)
     return found[0] if found else None
 
 
-def _time_coordinates(array: Any, dim: Any) -> list[Any]:
-    """The coordinates along an axis that hold dates, or that the CF conventions mark as time."""
-    return [
-        coordinate
-        for coordinate in (array.coords.values() if is_xarray(array) else ())
-        if coordinate.dims == (dim,)
-        and (
-            hasattr(coordinate, "dt")
-            or coordinate.attrs.get("axis") == "T"
-            or coordinate.attrs.get("standard_name") == "time"
-        )
+def unknown_axis(names: Collection[str | None]) -> ValueError:
+    return ValueError(f"cannot tell which of the axes {list(names)} is time: name it with `time_dim`")
+
+
+def are_times(path: str, array: Stored) -> bool:
+    """Whether its attributes or its name say so. With another unit, `t` may be a temperature."""
+    name, unit = posixpath.basename(path), str(array.attrs.get("units", "s"))
+    is_named = name in _TIME_ARRAYS and (name != "t" or _seconds_in(unit) is not None)
+    return array.is_series and (is_named or _is_marked(array))
+
+
+def find_times(
+    array: Stored | None, axis: int, file: Mapping[str, Stored], steps: int
+) -> tuple[str, Stored] | None:
+    """The times along an array's axis, with their name. It is None if nothing in the file could be them."""
+    dim = array.dims[axis] if array and array.dims else None
+
+    def along_time(arrays: Mapping[str, Stored]) -> dict[str, Stored]:
+        series = {path: other for path, other in arrays.items() if other.is_series}
+        return {path: x for path, x in series.items() if dim is None or dim in x.dims or not any(x.dims)}
+
+    attached, others = along_time(array.coords if array and dim else {}), along_time(file)
+    own = (dim, (others | attached)[dim]) if dim and dim in others | attached else None
+    if "time" in attached:
+        return "time", attached["time"]
+    # An axis' own coordinate has its times, unless it only counts the steps.
+    if own and (dim == "time" or _is_marked(own[1]) or own[1].load().dtype.kind not in "iu"):
+        return own
+    for arrays in attached, others:
+        if evident := {path: other for path, other in arrays.items() if are_times(path, other)}:
+            return _only_one(evident, steps)
+    possible = [
+        path
+        for path, other in (others | attached).items()
+        if isinstance(other, Described) and np.prod(other.shape) == steps and _could_be_times(path, other)
     ]
+    if possible:
+        raise ValueError(
+            f"{possible} could have the steps' times: pass one as `time`, or else `time=range({steps})`"
+        )
+    return own
 
 
-def coordinate_of(array: Any, dim: Any) -> Any:
-    """The array's own times, or None. A table of results has a `time` for each `step`."""
-    if not is_xarray(array):
-        return None
-    for name in "time", dim:
-        if name in array.coords and array.coords[name].dims == (dim,):
-            return array.coords[name]
-    first, *others = _time_coordinates(array, dim) or [None]
-    if others:
-        raise ValueError(f"several coordinates of the axis {dim!r} could be its times: pass one as `time`")
-    return first
+def _only_one(evident: Mapping[str, Stored], steps: int) -> tuple[str, Stored]:
+    """Links and copies count once. If none fits, it returns one for `as_numbers` to refuse."""
+    fitting = {path: x for path, x in evident.items() if np.prod(x.shape) == steps and not _is_text(x)}
+    (path, first), *others = [*fitting.items()] or [*evident.items()][:1]
+    if not all(np.array_equal(as_numbers(first, steps), as_numbers(other, steps)) for _, other in others):
+        raise ValueError(f"each of {list(fitting)} could have the steps' times: pass one as `time`")
+    return path, first
 
 
-def as_numbers(given: Any, steps: int) -> NDArray[np.float64]:
+def _is_text(array: Stored) -> bool:
+    return not (array.has_numbers or _is_marked(array))
+
+
+def _is_marked(array: Stored) -> bool:
+    """Whether it holds dates or durations, or the CF conventions mark it as time."""
+    attrs = array.attrs
+    return (
+        getattr(array.array.dtype, "kind", "") in ("M", "m")
+        or (not array.has_numbers and hasattr(array.array, "dt"))
+        or str(attrs.get("axis")) == "T"
+        or str(attrs.get("standard_name")) == "time"
+        or " since " in str(attrs.get("units"))
+        or str(attrs.get("dtype")).startswith("timedelta64")
+    )
+
+
+def _could_be_times(path: str, array: Stored) -> bool:
+    has_unit = _seconds_in(str(array.attrs.get("units"))) is not None
+    return has_unit or bool(re.search(r"(?i:time|clock)|^t$", posixpath.basename(path)))
+
+
+def _seconds_in(unit: str) -> float | None:
+    return next((seconds for names, seconds in _UNITS.items() if re.fullmatch(names, unit)), None)
+
+
+def as_numbers(stored: Stored, steps: int) -> NDArray[np.float64]:
     """Dates of any calendar become the seconds since the first, and durations become seconds."""
-    if np.ma.is_masked(given := given[...] if axis_names(given) else given):
+    if np.ma.is_masked(times := stored.load()):
         raise ValueError("`time` has masked elements")
-    times: NDArray[Any] = np.arange(steps) if given is None else np.asarray(dlpack.readable(given))
+    times = np.asarray(times).ravel() if stored.is_series else np.asarray(times)
     if times.shape == (steps,) and steps:
-        if times.dtype.kind == "M" or hasattr(times[0], "year"):
-            times = times - times[0]
-        if times.dtype.kind == "m":
-            times = times / np.timedelta64(1, "s")
-        elif hasattr(times[0], "total_seconds"):
-            times = np.array([time.total_seconds() for time in times])
+        is_numbers = times.dtype.kind in "iuf"
+        times = _encoded_in_seconds(times, stored.time_encoding) if is_numbers else _in_seconds(times)
     if times.shape != (steps,) or times.dtype.kind not in "iuf":
         raise ValueError(
             f"`time` must have one real number for each of the {steps} steps, "
             f"but has the shape {times.shape} and the type {times.dtype}"
         )
-    return np.where(times == NETCDF_FILL, np.nan, times.astype(np.float64))
+    return times.astype(np.float64)
+
+
+def _in_seconds(times: NDArray[Any]) -> NDArray[Any]:
+    if times.dtype.kind == "M":
+        # A difference in nanoseconds would overflow after 292 years.
+        whole = times.astype("M8[s]")
+        fraction = times - whole
+        return np.asarray(_in_seconds(whole - whole[0]) + _in_seconds(fraction - fraction[0]))
+    if times.dtype.kind == "m":
+        return np.asarray(times / np.timedelta64(1, "s"))
+    times = times - times[0] if hasattr(times[0], "year") else times
+    return np.array([time.total_seconds() for time in times]) if hasattr(times[0], "total_seconds") else times
+
+
+def _encoded_in_seconds(numbers: NDArray[Any], attrs: Mapping[str, Any]) -> NDArray[Any]:
+    """The numbers never become dates, which would round them. Any other times stay as they are."""
+    unit, _, origin = (part.strip() for part in str(attrs.get("units")).lower().partition(" since "))
+    are_dates = bool(re.match(r"[-+]?\d", origin))
+    if not (are_dates or str(attrs.get("dtype")).startswith("timedelta64")):
+        return numbers
+    is_even_month = unit in ("month", "months") and attrs.get("calendar") == "360_day"
+    if (unit_s := 30 * 86400.0 if is_even_month else _seconds_in(unit)) is None:
+        raise ValueError(f"the times are in {unit}, which have no fixed length: pass plain numbers as `time`")
+    # Python's integers neither wrap nor round. xarray saves a missing date as the least integer.
+    exact = np.where(numbers == np.iinfo(np.int64).min, np.nan, numbers.astype(object))
+    elapsed = exact - exact[0] if are_dates else exact
+    return np.asarray(elapsed * unit_s if unit_s >= 1 else elapsed / round(1 / unit_s), np.float64)

@@ -139,25 +139,24 @@ def test_a_capture_keeps_a_whole_table(cluster, client, tmp_path, padded):
 
 
 def write_series(path):
-    """Some steps have no particles. The first lacks the species, and the other has empty records."""
+    """Some steps have no particles. Those have empty records."""
     series = openpmd_api.Series(str(path), openpmd_api.Access.create)
     for step, columns in enumerate(STEPS):
         iteration = series.iterations[step]
         iteration.time = 0.5 * step
-        if step:
-            species, rows = iteration.particles["ions"], len(columns["x"])
-            position, offset = species["position"]["x"], species["positionOffset"]["x"]
-            position.unit_SI = 0.5
-            species["mass"].reset_dataset(openpmd_api.Dataset(np.dtype(float), [1]))  # FBPIC writes it so.
-            species["mass"].make_constant(2.0)
-            for component, values in (
-                (position, columns["u"]),
-                (offset, columns["x"]),
-                (species["id"], columns["id"]),
-            ):
-                component.reset_dataset(openpmd_api.Dataset(values.dtype, [rows]))
-                if rows:
-                    component.store_chunk(values)
+        species, rows = iteration.particles["ions"], len(columns["x"])
+        position, offset = species["position"]["x"], species["positionOffset"]["x"]
+        position.unit_SI = 0.5
+        species["mass"].reset_dataset(openpmd_api.Dataset(np.dtype(float), [1]))  # FBPIC writes it so.
+        species["mass"].make_constant(2.0)
+        for component, values in (
+            (position, columns["u"]),
+            (offset, columns["x"]),
+            (species["id"], columns["id"]),
+        ):
+            component.reset_dataset(openpmd_api.Dataset(values.dtype, [rows]))
+            if rows:
+                component.store_chunk(values)
         iteration.close()
     series.close()
 

@@ -110,7 +110,8 @@ def test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job
         steps = itertools.count(2)
         while any(job.campaign == replaced and not job.is_over for job in placement(client).jobs):
             put(bridge, [next(steps)])
-        assert (last := next(steps)) > 2, "the old job has no backlog"
+        last = next(steps)
+        assert last > 2, "the old job has no backlog"
         with keeping(RECIPE) as second:
             put(bridge, [last])
             bridge.close()

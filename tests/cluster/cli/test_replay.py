@@ -1,5 +1,6 @@
 """`tailrace replay`, on files as their own libraries write them."""
 
+import re
 import time
 
 import h5py
@@ -167,3 +168,46 @@ def cut_short(folder, write=netcdf):
 def test_an_ambiguous_or_damaged_file_is_refused_before_a_cluster_is_needed(write, words, tmp_path):
     code, _, err = run("replay", tmp_path / "none.json", write(tmp_path)[0])
     assert code == 1 and words in err and "Traceback" not in err
+
+
+def netcdf_with_extras(folder):
+    """It has a type of its own, a curved grid, and a group with other times."""
+    extras = LABELLED.assign(mode=1j * LABELLED.phi).assign_coords(R=(("r", "z"), PHI[0]))
+    extras.to_netcdf(folder / "run.nc", auto_complex=True)
+    xr.Dataset(coords={"time": np.arange(30.0)}).to_netcdf(folder / "run.nc", mode="a", group="probes")
+    return [folder / "run.nc"]
+
+
+def hdf5_with_extras(folder):
+    """Only its first axis has a scale, and it has types that netCDF or a bridge does not know."""
+    with h5py.File(folder / "run.h5", "w") as file:
+        file["phi"], file["mode"], file["time"], file["R"] = PHI, 1j * PHI, TIMES, PHI[0]
+        file["half"], file["long"], file["nothing"] = PHI.astype("f2"), PHI.astype("g"), h5py.Empty("f4")
+        file["time"].make_scale()
+        for name in "phi", "half":
+            file[name].dims[0].attach_scale(file["time"])
+    return [folder / "run.h5", "--static", "R"]
+
+
+@pytest.mark.parametrize("write", [netcdf_with_extras, hdf5_with_extras])
+def test_what_else_a_file_holds_spoils_nothing(write, cluster, client, tmp_path):
+    job = client.submit(
+        lambda arrays: {"it": arrays["phi"] * arrays["R"] + arrays["mode"].imag}, name="job", replace=True
+    )
+    code, _, err = run("replay", cluster.address, *write(tmp_path))
+    assert code == 0 and re.search(r"The times are 'time'. Static arrays: .*R", err), err
+    table = job.latest().results("it", timeout=PATIENCE_S).to_xarray()
+    np.testing.assert_allclose(table.value, PHI * PHI[0] + PHI)
+    np.testing.assert_array_equal(table.time, TIMES)
+
+
+def test_the_steps_numbers_are_the_times_only_if_asked_for_beside_what_could_be_times(
+    cluster, client, tmp_path
+):
+    job = submit(client)
+    zarr.save_group(path := tmp_path / "run.zarr", phi=PHI, wall_time=TIMES)
+    code, _, err = run("replay", cluster.address, path)
+    assert code == 1 and "['wall_time'] could have the steps' times" in err and "--time step" in err
+    code, _, err = run("replay", cluster.address, path, "--time", "step")
+    assert code == 0 and "The times are the steps' numbers" in err
+    assert [result.time for result in job.latest().results("rate", timeout=PATIENCE_S)] == [*range(12)]

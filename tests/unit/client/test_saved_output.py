@@ -68,16 +68,6 @@ def test_files_are_read_through_their_own_libraries(tmp_path):
         assert_means(file)
 
 
-@pytest.mark.parametrize(
-    ("encoding", "cause"),
-    [({"dtype": "i2", "scale_factor": 0.1, "_FillValue": -9}, "packed"), ({"_FillValue": 1e20}, "masked")],
-)
-def test_numbers_that_h5py_does_not_decode_are_refused(encoding, cause, tmp_path):
-    model().where(lambda x: x.phi < x.phi.max()).to_netcdf(tmp_path / "run.nc", encoding={"phi": encoding})
-    with h5py.File(tmp_path / "run.nc") as file, pytest.raises(ValueError, match=cause):
-        assert_means(file)
-
-
 @pytest.mark.parametrize(("room_bytes", "reads"), [(1 << 20, 1), (2 * PHI[0].nbytes, 2)])
 def test_a_chunk_of_many_steps_is_read_once_if_there_is_room(room_bytes, reads, monkeypatch):
     class Counting(zarr.storage.WrapperStore):
@@ -132,13 +122,3 @@ def test_a_classic_file_that_lacks_its_last_bytes_is_refused(form, unlimited, tm
         for arrays in opened, plain.variables:
             with pytest.raises(ValueError, match="truncated"):
                 assert_means(arrays)
-
-
-def test_a_packed_step_that_was_never_written_is_refused(tmp_path):
-    with netCDF4.Dataset(tmp_path / "run.nc", "w") as file:
-        file.createDimension("time", 2), file.createDimension("x", 2)
-        packed = file.createVariable("phi", "i2", ("time", "x"))
-        packed.scale_factor, packed.add_offset = 0.01, 280.0
-        packed[0] = [280 - 327.67, 280]
-    with xr.open_dataset(tmp_path / "run.nc") as opened, pytest.raises(ValueError, match="step 1 of 'phi'"):
-        tailrace.evaluate(lambda arrays: {"it": arrays["phi"][:, 0]}, opened)

@@ -1,0 +1,203 @@
+"""A file gives the same values and times whichever library opens it, and as `replay` opens it."""
+
+from contextlib import nullcontext
+from functools import partial
+
+import h5py
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.io
+import xarray as xr
+import zarr
+from numpy.testing import assert_allclose, assert_array_equal
+
+import tailrace
+from tailrace.datasets.files import open_arrays
+
+TIMES = np.arange(4) / 1024
+PHI = np.arange(12.0).reshape(4, 3)
+NETCDF_OPENERS = [open_arrays, netCDF4.Dataset, h5py.File, xr.open_dataset]
+ZARR_OPENERS = [
+    open_arrays,
+    lambda path: nullcontext({"phi": zarr.open_group(path)["phi"]}),
+    partial(xr.open_zarr, consolidated=False),
+]
+
+
+def read(opener, path, name="phi"):
+    """Each step's time and value."""
+    with opener(path) as file:
+        results = tailrace.evaluate(lambda arrays: {"it": arrays[name]}, file)["it"]
+    return [result.time for result in results], np.array([result.value for result in results])
+
+
+def write_netcdf(path, times=TIMES, dim="time", form="NETCDF4", **attributes):
+    file = netCDF4.Dataset(path, "w", format=form)
+    file.createDimension(dim, len(times)), file.createDimension("x", 3)
+    file.createVariable(dim, "f8", dim)[:] = times
+    file[dim].setncatts(attributes)
+    return file
+
+
+@pytest.mark.parametrize("opener", NETCDF_OPENERS)
+@pytest.mark.parametrize(
+    ("dim", "arrays", "coords", "times"),
+    [
+        ("step", {}, {"t": ("step", TIMES)}, TIMES),
+        ("step", {"t_array": ("step", TIMES)}, {"step": range(4)}, TIMES),
+        (
+            "Time",
+            {"t": ("Time", TIMES, {"units": "K"})},
+            {"Time": ("Time", range(4), {"axis": "T"})},
+            range(4),
+        ),
+        ("time", {}, {"time": pd.to_timedelta([0, 0.5, 1, 3], unit="s")}, [0, 0.5, 1, 3]),
+    ],
+    ids=["coordinate t", "counted steps", "temperature", "durations"],
+)
+def test_the_times_are_those_that_the_file_declares(opener, dim, arrays, coords, times, tmp_path):
+    xr.Dataset({"phi": ((dim, "x"), PHI), **arrays}, coords).to_netcdf(tmp_path / "run.nc")
+    assert read(opener, tmp_path / "run.nc")[0] == list(times)
+
+
+@pytest.mark.parametrize("opener", NETCDF_OPENERS)
+@pytest.mark.parametrize(("name", "unit"), [("t", "K"), ("elapsed", "ms"), ("physical_time", "a/cs")])
+def test_a_series_that_may_or_may_not_be_the_times_is_named(opener, name, unit, tmp_path):
+    saved = xr.Dataset({"phi": (("step", "x"), PHI), name: ("step", TIMES, {"units": unit})})
+    saved.to_netcdf(tmp_path / "run.nc")
+    with pytest.raises(ValueError, match=f"'{name}'.* could have the steps' times"):
+        read(opener, tmp_path / "run.nc")
+
+
+@pytest.mark.parametrize("opener", NETCDF_OPENERS[:3])
+@pytest.mark.parametrize(
+    ("units", "step", "step_s"),
+    [("seconds since 0001-01-01", 2.5e-6, 2.5e-6), ("days since 1850-01-01", 40000.25, 40000.25 * 86400)],
+)
+def test_dates_are_neither_rounded_nor_wrapped(opener, units, step, step_s, tmp_path):
+    with write_netcdf(tmp_path / "run.nc", step * np.arange(1, 5), "ocean_time", units=units) as file:
+        file.createVariable("phi", "f8", ("ocean_time", "x"))[:] = PHI
+    assert_allclose(read(opener, tmp_path / "run.nc")[0], step_s * np.arange(4), rtol=1e-15)
+
+
+def test_dates_in_nanoseconds_may_span_centuries():
+    dates = np.array(["1850", "2200"], "M8[ns]")
+    results = tailrace.evaluate(dict, {"x": [1, 2]}, time=dates)["x"]
+    assert results[1].time == 127835 * 86400
+
+
+@pytest.mark.parametrize("opener", NETCDF_OPENERS)
+@pytest.mark.parametrize("fill", [None, -32768])
+def test_packed_values_are_unpacked_and_only_the_files_fill_value_is_missing(opener, fill, tmp_path):
+    with write_netcdf(tmp_path / "run.nc") as file:
+        file.createVariable("phi", "i2", ("time", "x"), fill_value=fill).scale_factor = 0.5
+        file["phi"][:2] = np.ma.masked_equal([[1, 2, 3], [-32767 / 2] * 3], 3)
+        expected = file["phi"][:].filled(np.nan)
+    assert np.isnan(expected[1]).all() == (fill is None)
+    assert_array_equal(read(opener, tmp_path / "run.nc")[1], expected)
+
+
+@pytest.mark.parametrize("opener", NETCDF_OPENERS)
+def test_values_outside_the_valid_range_are_missing(opener, tmp_path):
+    with write_netcdf(tmp_path / "run.nc") as file:
+        file.createVariable("phi", "f8", ("time", "x"))[:] = PHI
+        file["phi"].valid_range = [1.0, 9.0]
+        expected = file["phi"][:].filled(np.nan)
+    assert_array_equal(read(opener, tmp_path / "run.nc")[1], expected)
+
+
+@pytest.mark.parametrize("opener", NETCDF_OPENERS)
+@pytest.mark.parametrize("dtype", ["i2", "u2", "u4", "i8", "u8"])
+def test_integers_that_were_never_written_are_refused(opener, dtype, tmp_path):
+    with write_netcdf(tmp_path / "run.nc") as file:
+        file.createVariable("phi", dtype, ("time", "x"))[:3] = 7
+    with pytest.raises(ValueError, match=r"step 3 of 'phi'.*fill value"):
+        read(opener, tmp_path / "run.nc")
+
+
+@pytest.mark.parametrize(
+    "opener",
+    [
+        partial(xr.open_dataset, engine="scipy"),
+        lambda path: xr.load_dataset(path).astype(float),
+        lambda path: nullcontext(dict(scipy.io.netcdf_file(path, mmap=False).variables)),
+    ],
+)
+def test_floats_that_were_never_written_are_missing_without_the_netcdf_library(opener, tmp_path):
+    with write_netcdf(tmp_path / "run.nc", form="NETCDF3_CLASSIC") as file:
+        file.createVariable("phi", "f4", ("time", "x"))[:3] = 7
+    assert_array_equal(read(opener, tmp_path / "run.nc")[1][:, 0], [7, 7, 7, np.nan])
+
+
+def test_every_file_of_a_series_must_be_whole(tmp_path):
+    paths = [tmp_path / "first.nc", tmp_path / "last.nc"]
+    for number, path in enumerate(paths):
+        saved = xr.Dataset(coords={"time": TIMES + number}).assign(phi=(("time", "x"), np.ones((4, 4096))))
+        saved.to_netcdf(path, format="NETCDF3_64BIT", engine="netcdf4")
+    assert read(xr.open_mfdataset, paths)[1].all()
+    paths[1].write_bytes(paths[1].read_bytes()[:-800])
+    with pytest.raises(ValueError, match=r"last\.nc is truncated"):
+        read(xr.open_mfdataset, paths)
+
+
+@pytest.mark.parametrize("opener", [open_arrays, h5py.File])
+@pytest.mark.parametrize("form", ["group", "soft link", "hard link", "external link", "column", "row"])
+def test_the_times_of_hdf5_are_found_wherever_they_lie(opener, form, tmp_path):
+    with h5py.File(tmp_path / "clock.h5", "w") as other, h5py.File(tmp_path / "run.h5", "w") as file:
+        file["phi"], other["now"], file["grid/loop"] = PHI, TIMES, h5py.SoftLink("/")
+        file["grid/time" if form == "group" else "grid/now"] = TIMES
+        forms = {
+            "soft link": h5py.SoftLink("/grid/now"),
+            "hard link": file.get("grid/now"),
+            "external link": h5py.ExternalLink("clock.h5", "/now"),
+            "column": TIMES[:, None],
+            "row": TIMES[None],
+        }
+        file.update({"time": forms[form]} if form in forms else {})
+    assert read(opener, tmp_path / "run.h5")[0] == list(TIMES)
+
+
+def test_times_behind_a_broken_link_are_not_replaced_by_the_steps_numbers(tmp_path):
+    with h5py.File(tmp_path / "run.h5", "w") as file:
+        file["phi"], file["time"] = PHI, h5py.ExternalLink("gone.h5", "/time")
+    with pytest.raises(ValueError, match="one real number for each"):
+        read(open_arrays, tmp_path / "run.h5")
+
+
+def test_a_dimension_scale_gives_the_times_and_makes_no_other_array_static(tmp_path):
+    with h5py.File(path := tmp_path / "run.h5", "w") as file:
+        file["tasks/phi"], file["tasks/energy"], file["sim_time"] = PHI, PHI[:, 0], TIMES
+        file["wall_time"], file["power"] = TIMES + 9, PHI[:, 0]
+        file["tasks/phi"].dims[0].label = file["power"].dims[0].label = "t"
+        for name in "wall_time", "sim_time":
+            file[name].make_scale(name)
+            file["tasks/phi"].dims[0].attach_scale(file[name])
+            file["power"].dims[0].attach_scale(file[name])
+        assert read(nullcontext, file["tasks"])[0] == list(TIMES)
+    np.testing.assert_equal(read(open_arrays, path, "tasks/energy"), (list(TIMES), PHI[:, 0]))
+
+
+@pytest.mark.parametrize("opener", ZARR_OPENERS)
+@pytest.mark.parametrize("version", [2, 3])
+def test_zarr_has_its_axis_names_and_its_fill_value(opener, version, tmp_path):
+    axes = ["x", "time"]
+    named = {"attributes": {"_ARRAY_DIMENSIONS": axes}} if version == 2 else {"dimension_names": axes}
+    group = zarr.open_group(tmp_path / "run.zarr", mode="w", zarr_format=version)
+    group.create_array("phi", shape=(5, 3), chunks=(5, 1), dtype="f4", fill_value=-9999, **named)[:, :2] = 0
+    assert_array_equal(read(opener, tmp_path / "run.zarr")[1], [[0] * 5, [0] * 5, [np.nan] * 5])
+
+
+@pytest.mark.parametrize("opener", ZARR_OPENERS[:2])
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize(
+    "encoding", [{}, {"_FillValue": -1.0}, {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -9}]
+)
+def test_what_xarray_wrote_to_zarr_is_decoded_beside_a_bare_array(opener, version, encoding, tmp_path):
+    dates = np.datetime64("2020-01-01") + np.arange(4) * np.timedelta64(6, "h")
+    saved = xr.Dataset({"phi": (("time", "x"), np.where(PHI == 4, np.nan, PHI))}, {"time": dates})
+    path = tmp_path / "run.zarr"
+    saved.to_zarr(path, encoding={"phi": encoding}, consolidated=False, zarr_format=version)
+    zarr.open_group(path).create_array("energy", data=np.ones(4))
+    np.testing.assert_equal(read(opener, path), ([0, 21600, 43200, 64800], saved.phi.values))
