@@ -18,5 +18,5 @@ Bugs 4801 to 4830 had few causes. `replay` and `evaluate` opened a file in diffe
 
 ## Cost
 
-The aim was less code, and it is more: the package grew from 808 lines to about 1,300. Five libraries each have their own words for the same four facts.
+The aim was less code, and it is more: the package grew from 808 lines to 1,395. Five libraries each have their own words for the same four facts.
 `evaluate` needs xarray for a file with fill values. Some files that were read with the steps' numbers are now refused until `time` is given.

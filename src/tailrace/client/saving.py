@@ -125,10 +125,15 @@ async def _try_to_save(
     await directory.describe()
     listed = (entry for entry in directory.placement.campaigns if entry.id == campaign)
     source, saved_run = next(((entry.saved, entry.saved_run) for entry in listed), ("", ""))
-    elsewhere = await _on_disk(_earlier_save, source, path)
+    unread: list[OSError] = []
+    elsewhere, damage = await _on_disk(_earlier_save, source, path, unread)
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
         raise ClusterError(held.refusal)
+    if damage and not any(state.held for state in held.history.snapshots):
+        raise ClusterError(f"the workers hold none of its states, and {damage}")
+    if damage:
+        logger.warning("The save leaves out the older states that are only in %s: %s", source, damage)
     in_files = {state.id: state.folder for state in (*elsewhere.snapshots, *before.snapshots)}
 
     def can_be_had(state: Snapshot) -> bool:
@@ -148,7 +153,9 @@ async def _try_to_save(
     own = History(segments, before.snapshots)
     if len(segments) > len(before.segments):  # A new run is noted even if its states take long, or fail.
         await _on_disk(files.write_history, lock, own)
-    everything = await _with_folders(directory, lock, own, [*elsewhere.snapshots, *present], misses, trusted)
+    everything = await _with_folders(
+        directory, lock, own, [*elsewhere.snapshots, *present], misses, trusted, unread
+    )
     kept = retention.to_keep(everything, {state.line for state in present}, keep_bytes)
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
@@ -156,17 +163,21 @@ async def _try_to_save(
     await _on_disk(files.note_unsettled, lock, dropped)
     await _on_disk(files.write_history, lock, History(segments, kept))
     trusted.difference_update(dropped)
+    if unread:  # The job keeps its earlier directory, which may yet be read.
+        raise _DisturbedError(f"only the states that could be read are saved: {unread[0]}")
     return History(segments, kept)
 
 
-def _earlier_save(source: str, path: Path) -> History:
-    """What the job last saved in another directory. The workers' states must not depend on that."""
+def _earlier_save(source: str, path: Path, unread: list[OSError]) -> tuple[History, str]:
+    """What the job last saved in another directory, or how that is damaged. `unread` gathers failed reads."""
     try:
         if source and not files.leads_to(source, path):
-            return files.read_history(paths.path_of(source))
-    except (OSError, ValueError) as error:
-        logger.warning("The save leaves out the older states that are only in %s: %s", source, error)
-    return History()
+            return files.read_history(paths.path_of(source)), ""
+    except (FileNotFoundError, NotADirectoryError, ValueError) as error:
+        return History(), str(error)
+    except OSError as error:
+        unread.append(error)
+    return History(), ""
 
 
 def _is_intact(state: Snapshot, trusted: set[str]) -> bool:
@@ -177,12 +188,13 @@ def _is_intact(state: Snapshot, trusted: set[str]) -> bool:
     return state.folder in trusted
 
 
-def _copy(state: Snapshot, folder: str) -> bool:
+def _copy(state: Snapshot, folder: str, unread: list[OSError]) -> bool:
     """Copies a state from another directory. Returns False if it cannot be read there."""
     try:
         damage = files.why_damaged(paths.path_of(state.folder))
     except OSError as error:
-        damage = str(error)
+        unread.append(error)
+        return False
     if damage:
         logger.warning("The save leaves out the state in %s: %s", state.folder, damage)
     else:
@@ -197,6 +209,7 @@ async def _with_folders(
     others: list[Snapshot],
     misses: Counter[tuple[int, int]],
     trusted: set[str],
+    unread: list[OSError],
 ) -> History:
     """Adds states to the directory's own history, and gives each a folder there."""
     order = {segment.run: place for place, segment in enumerate(own.segments)}
@@ -218,15 +231,18 @@ async def _with_folders(
         if in_memory := [replace(state, folder=folders[key]) for key, state in new.items() if state.held]:
             await _write(directory, in_memory, misses)
         for key, state in new.items():
-            if state.held or await _on_disk(_copy, state, folders[key]):
+            if state.held or await _on_disk(_copy, state, folders[key], unread):
                 trusted.add(folders[key])
+            elif key in stored:  # What is left of it stays, so that its files can be restored.
+                folders[key], sizes[key] = stored[key].folder, stored[key].size_bytes
             else:
                 del folders[key]
 
     # The new states come first, since the workers must hold them meanwhile, and reading may take long.
     await store({state.id: held.get(state.id, state) for state in states if state.id not in stored})
-    damaged = [key for key in held if key in stored and not await _on_disk(_is_intact, stored[key], trusted)]
-    await store({key: held[key] for key in damaged})
+    sources = {state.id: state for state in reversed(others)} | held
+    listed = sources.keys() & stored.keys()
+    await store({key: sources[key] for key in listed if not await _on_disk(_is_intact, stored[key], trusted)})
     for key in folders.keys() - sizes.keys():
         sizes[key] = await _on_disk(files.size_of, paths.path_of(folders[key]))
     placed = [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states if s.id in folders]

@@ -66,6 +66,7 @@ def dataset_of(store: CheckedStore, runs: Sequence[RecordedRun], gaps_as_nan: bo
             cells = loaded[name] if name in loaded else indexing.LazilyIndexedArray(_Checked(store, name))
             # Without `fastpath`, xarray imports Dask to see whether these are its arrays.
             stored[name] = xr.Variable(dims_of(array), cells, _shown(dict(array.attrs)), fastpath=True)
+            stored[name].encoding["preferred_chunks"] = dict(zip(dims_of(array), array.chunks, strict=True))
     for name, unknown in {"since": np.array(np.nan), DEFINITION: np.array("", TEXT)}.items():
         if name not in stored:  # Format 1 lacks these.
             loaded[name] = np.repeat(unknown, store.rows)

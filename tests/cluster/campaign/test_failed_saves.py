@@ -6,6 +6,7 @@ import os
 import shutil
 import threading
 from itertools import count
+from pathlib import Path
 
 import pytest
 
@@ -127,3 +128,42 @@ def test_a_damaged_backup_stops_neither_the_next_run_nor_the_next_save(
     assert last_sum(cluster, job, range(2, 4)) == 6
     job.save(tmp_path / "wednesday")
     assert resumed_sum(cluster, client, tmp_path / "wednesday", 4) == 10
+
+
+def resumed_without_a_run(cluster, client, job, path):
+    """The job, with states that are only in this directory."""
+    last_sum(cluster, job, range(4))
+    job.save(path)
+    job.cancel()
+    return client.submit(total, name="edge", resume=path)
+
+
+@pytest.mark.parametrize("name", [files.MANIFEST, files.PARTS])
+def test_a_save_outlasts_a_disk_error_in_the_directory_before(
+    cluster, client, job, tmp_path, monkeypatch, name
+):
+    def failing(path):
+        if path.is_relative_to(tmp_path / "monday") and path.name == name and next(reads) < 2:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    resumed = resumed_without_a_run(cluster, client, job, tmp_path / "monday")
+    read_bytes, reads = Path.read_bytes, count()
+    monkeypatch.setattr(Path, "read_bytes", failing)
+    resumed.save(tmp_path / "tuesday")
+    assert whole_states(tmp_path / "tuesday") == {1, 3}
+
+
+def test_a_save_that_can_get_no_state_does_not_pass_for_one(cluster, client, job, tmp_path):
+    resumed = resumed_without_a_run(cluster, client, job, tmp_path / "monday")
+    os.truncate(tmp_path / "monday" / files.MANIFEST, 100)
+    with pytest.raises(tailrace.ClusterError, match="hold none of its states"):
+        resumed.save(tmp_path / "tuesday")
+
+
+def test_a_save_fills_a_purged_backup_from_the_jobs_own_directory(cluster, client, job, tmp_path):
+    resumed = resumed_without_a_run(cluster, client, job, tmp_path / "own")
+    for path in shutil.copytree(tmp_path / "own", tmp_path / "backup").glob("*/*"):
+        path.unlink()
+    resumed.save(tmp_path / "backup")
+    assert whole_states(tmp_path / "backup") == {1, 3}

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import pickle
 import shutil
 from itertools import count
 
@@ -180,3 +181,17 @@ def test_syncs_that_fail_now_and_then_cost_no_row(tmp_path, monkeypatch, caplog,
     record_until(tmp_path, 3)
     assert true_steps(tmp_path) == [0, 1, 2]
     assert "damaged" not in caplog.text
+
+
+@pytest.mark.parametrize("steps", [[4, 6, 6], [4, 4, 6], [6, 4, 6], [5, 5]])
+def test_a_step_that_is_selected_twice_has_its_own_values_twice(steps, tmp_path):
+    record_until(tmp_path, 8)
+    selected = tailrace.open_results(tmp_path)["x"].isel(step=steps)
+    assert_array_equal(selected.field, NOISE + np.array(steps)[:, None])
+    assert_array_equal(selected["count"], steps)
+
+
+def test_a_recording_can_be_handed_to_another_process(tmp_path):
+    record_until(tmp_path, 3)
+    data = tailrace.open_results(tmp_path)["x"]
+    xr.testing.assert_identical(pickle.loads(pickle.dumps(data)), data)

@@ -28,7 +28,7 @@ BATCH_BYTES = 32 << 20
 """Whole rows are read in order to check them, and about this much of them at a time."""
 Array: TypeAlias = "zarr.Array[Any]"
 Rows: TypeAlias = NDArray[np.intp]
-"""Numbers of rows, in ascending order."""
+"""Numbers of rows, in ascending order. One may come more than once."""
 
 
 def open_array(store: Store, key: str, metadata: dict[str, Any]) -> Array:
@@ -71,8 +71,8 @@ def load(store: Path, array: Array, rows: Rows) -> tuple[NDArray[Any], NDArray[n
 
 def _select(array: Array, rows: Rows) -> NDArray[Any]:
     """Zarr reads a slice several times faster than a list."""
-    first, stop = int(rows[0]), int(rows[-1]) + 1
-    return np.asarray(array[first:stop] if stop - first == len(rows) else array.oindex[rows])
+    is_slice = (np.diff(rows) == 1).all()
+    return np.asarray(array[int(rows[0]) : int(rows[-1]) + 1] if is_slice else array.oindex[rows])
 
 
 class CheckedStore:
