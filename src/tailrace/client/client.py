@@ -5,7 +5,7 @@ import secrets
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from operator import index
 from typing import TYPE_CHECKING, Any, Self
 from weakref import WeakSet
@@ -127,35 +127,52 @@ class Client:
 
         if not isinstance(x, VirtualArray):
             raise TypeError(f"peek takes a virtual array, such as phi[..., 0], not a {type(x).__name__}")
+        patience = peeks.Patience(timeout)
         while True:
             try:
-                return self._peek_in_leg(x, timeout, job)
+                return self._peek_in_leg(x, patience, job)
             except ClusterError:
                 if (rebuilt := self._on_present_blocks({"peek": x}, x.timeline.run)) is None:
                     raise
+                if patience.left_s() == 0:
+                    raise TimeoutError(
+                        f"the peek had no value within {timeout:g} s: the ranks have redistributed meanwhile"
+                    ) from None
                 x = rebuilt["peek"]
 
-    def _peek_in_leg(self, x: "VirtualArray", timeout: float | None, job: Job | str | None) -> Any:
+    def _peek_in_leg(self, x: "VirtualArray", patience: peeks.Patience, job: Job | str | None) -> Any:
         from tailrace.graph import compile_job
         from tailrace.graph.api import reactions
 
         if not x.opaque:
             require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
-        compiled = partial(compile_job, f"peek-{secrets.token_hex(4)}", {"peek": reactions.one_look(x)}, None)
+        name = f"peek-{secrets.token_hex(4)}"
+        compiled = cache(partial(compile_job, name, {"peek": reactions.one_look(x)}, None))
         lender, ended = job.name if isinstance(job, Job) else job, set[int]()
 
         def with_state() -> JobSpec:
-            with deadlines.within(timeout):
-                return peeks.with_state_of_job(self._directory, self._placement(), compiled, lender, ended)
+            with deadlines.within(patience.timeout_s):
+                while True:
+                    placement = self._placement()
+                    try:
+                        return peeks.with_state_of_job(self._directory, placement, compiled, lender, ended)
+                    except JobRefused:
+                        if not peeks.is_lender_coming(placement, x.timeline.run, lender):
+                            raise
+                    if patience.left_s() == 0:
+                        raise TimeoutError(
+                            f"the peek had no value within {patience.timeout_s:g} s: the jobs are starting "
+                            "again after a redistribution"
+                        )
+                    time.sleep(TICK_S)
 
-        spec, began = with_state() if reactions.has_scan(x) else compiled(), None
+        spec = with_state() if reactions.has_scan(x) else compiled()
         while True:  # The scheduler drops a peek whose client it has not heard for a while.
             with peeks.holding(self._directory, job_id := _new_id()):
-                with deadlines.within(timeout):
+                with deadlines.within(patience.timeout_s):
                     peek = self._start(m.Submit(job_id, PEEK_PRIORITY), spec)
-                began = began or time.monotonic()
                 try:
-                    value = peeks.first_value(peek, timeout, began)
+                    value = peeks.first_value(peek, patience)
                 except peeks.LenderEndedError:
                     ended.update(analysis.loan.pipeline for analysis in spec.analyses if analysis.loan)
                     spec = with_state()
@@ -166,7 +183,7 @@ class Client:
                         "The scheduler lost touch with this client, so the peek is submitted again"
                     )
                 else:
-                    return peeks.read_out(peek, value, timeout)
+                    return peeks.read_out(peek, value, patience.timeout_s)
 
     def stream(
         self,
@@ -260,10 +277,9 @@ class Client:
         """The same analyses built anew, if the ranks have redistributed since their leg. Otherwise None."""
         from tailrace.campaign import transcripts
 
-        present = leg
         with suppress(ClusterError):  # The caller's own error says more.
-            present = loops.call(self._directory.describe_once()).open_run
-        if not legs.is_other_leg(present, leg):
+            loops.call(self._directory.describe_once())
+        if not legs.is_other_leg(present := self._directory.placement.run, leg):
             return None
         arrays = transcripts.noted_arrays(loops.call(self._directory.run(present)))
         if not (transcript := transcripts.transcript_of(analyses)):
@@ -274,7 +290,7 @@ class Client:
         return transcripts.replay(transcript, arrays)
 
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
-        return DictJob(self._directory, loops.call(submission.start(self._directory, request, spec)))
+        return open_job(self._directory, loops.call(submission.start(self._directory, request, spec)))
 
     def _placement(self) -> Placement:
         return loops.call(self._directory.present_placement())

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache
 from typing import Any
 
 from msgspec.structs import replace
@@ -18,6 +17,7 @@ from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import Pipeline, Placement
+from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
@@ -27,6 +27,24 @@ RENEW_S = 1.0
 
 class LenderEndedError(ClusterError):
     """The analysis whose state a peek borrows takes no more steps. Another may have taken its place."""
+
+
+class Patience:
+    """A peek's one timeout, however often it is submitted. That begins once the peek first waits."""
+
+    def __init__(self, timeout_s: float | None) -> None:
+        self.timeout_s = timeout_s
+        self._began: float | None = None
+
+    def left_s(self) -> float | None:
+        self._began = self._began or time.monotonic()
+        return self.timeout_s and max(0.0, self._began + self.timeout_s - time.monotonic())
+
+
+def is_lender_coming(placement: Placement, leg: str, name: str | None) -> bool:
+    """Whether a job of that name, or any job, goes on in this leg and has yet to get its program for it."""
+    present = (span for job in placement.campaigns if name in (None, job.name) for span in job.spans[-1:])
+    return legs.is_later_leg(leg) and any(span.run == leg and span.is_awaited for span in present)
 
 
 def with_state_of_job(
@@ -44,7 +62,7 @@ def with_state_of_job(
     """
     from tailrace.graph.compile.borrowing import borrow
 
-    as_job, found = cache(compiled), {}
+    found = {}
     for job in placement.fed():
         if job.is_peek or name not in (None, job.name):
             continue
@@ -52,7 +70,7 @@ def with_state_of_job(
         campaign = placement.campaign(job.campaign)
         is_dict = campaign is None or campaign.is_dict
         for pipeline, other in zip(job.pipelines, analyses, strict=True):
-            spec = as_job(is_recipe=not is_dict, is_dict=is_dict) if other.states.history else as_job()
+            spec = compiled(is_recipe=not is_dict, is_dict=is_dict) if other.states.history else compiled()
             (own,) = spec.analyses
             if (
                 job.name in found
@@ -135,22 +153,19 @@ def read_out(peek: Job, value: Any, timeout_s: float | None) -> Any:
     return value.read(timeout_s)[0]
 
 
-def first_value(job: Job, timeout_s: float | None, began: float) -> Any:
-    """Returns the job's first value, passing over the steps that are skipped, lost or in warm-up.
-
-    The timeout counts from the monotonic time `began`, when the peek was first submitted.
-    """
-    reason, left_s = "no step has come", timeout_s and max(0.0, began + timeout_s - time.monotonic())
+def first_value(job: Job, patience: Patience) -> Any:
+    """Returns the job's first value, passing over the steps that are skipped, lost or in warm-up."""
+    reason = "no step has come"
     with suppress(TimeoutError):
-        for result in job.results(job.analyses[0], timeout=left_s):
+        for result in job.results(job.analyses[0], timeout=patience.left_s()):
             if result.status == "failed":
                 kind = LenderEndedError if result.reason == LENDER_ENDED else ClusterError
                 raise kind(f"the peek failed on step {result.step}: {result.reason}")
             if result.status == "ok":
                 return result.value
             reason = f"step {result.step} was {result.status}{': ' * bool(result.reason)}{result.reason}"
-            if timeout_s is not None and time.monotonic() - began > timeout_s:
+            if patience.left_s() == 0:
                 break
         else:
             raise ClusterError(f"the run or the array's steps ended before the peek had a value: {reason}")
-    raise TimeoutError(f"the peek had no value within {timeout_s:g} s: {reason}")
+    raise TimeoutError(f"the peek had no value within {patience.timeout_s:g} s: {reason}")

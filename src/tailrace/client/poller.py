@@ -89,9 +89,9 @@ class Poller:
                         self._waiting.note("")
                     elif self._asked != coordinators[0]:
                         self._avoided = ""
-                    if answer.campaign and not self._directory.placement.campaign(answer.campaign):
-                        await self._directory.present_placement()
-                    if suffices(answer):
+                    if answer.has_next_leg and self._lacks_next_leg(answer):
+                        await self._relocate()  # Or the caller would take the leg's end for the run's.
+                    if suffices(answer) and not (answer.has_next_leg and self._lacks_next_leg(answer)):
                         return answer, values
                 else:
                     self._avoided = self._asked
@@ -105,6 +105,11 @@ class Poller:
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
                 late = f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s"
                 raise TimeoutError(f"{late}, waiting for {self._trouble}" if self._trouble else late)
+
+    def _lacks_next_leg(self, answer: m.Records) -> bool:
+        placement = self._directory.placement
+        is_listed = placement.epoch < answer.epoch and self._pipeline.id in placement.pipelines()
+        return is_listed and placement.job_with(self._pipeline).run == placement.run
 
     def _coordinators(self) -> list[str]:
         placement = self._directory.placement

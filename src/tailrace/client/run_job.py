@@ -19,7 +19,7 @@ from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
-from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.jobs import FOREVER, JobSpec, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import Payload
@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 
 
 class RunJob(Job):
-    """A submitted dict of analyses, or what a recipe was compiled to for one run. It ends with that run."""
+    """What a dict or a recipe was compiled to for one run, or for one leg of that. It ends with the leg."""
 
     def __init__(self, directory: Directory, entry: JobEntry) -> None:
         super().__init__(directory, entry.name, entry.id)
@@ -83,6 +83,10 @@ class RunJob(Job):
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> Results:
         pipeline = self._entry.by_name()[self._known(analysis)]
         return RunResults(self, pipeline, start or 0, timeout)
+
+    def steps_of(self, analysis: str) -> Steps:
+        """Those that the analysis asks for, from this program's start on."""
+        return self._entry.by_name()[analysis].steps
 
     def count_published(self, analysis: str, timeout_s: float | None) -> int:
         pipeline = self._entry.by_name()[self._known(analysis)]

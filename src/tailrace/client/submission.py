@@ -9,15 +9,18 @@ from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.fragments import split
 
 
-async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEntry:
-    """Returns the job as the placement lists it, once it runs."""
+async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEntry | Campaign:
+    """Returns the job as the placement lists it, once it runs.
+
+    It is only a campaign if the ranks have redistributed before its first program started.
+    """
     spec, apart = await loops.in_daemon_thread(partial(split, spec))
     packed = await loops.in_daemon_thread(partial(documents.pack, spec))
     deadline = time.monotonic() + directory.timeout_s
@@ -25,9 +28,9 @@ async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEn
         answer = await submit(directory, request, packed, apart)
         if answer.refusal:
             raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
-        for job in (await directory.present_placement()).jobs:
-            if job.id == (answer.job or request.job):
-                return job
+        placement, job_id = await directory.present_placement(), answer.job or request.job
+        if listed := placement.job(job_id) or placement.campaign(job_id):
+            return listed
         # Another scheduler has taken over from the one that answered. Submitting again does no harm.
         if time.monotonic() >= deadline:
             raise ClusterError(f"job {spec.name!r} was taken, but the scheduler does not list it")

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from tailrace.client import Client, Job, Result
-from tailrace.client.recipes.dicts import DictJob
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.dashboard.model.board import Board
 from tailrace.dashboard.model.panel import HeldCapture, Panel
@@ -88,8 +87,8 @@ class PanelReader:
     def _segments(self) -> list[snapshots.Segment]:
         """The runs of the campaign, if the latest job is a recipe."""
         latest = next(reversed(self._submitted.values()), None)
-        recipe = latest.recipe() if isinstance(latest, DictJob) else latest
-        return recipe.known_campaign().history.segments if isinstance(recipe, RecipeJob) else []
+        campaign = latest.directory.placement.campaign(latest.id) if latest else None
+        return campaign.history.segments if campaign else []
 
     def _show_history_of(self, run: str | None) -> None:
         """Has the panel show what a recording shows while that run is the latest.

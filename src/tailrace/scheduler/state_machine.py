@@ -168,9 +168,7 @@ class Scheduler(Machine):
             f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
         ):
             self._silent_ranks.begin_run()
-            if run.earlier_legs:
-                self._campaigns.end_leg()
-            registry.open(run if run.earlier_legs else replace(run, started=self.unix_time))
+            self._campaigns.open(run if run.earlier_legs else replace(run, started=self.unix_time))
             self.seal()
 
     def advance(self, now: float) -> None:

@@ -5,11 +5,10 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import recipes
-from tailrace.client.recipes.runs import _attempts_after
+from tailrace.protocol.control import chains
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire.campaign_messages import Propose
@@ -206,13 +205,15 @@ def test_a_job_whose_compiler_went_silent_comes_again_under_another_id_which_rea
         while len(campaign.placement.campaigns[0].attempts) < 2:
             world.run(0.0001)
         withdrawn = campaign.placement.campaigns[0].attempts[-1]
+        opened = campaign.placement.campaigns[0].spans[-1]
         world.nodes[withdrawn.compiler].paused = True
         assert world.run(60, run.is_admitted)
     recipe = campaign.placement.campaigns[0]
     first, again = recipe.attempts
     assert again.run == withdrawn.run and again.job != withdrawn.job
-    assert _attempts_after(recipe, withdrawn) == _attempts_after(recipe, first) == [again]
-    assert _attempts_after(replace(recipe, attempts=[first]), withdrawn) == []
+    chain = chains.of_campaign(recipe)
+    assert [span.job for span in chain.spans] == [first.job, again.job]
+    assert opened.job == withdrawn.job and chain.from_number(opened.number).job == again.job
 
 
 def test_it_is_tried_again_once_the_job_that_had_its_room_has_ended(monkeypatch):

@@ -27,6 +27,7 @@ from tailrace.executor import own_modules
 from tailrace.executor.reads.fingerprints import FROM_START
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.restarts import reads
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Named, Signature
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
@@ -160,7 +161,13 @@ class Recognition:
         return f"{culprit} differs each time the recipe is run"
 
     def _changed_reads(self, earlier: Iterable[Signature]) -> bytes:
-        before = {entry for old in earlier for entry in reads.unpack(old.reads).items()}
+        """What a job has read earlier in the same run is data, and a redistribution does not compare it."""
+        order = self._order
+        own = (state for state in order.earlier if order.goes_on and legs.is_same_run(state.run, order.run))
+        data = {subject for state in own for subject in reads.unpack(state.signature.reads)}
+        before = {
+            entry for old in earlier for entry in reads.unpack(old.reads).items() if entry[0] not in data
+        }
         compared = [
             (subject, fingerprint) for subject, fingerprint in before if reads.is_compared(fingerprint)
         ]

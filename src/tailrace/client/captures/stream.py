@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from tailrace.client import deadlines
 from tailrace.client.captures.remote import RemoteShards
 from tailrace.client.captures.shards import chunk_of, parts_within, slices_of
-from tailrace.client.captures.subscription import Subscription
+from tailrace.client.captures.subscription import Gap, Subscription
 from tailrace.client.job import ResultIterator
 from tailrace.client.result import Result
 from tailrace.client.run_job import RunJob, RunResults
@@ -24,12 +24,10 @@ from tailrace.net import loops
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
-from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control.placement import NO_PROGRAM, JobEntry
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
 from tailrace.protocol.wire import messages as m
-
-MISSED_LEG = "late offer: these blocks came and went before the stream and its readers were ready for them"
 
 
 class Stream(ResultIterator):
@@ -46,7 +44,7 @@ class Stream(ResultIterator):
         self.name, self._subscribe_after, self._timeout_s = subscription.name, subscribe_after, timeout_s
         self._steps: _Steps | None = None
         """The results of the job that it reads. The stream has one for each leg of its run."""
-        self._missed = range(0)
+        self._missed = Gap("", range(0))
         """The steps before those, in legs that have passed without a job."""
         self._has_no_more_jobs = False
         self._join(subscription)
@@ -83,11 +81,11 @@ class Stream(ResultIterator):
         return f"Stream({self.name!r}, arrays={list(self._subscription.share)})"
 
     def _read_next(self) -> Result:
-        subscription = self._subscription
-        while not subscription.has_left:
-            if self._missed:
-                step, self._missed = self._missed[0], self._missed[1:]
-                return Result(step, None, "skipped", reason=MISSED_LEG, run=subscription.leg_of(step))
+        while not self._subscription.has_left:
+            run, missed = self._missed
+            if missed:
+                self._missed = Gap(run, missed[1:])
+                return Result(missed[0], None, "skipped", reason=NO_PROGRAM, run=run)
             if self._has_no_more_jobs:
                 self.close()
             elif self._steps is None:
@@ -100,9 +98,13 @@ class Stream(ResultIterator):
         raise StopIteration
 
     def _open_next_job(self) -> None:
-        job, missed = loops.call(self._subscription.next_job())
-        self._steps = _Steps(self._subscription, job, self._timeout_s) if job else None
-        self._missed, self._has_no_more_jobs = missed, job is None
+        match loops.call(self._subscription.next_part()):
+            case JobEntry() as job:
+                self._steps = _Steps(self._subscription, job, self._timeout_s)
+            case Gap() as gap:
+                self._missed = gap
+            case None:
+                self._has_no_more_jobs = True
 
 
 class _Buffers:

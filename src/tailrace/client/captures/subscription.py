@@ -11,7 +11,7 @@ import atexit
 import os
 from contextlib import suppress
 from numbers import Integral
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
@@ -22,7 +22,7 @@ from tailrace.client.peeks import renew_hold
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting
-from tailrace.protocol.control import endings
+from tailrace.protocol.control import chains, endings
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
@@ -34,6 +34,13 @@ if TYPE_CHECKING:
 
 REPEAT_S = 0.5
 """A reader says again after this long how far it has come, since a coordinator may be new."""
+
+
+class Gap(NamedTuple):
+    """A stream's steps in a leg that has passed without a program."""
+
+    run: str
+    steps: range
 
 
 def checked_shard(shard: object, name: str | None) -> tuple[int, int]:
@@ -76,11 +83,13 @@ class Subscription:
         """The id of the job that it reads, if that is a later leg's."""
         self.finished: JobEntry | None = None
         """The latest job that it has read to its end."""
-        self._first_unread = 0
+        self._next_number = 0
+        """That of the span which it reads, or is to read next."""
+        self._first_unread = self._gaps_end = 0
         self._has_moved = asyncio.Event()
         self._missing = ""
         """Names the readers that the scheduler waits for, if it does."""
-        self._job: asyncio.Task[JobEntry]
+        self._job: asyncio.Task[JobEntry | Campaign]
         self._attending: asyncio.Task[None]
 
     async def join(self) -> None:
@@ -93,41 +102,49 @@ class Subscription:
         if self._job.done():
             self._job.result()
 
-    async def next_job(self) -> tuple[JobEntry | None, range]:
-        """Waits for the job to read next, if any will come. Also returns the steps that no job has had."""
-        if (finished := self.finished) is None:
-            return await self._first_job(), range(0)
-        (pipeline,), waiting = finished.pipelines, Waiting()
-        assert pipeline.ended
-        while campaign := self._campaign():
-            unread = (job for job in self.directory.placement.jobs if not job.is_recorded)
-            for job in (job for job in unread if job.campaign == campaign.id and job.id != finished.id):
-                (compiled,) = (await self.directory.fetch(job.outline, JobSpec)).analyses
-                assert compiled.shards
-                self.plan, self._reading = compiled.shards, job.id
-                return job, pipeline.steps.between(pipeline.ended.end, job.pipelines[0].steps.start)
-            if campaign.state == "finished":
-                return None, pipeline.steps.between(pipeline.ended.end, campaign.history.segments[-1].end)
-            if not campaign.is_active:
+    async def next_part(self) -> JobEntry | Gap | None:
+        """Waits for what comes next in the stream's chain. Returns None at its end."""
+        job_id, waiting = (await self._first_job()).id, Waiting()
+        while True:
+            placement, campaign = self.directory.placement, self._campaign()
+            if (chain := chains.chain(placement, job_id)) is None or (
+                campaign and campaign.state == "cancelled"
+            ):
                 raise self._cancelled()
-            if error := campaign.attempts[-1].error:
+            span = chain.from_number(self._next_number)
+            if span and (job := placement.job(span.job)):
+                if job.id != job_id:
+                    (compiled,) = (await self.directory.fetch(job.outline, JobSpec)).analyses
+                    assert compiled.shards
+                    self.plan, self._reading = compiled.shards, job.id
+                self._next_number = span.number
+                return job
+            if span and (error := span.refusal):
                 raise JobRefused(f"stream {self.name!r} is refused for the ranks' new blocks: {error}")
+            if span and span.is_closed:
+                self._next_number = span.number + 1
+                first, self._gaps_end = max(span.first, self._first_unread, self._gaps_end), span.end
+                return Gap(span.run, self._spec.analyses[0].steps.between(first, span.end))
+            if not chain.may_grow:
+                break
             waiting.note(awaited := f"stream {self.name!r} to go on after a redistribution")
             deadlines.raise_if_late(awaited)
             await asyncio.sleep(TICK_S)
             await self.directory.present_placement()
-        if finished.campaign:  # The cluster has forgotten the stream.
+        if campaign and campaign.state != "finished":
             raise self._cancelled()
-        if finished.aborted == endings.left_behind(pipeline.ended.end):
+        ended = self.finished and self.finished.pipelines[0].ended
+        if self.finished and ended and self.finished.aborted == endings.left_behind(ended.end):
             raise JobRefused(
                 f"the ranks have redistributed their blocks, and stream {self.name!r} cannot be built again "
                 "for the new ones: get its arrays again with client.array(), and open another"
             )
-        return None, range(0)
+        return None
 
     async def finish(self, job: JobEntry) -> None:
         """Tells the scheduler that it has read the job to its end. Each later `Hold` says so again."""
-        self.finished = job
+        if self.finished is None or self.finished.id != job.id:
+            self.finished, self._next_number = job, self._next_number + 1
         with suppress(ClusterError):
             await self.directory.caller.ask(SCHEDULER, self._hold(), m.Answer)
 
@@ -137,10 +154,6 @@ class Subscription:
         if (entry := job or self._campaign()) is None or entry.state not in ("running", "active", "finished"):
             raise self._cancelled()
         return job
-
-    def leg_of(self, step: int) -> str:
-        segments = reversed(campaign.history.segments) if (campaign := self._campaign()) else ()
-        return next((segment.run for segment in segments if segment.first_step <= step), self.first_leg)
 
     def _campaign(self) -> Campaign | None:
         """The stream's entry as a recipe, which it has from its first redistribution on."""
@@ -153,7 +166,7 @@ class Subscription:
             "one of its readers has left or was silent for too long, or its job was cancelled"
         )
 
-    async def _first_job(self) -> JobEntry:
+    async def _first_job(self) -> JobEntry | Campaign:
         """Waits for the other readers."""
         waiting = Waiting()
         while not (await asyncio.wait([self._job], timeout=TICK_S))[0]:
@@ -180,7 +193,7 @@ class Subscription:
         self.leave()
         await asyncio.wait([self._attending])
 
-    async def _start(self) -> JobEntry:
+    async def _start(self) -> JobEntry | Campaign:
         """A request that fails is made again if it has spent some of its time waiting for other readers."""
         while True:
             starting = asyncio.create_task(submission.start(self.directory, self._request, self._spec))

@@ -4,32 +4,29 @@ import os
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
 from tailrace.campaign import files
 from tailrace.client import deadlines, saving
-from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
-from tailrace.client.job import Job, Results
-from tailrace.client.recipes.results import RecipeResults
-from tailrace.client.recipes.runs import RecipeRuns
+from tailrace.client.job import Results
+from tailrace.client.recipes.results import ChainResults
+from tailrace.client.recipes.runs import ChainedJob
+from tailrace.client.run_job import RunJob
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol import paths
-from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control import chains
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.placement import Attempt, Campaign
 from tailrace.protocol.restarts import adoption
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Propose
-
-if TYPE_CHECKING:
-    from tailrace.graph import Contract
 
 Adopt: TypeAlias = Mapping[str, str | os.PathLike[str]]
 
@@ -100,11 +97,14 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
             raise ValueError(adoption.not_found(saved, analysis, name))
 
 
-class RecipeJob(RecipeRuns):
+class RecipeJob(ChainedJob):
     """A submitted recipe, which has one job for each run.
 
     Its `run`, `analyses`, `contract` and `labels` are those of the latest run that it was compiled for.
     """
+
+    def __init__(self, directory: Directory, campaign: Campaign) -> None:
+        super().__init__(directory, campaign.name, campaign.id)
 
     @property
     def run(self) -> str:
@@ -114,51 +114,30 @@ class RecipeJob(RecipeRuns):
     def analyses(self) -> list[str]:
         return next((job.analyses for job in reversed(self.runs())), [])
 
-    def end_reason(self) -> str | None:
-        # The workers may report a leg's end before this client knows of the next leg, so it asks again.
-        leg, reason = None, None
-        while True:
-            if not self._directory.caller.is_closed:
-                self.refresh()
-            if leg == (leg := self._directory.placement.run) or (reason := self._known_end_reason()) is None:
-                return reason
-
-    def _known_end_reason(self) -> str | None:
-        if (latest := next(reversed(self.known_runs()), None)) is None:
-            return None
-        present = self._directory.placement.run
-        if legs.is_other_leg(present, latest.run) and self.known_campaign().state in ("active", "finished"):
-            # The run has gone on to a leg in which the recipe has no job so far.
-            run_state = loops.call(self._directory.describe_once(with_run_state=True)).run_state
-            return run_state.schedule.aborted if run_state and run_state.has_ended else None
-        return latest.end_reason()
-
-    @property
-    def contract(self) -> "Contract":
-        return self.latest().contract
-
     @property
     def spec(self) -> JobSpec:
         return self.latest().spec
 
-    def labels(self, analysis: str) -> dict[str, Labels]:
-        return next((job.labels(analysis) for job in reversed(self.runs()) if analysis in job.analyses), {})
+    def known_campaign(self) -> Campaign:
+        """Returns its entry as the scheduler gave it last. It asks only if that did not list it."""
+        return self._directory.placement.campaign(self.id) or self.campaign()
 
-    def captures(self, timeout: float | None = None) -> dict[str, list[Capture]]:
-        found: dict[str, list[Capture]] = {}
-        with deadlines.within(timeout):
-            for name, captures in (item for job in self.runs() for item in job.captures().items()):
-                found.setdefault(name, []).extend(captures)
-        return found
+    def known_chain(self) -> chains.Chain:
+        return chains.of_campaign(self.known_campaign())
 
-    def latest(self, timeout: float | None = None) -> Job:
-        """Its job for the present run, or else for the last. Waits if it has had no run yet."""
-        attempt = next(reversed(self.campaign().attempts), None)
-        if attempt is None or self.is_compiling():
-            attempt = self.next_attempt(attempt, timeout) or attempt
-        if attempt and (job := self.job_of(attempt)):
-            return job
-        raise self.refusal(attempt) if attempt else ClusterError(f"job {self.name!r} has had no run")
+    def has_older_copy(self, runs: list[str]) -> bool:
+        """As `Campaign.is_older_copy`, from what the scheduler said last."""
+        return self.known_campaign().is_older_copy(runs)
+
+    def is_compiling(self) -> bool:
+        """Whether a run is open that it has yet to be compiled for."""
+        return any(span.is_awaited for span in self.chain().spans[-1:])
+
+    def job_of(self, attempt: Attempt) -> RunJob | None:
+        return self.program(attempt.job)
+
+    def refusal(self, attempt: Attempt) -> ClusterError:
+        return self.refusal_in(attempt.run, attempt.error)
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> Results:
         """Each step that the analysis asked for, run after run, until the job is cancelled or replaced.
@@ -170,7 +149,7 @@ class RecipeJob(RecipeRuns):
                 known = [name for job in self.runs() for name in job.analyses]
             if known and analysis not in known:
                 raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
-        return RecipeResults(self, analysis, start or 0, timeout)
+        return ChainResults(self, analysis, start or 0, timeout)
 
     def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
         if self.known_campaign().is_dict:

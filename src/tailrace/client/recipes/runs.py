@@ -1,115 +1,182 @@
-"""Finds the job that a recipe has for each run, in what the scheduler says of its campaign."""
+"""A job as its analyst sees it: one job, however many programs the cluster has made of it."""
 
 import time
+from abc import abstractmethod
 from contextlib import suppress
+from typing import TYPE_CHECKING
 
 from tailrace.client import deadlines
+from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.run_job import RunJob
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
-from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Placement
+from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control import endings
+from tailrace.protocol.control.chains import Chain
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.placement import Campaign, JobEntry, Span
 from tailrace.protocol.state_machine import TICK_S
+
+if TYPE_CHECKING:
+    from tailrace.graph import Contract
 
 POLL_S = 2 * TICK_S
 
 
-class RecipeRuns(Job):
-    """The part of a `RecipeJob` that its streams of results need in order to go from run to run."""
+class ChainedJob(Job):
+    """All that it says of legs and runs comes from its chain. See `protocol/control/chains.py`."""
 
-    def __init__(self, directory: Directory, campaign: Campaign) -> None:
-        super().__init__(directory, campaign.name, campaign.id)
-        self._jobs: dict[int, RunJob] = {}
+    def __init__(self, directory: Directory, name: str, job_id: int) -> None:
+        super().__init__(directory, name, job_id)
+        self._programs: dict[int, RunJob] = {}
 
-    def runs(self) -> list[Job]:
-        """Its job for each run that the cluster retains, oldest first. Each ends with its run."""
-        return [job for attempt in self.campaign().attempts if (job := self.job_of(attempt))]
+    @abstractmethod
+    def known_chain(self) -> Chain:
+        """Its chain as the scheduler gave it last."""
 
-    def known_runs(self) -> list[RunJob]:
-        """As `runs`, from what the scheduler said last."""
-        return [job for attempt in self.known_campaign().attempts if (job := self.job_of(attempt))]
+    def chain(self) -> Chain:
+        """Its present chain. A job that has no campaign yet has only its one program, and asks nobody."""
+        if self._has_campaign():
+            self.campaign()
+        return self.known_chain()
 
     def campaign(self) -> Campaign:
         """Returns the campaign's present entry in the scheduler's placement."""
-        deadline = time.monotonic() + self._directory.timeout_s
-        while not (placement := self._placement()).epoch and time.monotonic() < deadline:
+        directory, deadline = self._directory, time.monotonic() + self._directory.timeout_s
+        loops.call(directory.describe())
+        while not directory.placement.epoch and time.monotonic() < deadline:
             deadlines.raise_if_late("a new scheduler to learn the jobs from its workers")
             time.sleep(TICK_S)
-        if campaign := placement.campaign(self.id):
+            loops.call(directory.describe())
+        if campaign := directory.placement.campaign(self.id):
             return campaign
         raise ClusterError(f"the cluster no longer retains job {self.name!r}")
 
-    def known_campaign(self) -> Campaign:
-        """Returns its entry as the scheduler gave it last. It asks only if that did not list it."""
-        return self._directory.placement.campaign(self.id) or self.campaign()
-
-    def has_older_copy(self, runs: list[str]) -> bool:
-        """As `Campaign.is_older_copy`, from what the scheduler said last."""
-        return self.known_campaign().is_older_copy(runs)
-
     def refresh(self) -> None:
         """Asks the scheduler once. While that is away, the workers still serve the runs that are known."""
-        with suppress(ClusterError):
-            loops.call(self._directory.describe_once())
+        if self._has_campaign() and not self._directory.caller.is_closed:
+            with suppress(ClusterError):
+                loops.call(self._directory.describe_once())
 
-    def is_compiling(self) -> bool:
-        """Whether a run is open that it has yet to be compiled for."""
-        run = loops.call(self._directory.describe()).open_run
-        return bool(run) and self.campaign().awaits(run)
+    def await_news(self, waiting: Waiting, timeout_s: float | None) -> None:
+        """Pauses for a moment and asks the scheduler again, unless the caller's deadline has passed."""
+        spans = self.known_chain().spans
+        is_due = bool(spans) and not (spans[-1].is_closed or spans[-1].job)
+        if deadlines.left_s() <= 0:
+            lack = f"did not start in run {spans[-1].run}" if is_due else "had no new run"
+            raise TimeoutError(
+                f"job {self.name!r} {lack}" + (f" within {timeout_s:g} s" if timeout_s else "")
+            )
+        waiting.note(f"job {self.name!r} to start" if is_due else "a run")
+        time.sleep(POLL_S)
+        self.campaign()
 
-    def job_of(self, attempt: Attempt) -> RunJob | None:
-        """Returns the attempt's job, or None if the recipe was refused or the job is no longer retained."""
-        entry = self._directory.placement.job(attempt.job)
-        if entry and attempt.job not in self._jobs:
-            self._jobs[attempt.job] = RunJob(self._directory, entry)
+    def runs(self) -> list[Job]:
+        """Its program for each run or leg that the cluster retains, oldest first."""
+        self.chain()
+        return [*self.known_runs()]
+
+    def known_runs(self) -> list[RunJob]:
+        """As `runs`, from what the scheduler said last."""
+        return [program for span in self.known_chain().spans if (program := self.program(span.job))]
+
+    def program(self, job_id: int) -> RunJob | None:
+        """Returns None if the cluster does not list it. What the cluster has forgotten is let go here too."""
+        placement, programs = self._directory.placement, self._programs
+        if (entry := placement.job(job_id)) is None:
+            return None
+        if job_id not in programs:
+            listed = {job.id: programs[job.id] for job in placement.jobs if job.id in programs}
+            programs = self._programs = listed | {job_id: RunJob(self._directory, entry)}
             _warn_of_gaps(entry)
-        return self._jobs[attempt.job] if entry else None
+        return programs[job_id]
 
-    def refusal(self, attempt: Attempt) -> ClusterError:
-        if attempt.error:
-            return JobRefused(f"job {self.name!r} is refused for run {attempt.run}: {attempt.error}")
-        return ClusterError(f"the cluster no longer retains run {attempt.run} of job {self.name!r}")
+    def program_with(self, analysis: str, leg: str | None = None) -> RunJob | None:
+        """The latest retained program that has the analysis, in the run of that leg or else in any."""
+        chain = self.known_chain()
+        programs = (self.program(span.job) for span in reversed(chain.of_run(leg) if leg else chain.spans))
+        return next((program for program in programs if program and analysis in program.analyses), None)
 
-    def late_refusal(self, attempt: Attempt) -> ClusterError | None:
-        """Returns the refusal of a job that was listed at first and then failed to load, or None."""
-        failed = (other for other in self.campaign().attempts if other.run == attempt.run and other.error)
-        return next(map(self.refusal, failed), None)
+    def steps_of(self, analysis: str, leg: str | None = None) -> Steps | None:
+        """The steps that the analysis asks for, as far as `program_with` can tell."""
+        program = self.program_with(analysis, leg)
+        return program.spec.by_name()[analysis].steps if program else None
 
-    def next_attempt(
-        self, after: Attempt | None, timeout_s: float | None, wait: bool = True
-    ) -> Attempt | None:
-        """Returns the attempt that follows `after`, or the first if that is None.
+    def refusal_in(self, run: str, reason: str) -> JobRefused:
+        return JobRefused(f"job {self.name!r} is refused for run {run}: {reason}")
 
-        It returns None if there will be no more, or, without `wait`, if there is none yet.
-        """
+    def latest(self, timeout: float | None = None) -> Job:
+        """Its program for the present run, or else for the last. Waits if it has had no run yet."""
         waiting = Waiting()
-        with deadlines.within(timeout_s):
-            self.refresh()
-            if later := _attempts_after(self.known_campaign(), after):
-                return later[0]
-            while not (later := _attempts_after(campaign := self.campaign(), after)):
-                if not wait or not campaign.is_active:
-                    return None
-                if deadlines.left_s() <= 0:
-                    raise TimeoutError(f"job {self.name!r} had no new run within {timeout_s:g} s")
-                waiting.note("a run")
-                time.sleep(POLL_S)
-            return later[0]
+        with deadlines.within(timeout):
+            chain = self.chain()
+            while chain.may_grow and all(span.is_awaited for span in chain.spans[-1:]):
+                self.await_news(waiting, timeout)
+                chain = self.known_chain()
+        if (last := next((span for span in reversed(chain.spans) if span.job or span.refusal), None)) is None:
+            raise ClusterError(f"job {self.name!r} has had no run")
+        for span in reversed(chain.of_run(last.run)):
+            if program := self.program(span.job):
+                return program
+        if last.refusal:
+            raise self.refusal_in(last.run, last.refusal)
+        raise ClusterError(f"the cluster no longer retains run {last.run} of job {self.name!r}")
 
-    def _placement(self) -> Placement:
-        return loops.call(self._directory.describe()).placement or self._directory.placement
+    def end_reason(self) -> str | None:
+        self.refresh()
+        while span := self._last_span():
+            program = self.program(span.job)
+            try:
+                reason = program.end_reason() if program else span.ending
+            except ClusterError:
+                if self.program(span.job):
+                    raise
+                continue  # This client has just learnt that the program is forgotten.
+            if reason is None:
+                break
+            # A worker that tells of a leg's end makes this client learn of the next leg.
+            if span == self._last_span():
+                return endings.graver(reason, span.refusal and endings.refused_from(span.first, span.refusal))
+        return None
 
+    @property
+    def contract(self) -> "Contract":
+        loops.call(self._directory.present_placement())
+        return self.latest().contract
 
-def _attempts_after(campaign: Campaign, after: Attempt | None) -> list[Attempt]:
-    """A job that never started may be withdrawn, and compiled again for the same run under another id."""
-    jobs = [attempt.job for attempt in campaign.attempts]
-    if after and after.job in jobs:
-        return campaign.attempts[jobs.index(after.job) + 1 :]
-    runs = [segment.run for segment in campaign.history.segments]
-    earlier = runs[: runs.index(after.run)] if after and after.run in runs else []
-    return [attempt for attempt in campaign.attempts if attempt.run not in earlier]
+    def labels(self, analysis: str) -> dict[str, Labels]:
+        self.chain()
+        while program := self.program_with(analysis):
+            try:
+                return program.labels(analysis)
+            except ClusterError:  # The cluster may have forgotten that program since this client last asked.
+                loops.call(self._directory.describe_once())
+                if self.program(program.id):
+                    raise
+        return {}
+
+    def captures(self, timeout: float | None = None) -> dict[str, list[Capture]]:
+        found: dict[str, list[Capture]] = {}
+        asked: set[int] = set()
+        with deadlines.within(timeout):
+            self.chain()
+            while program := next((job for job in self.known_runs() if job.id not in asked), None):
+                asked.add(program.id)
+                for name, captures in program.captures().items():
+                    found.setdefault(name, []).extend(captures)
+        return found
+
+    def _has_campaign(self) -> bool:
+        return True
+
+    def _last_span(self) -> Span | None:
+        """That of the latest run in which the job has had a program."""
+        chain = self.known_chain()
+        served = next((span for span in reversed(chain.spans) if span.job), None)
+        return chain.of_run(served.run)[-1] if served else None
 
 
 def _warn_of_gaps(job: JobEntry) -> None:

@@ -34,6 +34,11 @@ def left_behind(step: int) -> str:
     )
 
 
+def refused_from(step: int, refusal: str) -> str:
+    """The reason of a job that was refused for the last leg of its run."""
+    return f"the ranks redistributed their blocks before step {step}, and the job was refused: {refusal}"
+
+
 def graver(first: str, second: str) -> str:
     """The first of two reasons counts, unless only the second shows that the run was cut short."""
     if ending_of(second) == "aborted" and ending_of(first) != "aborted":

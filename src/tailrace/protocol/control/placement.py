@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, Steps, Timestamp
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving, surviving_in
@@ -312,6 +312,40 @@ class Attempt(Struct, frozen=True):
     """The workers have more by now, so it is to be made again."""
 
 
+NO_PROGRAM = "late offer: these blocks came and went before the job was ready for them"
+
+
+class Span(Struct, frozen=True, array_like=True):
+    """The steps that a submitted job owes its readers in one leg of one run. See `chains`."""
+
+    number: int
+    """Counts the job's spans."""
+    run: str
+    first: int
+    end: int = FOREVER
+    """These two are exact only once it is closed."""
+    job: int = 0
+    """The program that gives the results. Without one the steps are `skipped`."""
+    refusal: str = ""
+    """Why it has no program, if the job was refused."""
+    ending: str | None = None
+    """If the run or the job has ended with it: the reason, as in `endings`."""
+
+    @property
+    def is_closed(self) -> bool:
+        return self.end != FOREVER
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether the job is still being compiled for it."""
+        return not (self.is_closed or self.job or self.refusal)
+
+    @property
+    def why_skipped(self) -> str:
+        """Why no program gives its results. Empty if one does, or did and is forgotten."""
+        return self.refusal or ("" if self.job else NO_PROGRAM)
+
+
 def recipe_document(campaign_id: int) -> str:
     return f"{campaign_id}-recipe"
 
@@ -332,6 +366,8 @@ class Campaign(Struct, frozen=True):
     state: Literal["active", "replaced", "cancelled", "finished"] = "active"
     revision: int = 0
     attempts: list[Attempt] = []
+    """The scheduler's and the compilers' own record. Whoever follows the job reads `spans`."""
+    spans: list[Span] = []
     history: History = History()
     """Its earlier runs and their states. The states of running jobs are not included."""
     is_kept: bool = False
@@ -385,6 +421,14 @@ class Campaign(Struct, frozen=True):
             for segment in segments
             for step in segment.clock.checkpoints
         )
+
+    def earlier_legs(self, leg: str) -> list[Span]:
+        """Its spans in the same run before that leg, which must be the present one."""
+        return [span for span in self.spans if legs.is_other_leg(span.run, leg)]
+
+    def goes_on_in(self, leg: str) -> bool:
+        """Whether it has had a program earlier in the same run. The leg is then no restart to it."""
+        return any(span.job for span in self.earlier_legs(leg))
 
     def awaits(self, run: str) -> bool:
         """Whether it has yet to be compiled for the run."""
@@ -472,6 +516,13 @@ class Placement(Struct, frozen=True):
 
     def job(self, job_id: int) -> JobEntry | None:
         return next((job for job in self.jobs if job.id == job_id), None)
+
+    def job_with(self, pipeline: Pipeline) -> JobEntry:
+        return next(job for job in self.jobs if 0 <= pipeline.id - job.id < len(job.pipelines))
+
+    def is_of_present_run(self, pipeline: Pipeline) -> bool:
+        """Whether it serves this run, be that in an earlier leg."""
+        return not pipeline.draining or legs.is_same_run(self.job_with(pipeline).run, self.run)
 
     def campaign(self, campaign_id: int) -> Campaign | None:
         return next((campaign for campaign in self.campaigns if campaign.id == campaign_id), None)

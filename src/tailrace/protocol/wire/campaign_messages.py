@@ -119,6 +119,8 @@ class Compile(Message):
     """These three are as in `Campaign`."""
     runs: list[Segment] = []
     """The campaign's runs, of which `earlier` has the states."""
+    goes_on: bool = False
+    """As `Campaign.goes_on_in`."""
 
 
 class Fragment(Message):

@@ -5,7 +5,8 @@ The recipe is the job's transcript, and has the job's id. Until then the job is 
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import AnalysisSpec
+from tailrace.protocol.control import endings
+from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline
 from tailrace.protocol.restarts.dicts import signature_of
 from tailrace.protocol.state import legs, lineage
@@ -13,15 +14,31 @@ from tailrace.protocol.state.snapshots import History, RestoreSource
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 
-def can_go_on(registry: JobRegistry, job: JobEntry, step: int) -> bool:
-    """Whether the job is a dict that wants steps of the next leg, and that nothing is replacing."""
-    if job.campaign or job.id not in registry.specs or not registry.specs[job.id].transcript:
-        return False
-    is_replaced = registry.table.active_campaign(job.name) or registry.running(job.name)[-1].id != job.id
-    return job.asks_from(step) and not is_replaced
+def hand_over(registry: JobRegistry) -> None:
+    """At the end of a leg, decides how each dict and stream goes on, whether or not it has started."""
+    end = registry.admission.run_state.end
+    for job in registry.own_jobs():
+        if job.campaign or job.is_peek or job.id not in registry.specs or not job.asks_from(end):
+            continue
+        namesakes = registry.running(job.name)
+        replacements = namesakes[[other.id for other in namesakes].index(job.id) + 1 :]
+        if any(map(registry.has_started, replacements)) or _has_been_cut_short(registry, job):
+            continue
+        is_being_replaced = bool(replacements or registry.table.active_campaign(job.name))
+        if registry.specs[job.id].transcript:
+            _make_recipe(registry, job, is_being_replaced)
+        else:
+            registry.leave_behind(job, endings.left_behind(end))
 
 
-def make_recipe(registry: JobRegistry, job: JobEntry) -> None:
+def _has_been_cut_short(registry: JobRegistry, job: JobEntry) -> bool:
+    """Whether a replacement has given the job an end, even if that replacement is itself over by now."""
+    cursor = registry.admission.run_state.cursors.get(job.pipelines[0].id)
+    return cursor is not None and cursor.end != FOREVER
+
+
+def _make_recipe(registry: JobRegistry, job: JobEntry, is_being_replaced: bool) -> None:
+    """One that is being replaced returns if its replacement is refused."""
     run, spec = registry.run, registry.specs[job.id]
     assert run
     segment = lineage.new_segment(run.id, run.first_step, run.layouts, run.launch, run.simulation)
@@ -32,6 +49,9 @@ def make_recipe(registry: JobRegistry, job: JobEntry) -> None:
         spec.deadline_s,
         saved="",
         cluster=job.id,
+        joined=run.id,
+        state="replaced" if is_being_replaced else "active",
+        may_return=is_being_replaced,
         attempts=[Attempt(run.id, job.id)],
         history=History([replace(segment, unserved=False)]),
         first_run=run.id,
@@ -55,7 +75,7 @@ def is_unread(registry: JobRegistry, campaign: Campaign) -> bool:
 def finish_recipes(registry: JobRegistry, leg: str) -> None:
     """Retires the transcripts that will get no further step, which frees their names and their states."""
     for campaign in [c for c in registry.table.campaigns.values() if c.is_dict and c.is_active]:
-        latest = registry.jobs.get(campaign.attempts[-1].job)
+        latest = registry.jobs.get(campaign.attempts[-1].job) if campaign.attempts else None
         has_had_all_steps = latest is not None and latest.run == leg and latest.is_over
         if registry.ended or has_had_all_steps or not legs.is_same_run(campaign.first_run, leg):
             registry.table.retire_campaign(campaign.name, "finished")

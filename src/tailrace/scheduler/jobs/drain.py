@@ -34,7 +34,7 @@ def start_draining(
         draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, backlog=backlog)
         pipelines.append(replace(pipeline, phase=draining))
         cursors[pipeline.id] = replace(cursor, is_draining=True)
-    return replace(job, pipelines=pipelines, aborted=run_state.schedule.aborted), cursors
+    return replace(job, pipelines=pipelines, aborted=job.aborted or run_state.schedule.aborted), cursors
 
 
 def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control import chains
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import (
     RESUMED,
@@ -103,7 +104,16 @@ class Histories:
         run = self._registry.run
         is_bounded = (run and run.id == job.run) or watermark.state_version == RESUMED
         end = self.end_of_run(job) if is_bounded else FOREVER
-        return restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
+        states = restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
+        campaign = self._registry.table.campaigns.get(job.campaign)
+        return iter(self._over_gaps(states, campaign)) if campaign else states
+
+    def _over_gaps(self, states: Iterable[Snapshot], campaign: Campaign) -> list[Snapshot]:
+        """As `chains.over_gaps`, for all the recipes that have carried on from one another."""
+        line = (
+            other for other in self._registry.table.campaigns.values() if other.cluster == campaign.cluster
+        )
+        return chains.over_gaps(states, [span for recipe in line for span in recipe.spans])
 
     def end_of_run(self, job: JobEntry) -> int:
         """The step at which the job's run has ended, as far as that is known."""
@@ -122,7 +132,7 @@ class Histories:
             for job, pipeline in pipelines
             for state in self.states_of(job, pipeline, self.watermark(pipeline))
         ]
-        states = [*history.snapshots, *live]
+        states = [*self._over_gaps(history.snapshots, campaign), *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress = self._registry.admission.progress
@@ -154,7 +164,7 @@ class Histories:
         whole = self.with_live_states(campaign, run_state.end if run_state.has_ended else 0)
         jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
         latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
-        kept = campaign.history.snapshots
+        kept = self._over_gaps(campaign.history.snapshots, campaign)
         # While it is not known which run the latest follows, any of the states may be the right ones.
         for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
@@ -179,7 +189,9 @@ class Histories:
             self.bequeath(job, states)
 
     def bequeath(self, job: JobEntry, states: Iterable[Snapshot]) -> None:
-        """Gives the states to the active recipe that inherits the job's, if there is one."""
-        heir = self._registry.table.active_campaign(job.name)
-        if heir and self.is_inherited(job, heir):
-            self._registry.table.keep_states(heir, states)
+        """Gives the states to the recipe that inherits the job's: the active one, or one that may return."""
+        table = self._registry.table
+        returning = [campaign for campaign in table.campaigns.values() if campaign.may_return]
+        heirs = filter(None, [table.active_campaign(job.name), *reversed(returning)])
+        if heir := next((heir for heir in heirs if self.is_inherited(job, heir)), None):
+            table.keep_states(heir, states)

@@ -31,6 +31,16 @@ class Holds:
         if hold.reader in (readers := self._heard_at.get(hold.job, {})):
             readers[hold.reader] = self._machine.ticks if hold.keep else -inf
             self._finished[hold.job][hold.reader] = hold.finished
+        elif not hold.keep:  # A stream has no program if its ranks have redistributed before it started.
+            self._cancel_campaign(hold.job)
+
+    def _cancel_campaign(self, first: int) -> None:
+        if (
+            (campaign := self._registry.table.campaigns.get(first))
+            and campaign.is_dict
+            and campaign.is_active
+        ):
+            self._registry.table.retire_campaign(campaign.name, "cancelled")
 
     def renew(self, job_id: int) -> None:
         """An open `Submit` holds its job for each reader that has not let go."""
@@ -65,15 +75,14 @@ class Holds:
         is_present = [heard_at >= since for heard_at in self._heard_at[first].values()]
         if all(is_present):
             return
-        if (campaign := registry.table.campaigns.get(first)) and campaign.is_active:
-            registry.table.retire_campaign(campaign.name, "cancelled")
+        self._cancel_campaign(first)
         for job in jobs:
             registry.cancel(job.id)
         have_ended = progress and all(job.is_over and progress.revision >= job.revision for job in jobs)
         if have_ended and not any(is_present):
             for job in jobs:
                 registry.discard(job.id)
-            if campaign:
+            if first in registry.table.campaigns:
                 registry.table.remove_campaign(first)
 
     def has_ended(self, first: int) -> bool:

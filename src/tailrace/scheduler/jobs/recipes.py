@@ -23,8 +23,9 @@ from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
+from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import dicts, restore_sources, submission, validation
+from tailrace.scheduler.jobs import dicts, restore_sources, spans, submission, validation
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.pins import Pins
@@ -134,6 +135,8 @@ class Campaigns:
         if (campaign := self._table.campaigns.get(campaign_id)) is None:
             return campaign_id
         ids = [attempt.job for attempt in campaign.attempts]
+        if campaign.may_return:
+            self._table.let_go(campaign.id)
         if campaign.is_active:
             self._table.retire_campaign(campaign.name, "cancelled")
             # A recipe that it has replaced may still have a job of an earlier run, which has the same name.
@@ -229,6 +232,7 @@ class Campaigns:
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns a compiled recipe into a job, and lets go of what is no longer needed."""
         registry, admission = self._registry, self._registry.admission
+        self._settle_replacements()
         self._review()  # A job that has just ended may have the state that the next one needs.
         if not self._table.campaigns or registry.run is None or registry.run.id != placement.run:
             return
@@ -248,6 +252,7 @@ class Campaigns:
         if registry.open_run:
             self._retry_refused(run, inf if has_job_ended else _memory_bytes(placement))
         self._drop_orphans(placement)
+        spans.note(registry)
         self._pins.advance(ticks)
         due = [campaign for campaign in self._table.campaigns.values() if campaign.joined != run]
         # Jobs that ran together in the leg before go on together, even if the ranks do not wait for them.
@@ -302,15 +307,23 @@ class Campaigns:
         unready = admission.newcomers.unready(admission.run_state, own)
         return may_wait and any(priority >= highest for priority in unready)
 
-    def end_leg(self) -> None:
-        """Ends the run's present leg. A job that has yet to start is made again for the next one."""
+    def open(self, run: Run) -> None:
+        """Ends the present leg or run, and begins the next."""
         registry = self._registry
+        if run.earlier_legs:
+            self._end_leg()
+        spans.note(registry, is_leg_end=bool(run.earlier_legs))
+        registry.open(run)
+        spans.note(registry)
+
+    def _end_leg(self) -> None:
+        """Gives every dict and stream a campaign. A job that has yet to start is compiled again."""
+        registry = self._registry
+        self._settle_replacements()
+        registry.admission.end_leg()
+        dicts.hand_over(registry)
         for job in [job for job in registry.own_jobs() if not registry.has_started(job)]:
             self._withdraw(job)
-        registry.admission.end_leg()
-        for job in registry.own_jobs():
-            if dicts.can_go_on(registry, job, registry.admission.run_state.end):
-                dicts.make_recipe(registry, job)
         self._review()
 
     def _withdraw(self, job: JobEntry) -> None:
@@ -322,7 +335,6 @@ class Campaigns:
     def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
         registry = self._registry
-        self._settle_replacements()
         for known in [campaign for campaign in self._table.campaigns.values() if campaign.history.segments]:
             self._histories.settle_predecessor(known)
         for job in [job for job in registry.jobs.values() if job.campaign]:
@@ -382,8 +394,12 @@ class Campaigns:
         adopted: dict[str, Snapshot] = {}
         if not isinstance(spec, str):
             start = registry.admission.run_state.schedule.reached if campaign.joined == run.id else first_step
+            # A leg is no restart, so only the step at which the job began in the whole run counts.
+            start = min([start, *(span.first for span in campaign.earlier_legs(run.id))])
+            served = (span for span in campaign.earlier_legs(run.id) if span.job and span.first < span.end)
+            wanted = {} if any(served) else campaign.adopt
             try:
-                adopted = adoption.due(campaign.adopt, spec, history, offer.compiled.to_adopt, start)
+                adopted = adoption.due(wanted, spec, history, offer.compiled.to_adopt, start)
             except ValueError as cause:
                 spec = error = str(cause)
             else:

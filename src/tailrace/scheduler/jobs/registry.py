@@ -6,7 +6,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.protocol.control import endings, steering
+from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
     Ended,
@@ -130,15 +130,13 @@ class JobRegistry:
                 draining, its_cursors = drain.start_draining(
                     job, run_state, self.demand(), self.admission.ledger
                 )
-                if run.earlier_legs and not job.campaign and job.asks_from(run.first_step):
-                    draining = replace(draining, aborted=endings.left_behind(run.first_step))
                 self.table.put(draining)
                 cursors |= its_cursors
         self.specs, self.sent_bytes = {}, {}
-        schedule = Schedule(
-            reached=run.first_step, steering=run_state.schedule.steering if run.earlier_legs else {}
-        )
-        self.run, self.admission = run, Admission(RunState(schedule, cursors=cursors))
+        steered = run_state if run.earlier_legs else RunState()
+        schedule = Schedule(reached=run.first_step, steering=steered.schedule.steering)
+        self.run = run
+        self.admission = Admission(RunState(schedule, cursors=cursors, steered_at=steered.steered_at))
         self.admission.ledger.inherit(job for job in self.unfinished() if job.state == "running")
         self.documents[run.id] = documents.pack(run)
 
@@ -195,6 +193,12 @@ class JobRegistry:
         """Forgets a job that has not started, or is over."""
         self.table.remove(job_id)
         self.specs.pop(job_id, None)
+
+    def leave_behind(self, job: JobEntry, reason: str) -> None:
+        """Ends a job with the present leg, although it asks for later steps."""
+        if not self.has_started(job):
+            self._end(job, "finished", [Watermark()] * len(job.pipelines))
+        self.table.put(replace(self.jobs[job.id], aborted=reason))
 
     def end_jobs(self) -> None:
         """Ends the jobs whose results are all committed, and the cancelled jobs that have stopped."""

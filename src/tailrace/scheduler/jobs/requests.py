@@ -4,6 +4,7 @@ from typing import TypeAlias
 
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -141,7 +142,16 @@ class RequestHandler:
         self._holds.renew(request.job)
         if request.job in self._refusals:
             return m.Answer(self._refusals.pop(request.job))
-        if (job := registry.jobs.get(request.job)) is None:
+        job = registry.jobs.get(request.job)
+        if job is None and (campaign := registry.table.campaigns.get(request.job)):
+            # The ranks have redistributed before it started, so the cluster compiles it for the new blocks.
+            span = campaign.spans[-1]
+            if refusal := span.refusal:
+                self._campaigns.cancel(campaign.id)
+                return m.Answer(refusal)
+            if (job := registry.jobs.get(span.job)) is None:
+                return m.Answer() if not campaign.is_active or self._has_waited_long(link) else None
+        if job is None:
             refusal = submit(registry, request, packed, placement)
             return m.Answer(refusal) if refusal else None
         if (progress := self._progress_since(job)) is None or registry.may_yet_be_blocked(job):
@@ -152,9 +162,12 @@ class RequestHandler:
         if not ids.isdisjoint(progress.pipelines.loading) or registry.has_started(job):
             return None
         # A silent rank delays the job's first step, but need not keep the analyst waiting.
-        waited_ticks = self._machine.ticks - self._loaded_at.setdefault(link, self._machine.ticks)
-        is_rank_silent = progress.contracts.adopted < job.revision or waited_ticks >= TIMEOUTS.silent_rank
+        is_rank_silent = self._has_waited_long(link) or progress.contracts.adopted < job.revision
         return m.Answer() if is_rank_silent else None
+
+    def _has_waited_long(self, link: Link) -> bool:
+        ticks = self._machine.ticks
+        return ticks - self._loaded_at.setdefault(link, ticks) >= TIMEOUTS.silent_rank
 
     def _propose(self, request: Propose, recipe: Payload, placement: Placement) -> m.Answer | None:
         if (campaign := self._registry.table.campaigns.get(request.campaign)) is None:
@@ -168,14 +181,23 @@ class RequestHandler:
         registry.cancel(job_id)
         if (campaign := registry.table.campaigns.get(request.job)) and self.revision < campaign.revision:
             return None
-        if (job := registry.jobs.get(job_id)) is None:
-            return m.Answer()
-        if not job.is_over or (progress := self._progress_since(job)) is None:
+        job, run = registry.jobs.get(job_id), registry.run
+        progress = self._progress_since(job) if job else None
+        if job and not (job.is_over and progress):
             return None
-        if registry.run is None or job.run != registry.run.id:
+        if run is None:
             return m.Answer()
-        last_step = self._last_step_for(job, progress)
-        return m.Answer(last_step=last_step if last_step >= registry.run.first_step else None)
+        last_step = self._last_step_for(job, progress) if job and progress and job.run == run.id else -1
+        if last_step >= run.first_step:
+            return m.Answer(last_step=last_step)
+        own = campaign.spans if campaign else []
+        ends = [
+            span.end
+            for span in own
+            if span.job and legs.is_other_leg(span.run, run.id)
+            if span.first < span.end
+        ]
+        return m.Answer(last_step=max(ends) - 1 if ends else None)
 
     def _last_step_for(self, job: JobEntry, progress: ProgressReport) -> int:
         """The last step that ranks may send for a cancelled job, or call accepted for its sake alone."""
@@ -197,7 +219,7 @@ class RequestHandler:
 
     def _steer(self, link: Link, request: m.Steer) -> m.Answer | None:
         registry, admission = self._registry, self._registry.admission
-        if registry.run is None or registry.run.id != request.run:
+        if registry.run is None or not legs.is_same_run(registry.run.id, request.run):
             return m.Answer(steering.NO_RUN)
         if link not in self._steered:
             if refusal := steering.why_refused(request, admission.run_state) or registry.why_not_steer(

@@ -320,6 +320,7 @@ class HelperManager:
                 campaign.adopt,
                 campaign.is_dict,
                 campaign.history.segments,
+                goes_on=campaign.goes_on_in(placement.run),
             )
             yield (campaign.document, placement.run), order
 

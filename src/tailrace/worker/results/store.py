@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
 from tailrace.protocol.control.placement import Pipeline, Watermark
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
@@ -197,10 +198,11 @@ class ResultStore:
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
         answer.epoch = self._view.epoch
         if pipeline.ended or pipeline.draining:
-            job = next(
-                job for job in self._view.placement.jobs if 0 <= pipeline.id - job.id < len(job.pipelines)
+            job = self._view.placement.job_with(pipeline)
+            answer.aborted = job.aborted
+            answer.has_next_leg = job.campaign == job.id or legs.is_other_leg(
+                job.run, self._view.placement.run
             )
-            answer.aborted, answer.campaign = job.aborted, job.id if job.campaign == job.id else 0
         elif end != FOREVER or answer.ended:
             answer.aborted = self._why_aborted(pipeline)
         if not log.oldest <= step < end:

@@ -49,8 +49,8 @@ class Records(Message):
     """With `end`: why the job's run was cut short, if it was."""
     epoch: int = 0
     """The worker's own, if there are records."""
-    campaign: int = 0
-    """With `end`: the recipe that has taken over from the job, if that was submitted as a dict."""
+    has_next_leg: bool = False
+    """With `end`: the ranks have redistributed since, so the job's chain may go on in this `epoch`."""
 
     def is_news(self, asked: int) -> bool:
         return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0

@@ -1,0 +1,103 @@
+"""Writes down which steps each recipe, dict or stream owes in the present leg. See `protocol/control/chains`.
+
+The span of the present leg follows from the job table and the run state, and is worked out anew at each turn.
+It is final once the next leg or run has opened. One install brings both, so a new scheduler finds both.
+"""
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Span
+from tailrace.protocol.state import legs
+from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.jobs.registry import JobRegistry
+
+EXACT_SPANS = 48
+"""Before the last so many, the spans of one run are merged, unless the cluster still has their programs."""
+MOST_SPANS = 256
+
+
+def note(registry: JobRegistry, *, is_leg_end: bool = False) -> None:
+    """With `is_leg_end`, the run state has ended although the run goes on."""
+    if (run := registry.run) is None:
+        return
+    for campaign in list(registry.table.campaigns.values()):
+        spans = campaign.spans
+        attempt = next((attempt for attempt in campaign.attempts[-1:] if attempt.run == run.id), None)
+        if not spans or spans[-1].run != run.id:
+            if not (attempt or (registry.open_run and campaign.awaits(run.id))):
+                continue
+            spans = _with_next(_merged(spans, registry), run)
+        span = _present(registry, campaign, spans[-1], attempt, is_leg_end)
+        if (spans := [*spans[:-1], span]) != campaign.spans:
+            registry.table.put_campaign(replace(campaign, spans=spans))
+
+
+def _with_next(spans: list[Span], run: Run) -> list[Span]:
+    """A job that returns, because its replacement was refused, may have missed whole legs meanwhile."""
+    for last in spans[-1:]:
+        if legs.is_same_run(last.run, run.id) and last.end < run.first_step:
+            spans = [*spans, Span(last.number + 1, last.run, last.end, run.first_step)]
+    return [*spans, Span(spans[-1].number + 1 if spans else 0, run.id, run.first_step)]
+
+
+def _present(
+    registry: JobRegistry, campaign: Campaign, span: Span, attempt: Attempt | None, is_leg_end: bool
+) -> Span:
+    run, run_state = registry.run, registry.admission.run_state
+    assert run
+    if span.is_closed and attempt and not attempt.error and attempt.job not in registry.jobs:
+        return span  # Its program was over long ago, and is forgotten.
+    program = _program(registry, campaign, attempt)
+    span = replace(
+        span,
+        job=program.id if program else 0,
+        refusal=attempt.error if attempt else "",
+    )
+    is_retired = not (campaign.is_active or campaign.may_return or campaign.state == "finished")
+    if span.is_closed and is_retired:
+        return span
+    if run_state.has_ended:
+        span = replace(span, end=run_state.end, ending=None if is_leg_end else run_state.schedule.aborted)
+    elif is_retired and (program is None or program.is_over):
+        span = replace(span, end=run_state.schedule.reached, ending="")
+    else:
+        return span
+    if program is None:
+        end = min([span.end, *_taken_over_at(registry, campaign)])
+        owes_nothing = campaign.joined == run.id or run.is_sequel
+        return replace(span, first=end if owes_nothing else min(span.first, end), end=end)
+    end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_retired else span.end
+    first = max(run.first_step, min(run_state.first_of(pipeline) or 0 for pipeline in program.pipelines))
+    return replace(span, first=min(first, end), end=end)
+
+
+def _program(registry: JobRegistry, campaign: Campaign, attempt: Attempt | None) -> JobEntry | None:
+    """One that a replacement has cancelled before it started gives no result, so it does not count."""
+    job = registry.jobs.get(attempt.job) if attempt else None
+    is_void = job and job.is_over and not job.has_served and campaign.state == "replaced"
+    return None if is_void else job
+
+
+def _taken_over_at(registry: JobRegistry, campaign: Campaign) -> list[int]:
+    """The step from which the job's replacement owes the present leg's results, if that is known."""
+    run, run_state = registry.run, registry.admission.run_state
+    assert run
+    if campaign.state != "replaced":
+        return []
+    if (heir := registry.table.active_campaign(campaign.name)) and heir.joined != run.id:
+        return [run.first_step]
+    firsts = (run_state.first_of(job.pipelines[0]) for job in registry.running(campaign.name))
+    return [first for first in firsts if first is not None]
+
+
+def _merged(spans: list[Span], registry: JobRegistry) -> list[Span]:
+    """A merged span names a forgotten program if any of its parts did, so that readers miss all its steps."""
+    older: list[Span] = []
+    for span in spans[:-EXACT_SPANS]:
+        last = older[-1] if older else None
+        if last and legs.is_same_run(last.run, span.run) and not registry.jobs.keys() & {last.job, span.job}:
+            older[-1] = replace(span, first=last.first, job=span.job or last.job, left_out={})
+        else:
+            older.append(span)
+    spans = [*older, *spans[-EXACT_SPANS:]]
+    return [span for span in spans[:-MOST_SPANS] if span.job in registry.jobs] + spans[-MOST_SPANS:]
