@@ -28,6 +28,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [packed.md](packed.md) | Sixteen bits for each value |
 | [put-without-a-lock.md](put-without-a-lock.md) | A `put` without a lock |
 | [redistribution.md](redistribution.md) | Redistributing blocks in the middle of a run |
+| [one-record-for-each-job.md](one-record-for-each-job.md) | How the programs of a job fit together, from leg to leg |
 | [streams.md](streams.md) | Whole steps for outside programs |
 | [wakings.md](wakings.md) | What a store's step costs, and why |
 | [a-night-alone.md](a-night-alone.md) | Does the cluster get through a night alone? |

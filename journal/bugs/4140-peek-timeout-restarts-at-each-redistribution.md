@@ -1,17 +1,25 @@
 # 4140: Peek timeout restarts at each redistribution
 
-State: open. Harm: promise. Found by the tester `clients`, a model.
+State: fixed. Harm: promise. Found by the tester `clients`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
 `peek(x, timeout=3)` waits until the run ends (28 s) if legs are shorter than the timeout, since each leg gets the whole timeout anew (client/client.py:133-135).
 
+## Cause
+
+The peek was made again in each leg, with its whole timeout.
+
 ## Fix
 
-None has landed.
+One `Patience` serves all of its tries.
 
 ## Test
 
-`tests/known/cases/clients/peek_timeout_restarts_at_each_redistribution.py`, as an expected failure.
+`test_a_peek_has_one_timeout_for_all_legs` in `tests/cluster/client/test_legs.py`.
+
+## Cost
+
+None.

@@ -157,3 +157,17 @@ def test_a_sketch_of_another_shape_goes_on_neither_by_adopt_nor_by_its_version(c
             submit(adopt={"pod": state})
     _, since, _ = last_of(cluster, submit(), range(2, 5), analysis="pod")
     assert since == 2
+
+
+def test_a_redistribution_at_the_step_of_an_abandoned_state_does_not_adopt_it(cluster, client, tmp_path):
+    last_of(cluster, job := client.submit(partial(sums, 1), "edge"), range(4), base=1000)
+    job.save(tmp_path)
+    job.cancel()
+    saved = files.read_history(tmp_path).snapshots
+    state = next(tmp_path / state.folder for state in saved if (state.analysis, state.step) == ("sum", 4))
+    job = client.submit(partial(sums, 1), "edge", adopt={"sum": state})
+    with bridge_at(cluster.address, 0) as bridge:
+        put(bridge, range(4))
+        bridge.redistribute({"u": tailrace.Block((2,), (0,), (2,), "float64")})
+        put(bridge, [4])
+    assert next(job.results("sum", start=4, timeout=30)).value == 10

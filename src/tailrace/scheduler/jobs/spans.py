@@ -96,7 +96,7 @@ def _merged(spans: list[Span], registry: JobRegistry) -> list[Span]:
     for span in spans[:-EXACT_SPANS]:
         last = older[-1] if older else None
         if last and legs.is_same_run(last.run, span.run) and not registry.jobs.keys() & {last.job, span.job}:
-            older[-1] = replace(span, first=last.first, job=span.job or last.job, left_out={})
+            older[-1] = replace(span, first=last.first, job=span.job or last.job)
         else:
             older.append(span)
     spans = [*older, *spans[-EXACT_SPANS:]]

@@ -1,0 +1,36 @@
+# One record for each job
+
+[Redistribution](redistribution.md) made each leg a run of its own, so every job ended and was made again. Testers found 45 bugs in that, numbered from 4101, and most needed no fault.
+Nobody recorded which steps a job owed. The reader of a recipe, the reader of a dict, streams, peeks, the recorder and the dashboard each guessed it from
+the attempts, the history's segments, the list of jobs and whether a run was open. Each guess was wrong at some border.
+
+## The choice
+
+A model that wrote none of the code reasoned about three designs. We built the second.
+
+| Design | Consequence |
+|---|---|
+| One job that changes its blocks | It is the cleanest, but the memory plan, the ledger and a rank's buffers all assume one layout. Readers would still stitch runs together. |
+| A program for each leg, and one record of how they fit | Ranks, epochs and saved formats stay as they are. The record is in the placement, so it survives a takeover. |
+| Join the new pieces into the old blocks | An old piece then lies on several ranks, but votes and second copies belong to one. |
+
+## The rules
+
+1. **One record.** `Campaign.spans` has a span for each leg: its steps, its program or none, a refusal and an ending. `scheduler/jobs/spans.py` alone writes it.
+   The steps of a span without a program are `skipped`, for readers and for states alike, so lags reach across them.
+2. **One handover.** At a leg's end, `dicts.hand_over` decides for every dict and stream, started or not, whether it goes on, may return, or ends and why.
+3. **One follower.** Clients learn a job's programs only from `protocol/control/chains.py`. Dicts and recipes have one reader, `ChainResults`.
+4. **A leg is no restart.** An earlier leg's program still steers. `adopt`, and the comparison of what steps have read, apply only to a job's first program in a run.
+5. **Only a run's end ends it.** `open_run` means only that new jobs are taken, and no reader asks for it. Requests name the whole run.
+6. **A replay is checked.** See [4116](bugs/4116-map-changes-its-meaning-at-redistribution.md).
+
+## Cost
+
+A placement has up to 256 more small entries for each job. Spans before the last 48 are merged once their programs are forgotten, and a reader then misses all their steps, even those that were only skipped.
+The protocol has changed, but no stored format has. We measured no times.
+
+## What did not work
+
+- The first version lay in one commit of 1,400 lines without tests, and was not landed in its session.
+- In it, the case of 4132 gave no verdict. Merging spans set a field that `Span` did not have, so the scheduler would raise at about the 50th leg. The type checker does not check the names given to `msgspec`'s `replace`.
+  A second model found that by reading. A test now runs 52 legs.

@@ -1,0 +1,273 @@
+"""What analysts do at the border between two legs of a run: submit, replace, cancel, peek and steer."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.system import eventually
+
+LENGTH = 8
+MANY_LEGS = 52
+"""The cluster keeps the programs of 32 legs, and merges the spans before the last 48."""
+
+
+class Rank:
+    """Every element of `u` is the number of its step."""
+
+    def __init__(self, cluster, rank=0, size=1):
+        share = LENGTH // size
+        self.blocks = {"u": tailrace.Block((LENGTH,), (rank * share,), (share,), float, dims=("r",))}
+        self.bridge = tailrace.Bridge(cluster.address, rank=rank, size=size, arrays=self.blocks)
+        self.step, self.legs, self._share = 0, 0, share
+
+    def put(self, steps=1, *, waits=True):
+        for step in range(self.step, self.step + steps):
+            assert not waits or self.bridge.wait_for_analysis(60)
+            self.bridge.put({"u": np.full(self._share, float(step))})
+        self.step += steps
+
+    def redistribute(self, client=None):
+        """Given a client, it returns once the cluster has opened the new leg."""
+        self.bridge.redistribute(self.blocks)
+        self.legs += 1
+        if client:
+            eventually(lambda: client.status().run.id.endswith(f"+{self.legs}"))
+
+
+class Gate:
+    """Holds up the code that passes it, in any process, while it is shut."""
+
+    def __init__(self, folder):
+        self._shut, self._reached = folder / "shut", folder / "reached"
+
+    def shut(self):
+        self._shut.touch()
+
+    def open(self):
+        self._shut.unlink(missing_ok=True)
+
+    def is_reached(self):
+        return self._reached.exists()
+
+    def passage(self):
+        """Returns a function that gives its argument back once the gate is open."""
+        shut, reached = self._shut, self._reached
+
+        def passed(value):
+            while shut.exists():
+                reached.touch()
+                time.sleep(0.02)
+            return value
+
+        return passed
+
+
+@pytest.fixture
+def rank(cluster, client):
+    with (rank := Rank(cluster)).bridge:
+        client.array("u", timeout=60)
+        yield rank
+
+
+@pytest.fixture
+def gate(tmp_path):
+    yield (gate := Gate(tmp_path))
+    gate.open()
+
+
+@pytest.fixture
+def pool():
+    yield (pool := ThreadPoolExecutor())
+    pool.shutdown(wait=False)
+
+
+@pytest.fixture(autouse=True)
+def no_job_is_left(client):
+    yield
+    for job in client.jobs():
+        job.cancel()
+
+
+def first(arrays):
+    return {"x": arrays["u"][:, 0]}
+
+
+def running_sum(x):
+    return tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, x)
+
+
+def statuses(job, analysis="x"):
+    """Each step of the job's run with its status, once that run has ended."""
+    table = job.results(analysis, timeout=30).to_xarray()
+    return list(zip(table.step.values.tolist(), table.status.values.tolist(), strict=True))
+
+
+def all_ok(steps):
+    return [(step, "ok") for step in steps]
+
+
+def test_a_step_of_an_earlier_leg_still_steers(client, rank, gate):
+    gate.shut()
+    verdict = client.array("u")[:1, 0].apply(gate.passage(), shape=(), dtype=float) == 0
+    client.submit({"stop": tailrace.steer("stop", verdict)})
+    rank.put()
+    rank.redistribute(client)
+    client.submit(first(client.arrays()))
+    gate.open()
+    eventually(lambda: rank.put() or rank.bridge.steering() == {"stop": True})
+
+
+def test_an_analyst_steers_while_legs_come_and_go(client, rank, pool):
+    def simulate():
+        for _ in range(6):
+            rank.put()
+            rank.redistribute()
+
+    client.submit(first(client.arrays()))
+    simulation, gain = pool.submit(simulate), 0
+    while not simulation.done():
+        client.steer("gain", gain := gain + 1)
+    simulation.result()
+    eventually(lambda: rank.bridge.steering() == {"gain": gain})
+
+
+def test_a_dict_that_is_replaced_just_before_a_redistribution_hands_over_every_step(client, rank, pool):
+    old = client.submit(first(client.arrays()), "watch")
+    rank.put(12)
+    new = client.submit(first(client.arrays()), "watch", replace=True)
+    reader = new.results("x", timeout=30)
+    assert list(reader.so_far()) == []
+    followed = pool.submit(list, reader)
+    rank.redistribute(client)
+    rank.put(4)
+    rank.bridge.close()
+    assert [result.step for result in followed.result()] == [12, 13, 14, 15]
+    assert statuses(old) == all_ok(range(12))
+    assert (old.ending, new.ending) == ("closed", "closed")
+
+
+def test_a_dict_that_comes_while_only_some_ranks_have_redistributed_starts_in_the_next_leg(cluster, client):
+    quick, slow = ranks = [Rank(cluster, number, 2) for number in range(2)]
+    with quick.bridge, slow.bridge:
+        client.submit(analyses := first(client.arrays(timeout=60)))
+        for rank in ranks:
+            rank.put()
+        quick.redistribute()
+        job = client.submit(analyses)
+        slow.redistribute()
+        for rank in ranks * 3:
+            rank.put()
+    assert statuses(job) == all_ok([1, 2, 3])
+
+
+def test_a_dict_goes_on_if_its_replacement_is_refused_after_a_redistribution(client, rank, gate, pool):
+    old, passed = client.submit(first(client.arrays()), "watch"), gate.passage()
+    rank.put(2)
+    gate.shut()
+    replacing = pool.submit(client.submit, lambda arrays: passed(arrays)["typo"], "watch", replace=True)
+    eventually(gate.is_reached)
+    rank.redistribute(client)
+    gate.open()
+    with pytest.raises(tailrace.JobRefused, match="typo"):
+        replacing.result()
+    rank.put(2)
+    rank.bridge.close()
+    assert statuses(old) == all_ok(range(4))
+
+
+def test_a_leg_that_ends_before_a_job_is_compiled_is_skipped_and_keeps_its_lags(client, rank, gate):
+    def growth(passed, arrays):
+        x = passed(arrays)["u"][:, 0]
+        return {"x": running_sum(x - x.lag(1))}
+
+    client.submit(first, "alert", priority=1)
+    job = client.submit(partial(growth, gate.passage()))
+    rank.put(3)
+    gate.shut()
+    rank.redistribute(client)
+    rank.put(2, waits=False)
+    rank.redistribute(client)
+    gate.open()
+    rank.put(2)
+    rank.bridge.close()
+    assert [status for _, status in statuses(job)] == ["warmup", "ok", "ok", "skipped", "skipped", "ok", "ok"]
+    assert next(job.results("x", start=6)).value == 6
+
+
+@pytest.mark.slow
+def test_a_reader_follows_a_dict_through_more_legs_than_the_cluster_keeps(client, rank):
+    job = client.submit({"x": client.array("u")})
+    client.submit(first(client.arrays()), priority=1)
+    reader, steps = job.results("x", timeout=60), MANY_LEGS
+    for step in range(steps):
+        rank.put()
+        assert next(reader).step == step
+        rank.redistribute()
+    rank.bridge.close()
+    assert job.labels("x") and eventually(lambda: job.ending) == "closed"
+    late = job.results("x", timeout=60)
+    with pytest.raises(tailrace.ResultsMissed) as missed:
+        next(late)
+    assert [*missed.value.steps, *(result.step for result in late)] == [*range(steps)]
+
+
+def test_a_table_reaches_the_end_of_its_run_while_another_simulation_waits(
+    cluster, client, rank, pool, monkeypatch
+):
+    job = client.submit(first)
+    rank.put()
+    monkeypatch.setenv("TAILRACE_SIMULATION", "second")
+    with Rank(cluster).bridge:
+        table = pool.submit(statuses, job)
+        for _ in range(6):
+            rank.redistribute()
+            rank.put()
+        assert not table.done()
+    rank.bridge.close()
+    assert table.result() == all_ok(range(7))
+
+
+def test_a_peek_at_a_state_waits_for_its_job_in_the_next_leg(client, rank, pool):
+    total = running_sum(client.array("u")[:, 0])
+    client.submit({"x": total})
+    rank.put(3)
+    peek = pool.submit(client.peek, total, 60)
+    eventually(lambda: any(job.name.startswith("peek") for job in client.status().jobs))
+    rank.redistribute(client)
+    eventually(lambda: rank.put() or peek.done())
+    assert peek.result() in np.arange(rank.step).cumsum()[3:]
+
+
+def test_a_peek_has_one_timeout_for_all_legs(client, rank, pool):
+    client.submit(first(client.arrays()))
+    peek = pool.submit(client.peek, client.array("u")[10_000:], timeout=5)
+    eventually(lambda: rank.put() or rank.redistribute() or peek.done())
+    assert isinstance(peek.exception(), TimeoutError)
+
+
+def test_cancel_counts_the_steps_of_earlier_legs(client, rank):
+    job = client.submit(first(client.arrays()))
+    rank.put(3)
+    rank.redistribute()
+    assert rank.bridge.wait_for_analysis(60)
+    assert job.cancel() == 2
+
+
+def test_a_file_that_changes_during_a_run_resets_no_state_in_the_next_leg(client, rank, tmp_path):
+    def weighted(path, arrays):
+        weight = arrays["u"].apply(lambda _: float(path.read_text()), shape=(), dtype=float)
+        return {"x": running_sum(weight)}
+
+    (path := tmp_path / "weight").write_text("1")
+    results = client.submit(partial(weighted, path)).results("x", timeout=60)
+    rank.put()
+    assert next(results).value == 1
+    path.write_text("10")
+    rank.redistribute()
+    rank.put()
+    result = next(results)
+    assert (result.value, result.since) == (11, 0)
