@@ -1,6 +1,6 @@
 # 1635: A write through a view inside `map` is dropped
 
-State: a limit, which the manual states. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
+State: fixed. [Bug 4615](4615-write-inside-map-is-dropped.md) ended what remained. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 

@@ -74,9 +74,9 @@ def test_a_call_does_not_see_what_its_arguments_become_later(f):
     np.testing.assert_allclose(sim.values(sim["x"].map(f)), [*map(f, DATA)])
 
 
-def test_an_operator_has_dasks_own_meaning():
+def test_an_operator_takes_its_operand_as_it_is_on_that_line():
     sim, f = Simulation({"x": DATA}, (2, 1)), operator_on_a_changing_number
-    np.testing.assert_allclose(sim.values(sim["x"].map(f)), f(da.from_array(DATA)).compute())
+    np.testing.assert_allclose(sim.values(sim["x"].map(f)), f(DATA))
 
 
 def heights_above(level):

@@ -1,5 +1,7 @@
 """A function for `map` or `scan` gives what it would give on NumPy arrays, or is refused."""
 
+import operator
+import random
 from contextlib import suppress
 
 import dask.array as da
@@ -10,6 +12,7 @@ from tailrace import scan
 from tests.unit.harness import Simulation
 
 DATA = np.array([[[0.0, 1, 2, 3], [4, 5, 6, 10]]])
+CUBE = np.arange(48.0).reshape(3, 4, 4)
 
 
 def write_to_the_interior(a):
@@ -161,11 +164,74 @@ def test_writes_that_mean_the_same_in_dask_are_not_refused():
     )
 
 
-def test_a_function_that_uses_both_a_written_slice_and_its_array_has_dasks_own_meaning():
+def test_a_function_that_uses_both_a_written_slice_and_its_array_is_refused():
     def both(a):
         row = (a := a.copy())[0]
         row[:2] = 7
         return row.sum() + a.sum()
 
     sim = Simulation({"x": DATA}, (1, 2))
-    assert sim.values(sim["x"].map(both)) == [both(da.from_array(DATA[0])).compute()]
+    with pytest.raises(TypeError, match="has no views"):
+        sim["x"].map(both)
+
+
+VIEWS = [
+    *(
+        "{}[0]",
+        "{}[1:]",
+        "{}[::2]",
+        "{}[..., 1::2]",
+        "{}[..., -1]",
+        "{}.T",
+        "{}.real",
+        "{}[:]",
+        "{}[None]",
+        "{}",
+    ),
+    *("np.flip({})", "np.swapaxes({}, 0, -1)", "np.real({})", "np.squeeze({})", "{}.swapaxes(0, -1)"),
+]
+COPIES = ["{}.copy()", "{} + 1", "{}[[0]]", "{}.flatten()", "np.roll({}, 0, 0)", "np.take({}, 0, axis=0)"]
+WRITES = [
+    *("{0} += 1", "{0} *= 3", "{0}[0] = -7", "{0}[..., -1:] += 5", "{0}[{0} > 4] = -3"),
+    *("np.add({0}, 2, out={0})", "({0} + 1).cumsum(axis=0, out={0})"),
+]
+
+
+def random_function(seed):
+    """Some views, copies and writes, and then the sums of two of the arrays. NumPy can run it."""
+    choose, lines, arrays = random.Random(seed).choice, ["v0 = a + 1"], {"v0": CUBE + 1}
+    for _ in range(5):
+        name, new = (
+            choose([name for name in arrays if arrays[name].ndim and arrays[name].size]),
+            f"v{len(arrays)}",
+        )
+        kind = choose([VIEWS, VIEWS, COPIES, WRITES, WRITES])
+        lines.append(("" if kind is WRITES else f"{new} = ") + choose(kind).format(name))
+        exec(lines[-1], {"np": np}, arrays)
+    lines.append(f"return {choose([*arrays])}.sum() + 1000 * {choose([*arrays])}.sum()")
+    exec(text := "def f(a):\n    " + "\n    ".join(lines), scope := {"np": np, "__name__": "analyst"})
+    return scope["f"], text
+
+
+def test_random_views_and_writes_give_numpys_answer_and_are_refused_only_if_dask_may_differ():
+    sim, needless = Simulation({"x": CUBE[None]}, (1, 2, 1)), []
+    for f, text in map(random_function, range(300)):
+        try:
+            mapped = sim["x"].map(f)
+        except TypeError:
+            needless += [text] * bool(f(da.from_array(CUBE, 2)).compute(scheduler="sync") == f(CUBE))
+        else:
+            assert sim.values(mapped) == [f(CUBE)], text
+    # A write behind a mask may change no cell that is used, and one write may undo another.
+    assert len(needless) <= 6, "\n".join(needless)
+
+
+@pytest.mark.parametrize("use", [operator.mul, lambda a, b: b - a, operator.gt, lambda a, b: a.clip(b)])
+def test_an_operand_counts_as_it_was_on_its_line(use):
+    def f(a):
+        outcome = use(a, factor := np.array(1.0))
+        factor *= 5
+        return outcome.sum()
+
+    sim = Simulation({"x": DATA}, (1, 2))
+    assert sim.values(sim["x"].map(f)) == [f(DATA[0])]

@@ -3,6 +3,7 @@
 Dask keeps some of them as they are, and runs the call later. By then the function may have changed them.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -19,6 +20,12 @@ def as_they_are(value: Any) -> Any:
         return nested.apply(_copy, value)
     skeleton, collections = nested.split(value, LAZY)
     return nested.fill(frozen(skeleton), *collections)
+
+
+def with_copies(method: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
+    """Calls an operator or an index with copies of its NumPy arrays."""
+    args, options = nested.apply(_copy, (args, options))
+    return method(*args, **options)
 
 
 def _is_analysts(function: Any) -> bool:

@@ -24,9 +24,4 @@ def copying(call: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
     if not options.get("copy", True):
         return result
     operands = {id(array) for array in nested.split((args, options), da.Array)[1]}
-    return nested.apply(lambda array: _copy(array) if id(array) in operands else array, result)
-
-
-def _copy(array: Any) -> Any:
-    array.__dask_graph__()  # `lost_writes` learns from this call that the array is used.
-    return array.copy()
+    return nested.apply(lambda array: array.copy() if id(array) in operands else array, result)

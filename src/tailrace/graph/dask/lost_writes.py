@@ -1,87 +1,251 @@
-"""Refuses a write that would change an array in NumPy, and is lost in Dask.
+"""Refuses a function whose answer would differ between NumPy and Dask because of a write.
 
-A slice of a Dask array is no view, and `a /= 2` makes a new array. Code that was written for Dask goes on
-with the new array. If it never does, and goes on with the old one, it has counted on a view.
+A slice of a Dask array is no view, and `a /= 2` makes a new array. So a write changes one Dask array, where
+in NumPy it changes every array that shares those cells. This keeps track of the memory that each array would
+have in NumPy, and of the writes to it. A function is refused if it uses cells that have missed a write.
 """
 
+import mmap
 import operator
-from collections.abc import Callable, Iterator
-from functools import partial
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import cached_property, partial
+from inspect import isfunction, signature
+from math import isnan, prod
 from typing import Any
 
 import dask.array as da
+import numpy as np
+from numpy.typing import NDArray
 
 from tailrace.executor import nested
-from tailrace.graph.dask import numpy_indexing
+from tailrace.graph.dask import copies, numpy_indexing
 from tailrace.graph.dask.tracing import LAZY
 
-_DASKS_GRAPH: Any = da.Array.__dask_graph__
-_MAKE_VIEWS: dict[str, Any] = {
-    "__getitem__": numpy_indexing.get_item,
-    **{name: getattr(da.Array, name, None) for name in ("transpose", "reshape", "ravel")},
-}
-"""The methods whose results can be views in NumPy."""
-_OPERATORS = ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor")
+OPERATORS = (
+    *("add", "sub", "mul", "truediv", "floordiv", "mod", "pow"),
+    *("and", "or", "xor", "lshift", "rshift", "matmul"),
+)
+_VIEW_METHODS = ("transpose", "swapaxes", "reshape", "ravel", "view")
+_VIEW_FUNCTIONS = (
+    *("atleast_1d", "atleast_2d", "atleast_3d", "broadcast_to", "diagonal", "expand_dims", "flip", "fliplr"),
+    *("flipud", "imag", "moveaxis", "ravel", "real", "reshape", "rollaxis", "rot90", "squeeze", "swapaxes"),
+    "transpose",
+)
+_METHODS_WITH_OUT = [
+    name
+    for name, method in vars(da.Array).items()
+    if isfunction(method) and "out" in signature(method).parameters
+]
+
+
+@dataclass(eq=False)
+class _Place:
+    """Some cells of an array's memory."""
+
+    shape: tuple[Any, ...]
+    within: "_Place | None" = None
+    take: Callable[[NDArray[Any]], Any] | None = None
+    """Makes the same view of a NumPy array."""
+
+    @cached_property
+    def exact(self) -> NDArray[Any] | None:
+        """A view with a byte for each cell, or None if that cannot be told. Its pages are never touched."""
+        if self.within is None:
+            if isnan(size := prod(self.shape)):
+                return None
+            return np.ndarray(self.shape, "u1", mmap.mmap(-1, max(1, size), mmap.MAP_PRIVATE, mmap.PROT_READ))
+        with suppress(TypeError, ValueError):  # Dask's methods take options that NumPy's do not.
+            if self.take and (outer := self.within.exact) is not None:
+                view = self.take(outer)
+                return view if view.shape == self.shape and np.may_share_memory(view, outer) else None
+        return None
+
+    @property
+    def hull(self) -> NDArray[Any] | None:
+        """The least known view that has all of its cells."""
+        return self.within.hull if self.exact is None and self.within else self.exact
+
+    def overlaps(self, other: "_Place") -> bool:
+        if 0 in (*self.shape, *other.shape):
+            return False
+        return self.hull is None or other.hull is None or np.shares_memory(self.hull, other.hull)
+
+    def equals(self, other: "_Place") -> bool:
+        own, theirs = self.exact, other.exact
+        return (
+            own is not None and theirs is not None and own.__array_interface__ == theirs.__array_interface__
+        )
+
+
+@dataclass
+class _Tracked:
+    array: Any
+    """This keeps its `id` from being used again."""
+    place: _Place
+    writes: list[_Place] = field(default_factory=list)
+    """Those to its memory. All arrays that share the memory have this one list."""
+    seen: frozenset[_Place] = frozenset()
+    """The writes that its graph has, or that lie beside it."""
+    own: frozenset[_Place] = frozenset()
+    """The writes that were made through this very array."""
+
+    def write(self, place: _Place) -> None:
+        self.writes.append(place)
+        self.learn(frozenset([place]))
+
+    def learn(self, writes: frozenset[_Place]) -> None:
+        self.seen, self.own = self.seen | writes, self.own | writes
 
 
 class Writes:
     """Those of one call of an analyst's function. Arrays go by their `id`, since equal ones share a name."""
 
     def __init__(self) -> None:
-        self._bases: dict[int, tuple[Any, Any]] = {}
-        """Each view, and the array that it was taken of."""
-        self._unread: dict[int, tuple[Any, set[str]]] = {}
-        """Each array that NumPy would have changed, and the names of those writes' outcomes."""
-        self._passed_over: set[str] = set()
-        """The outcomes after which the function has used such an array all the same."""
+        self._tracked: dict[int, _Tracked] = {}
+        self._is_viewing = False
+        """A view reads no cells, although Dask looks at its array's graph."""
+        self._has_missed_a_write = False
 
-    @property
-    def methods(self) -> dict[str, Callable[..., Any]]:
-        """What stands in for the methods of `da.Array` that make views or write, or that all uses call."""
-        views = {name: partial(self._view, method) for name, method in _MAKE_VIEWS.items()}
-        in_place = {f"__i{name}__": partial(self._in_place, f"__{name}__") for name in _OPERATORS}
-        return {"__setitem__": self._set_item, "__dask_graph__": self._graph_of, **views, **in_place}
+    def around(self, methods: dict[str, Any]) -> dict[str, Callable[..., Any]]:
+        """What stands in for the methods of `da.Array`. `methods` has those that are replaced already."""
+        watchers: dict[str, Callable[..., Any]] = {
+            **dict.fromkeys((*copies.METHODS, *_METHODS_WITH_OUT, "__array_ufunc__"), self._compute),
+            **{name: partial(self._view_method, name) for name in _VIEW_METHODS},
+            "__array_function__": self._call_function,
+            "__getitem__": self._get_item,
+            "__setitem__": self._set_item,
+            **dict.fromkeys(("__dask_graph__", "copy"), self._use),
+        }
+        inner = {name: methods.get(name) or getattr(da.Array, name, None) for name in watchers}
+        in_place = {f"__i{name}__": partial(self._in_place, f"__{name}__") for name in OPERATORS}
+        return methods | {name: partial(watch, inner[name]) for name, watch in watchers.items()} | in_place
+
+    def part(self, get: Callable[[Any], Any], array: Any) -> Any:
+        """The real or imaginary part of an array."""
+        return self._view(array, partial(get, array), np.real)
 
     def check(self, result: Any) -> None:
-        graphs = [collection.__dask_graph__() for collection in nested.split(result, LAZY)[1]]
-        if not self._passed_over:
-            return
-        # An assignment copies its value's tasks into its own layer, so the layers' names do not tell.
-        used = {key[0] for graph in graphs for key in graph if isinstance(key, tuple)}
-        if self._passed_over - used:
+        for collection in nested.split(result, LAZY)[1]:
+            collection.__dask_graph__()
+        if self._has_missed_a_write:
             raise TypeError(
-                "this function writes to a slice, or changes an array in place under another name, and "
-                "never uses the outcome. Dask has no views, so the array itself would stay as it was: write "
-                "a[1, 3] = 0 in place of a[1][3] = 0, have helpers return their array, or use apply"
+                "this function writes to an array, and then uses those cells through a slice or another "
+                "name. NumPy would see the write there, and Dask, which has no views, would not. To see it, "
+                "write a[1, 3] = 0 in place of a[1][3] = 0, have helpers return their array, or use apply. "
+                "To keep the old values, take a .copy() first"
             )
 
-    def _graph_of(self, array: Any) -> Any:
-        self._passed_over.update(self._unread.pop(id(array), (None, ()))[1])
-        return _DASKS_GRAPH(array)
+    def _of(self, array: Any) -> _Tracked:
+        if id(array) not in self._tracked:
+            self._tracked[id(array)] = _Tracked(array, _Place(_shape(array)))
+        return self._tracked[id(array)]
 
-    def _view(self, method: Callable[..., Any], array: Any, *args: Any, **options: Any) -> Any:
-        view = method(array, *args, **options)
-        if view is not array:
-            self._bases[id(view)] = view, array
+    def _read(self, array: Any) -> None:
+        if not self._is_viewing and (tracked := self._tracked.get(id(array))):
+            unseen = frozenset(tracked.writes) - tracked.seen
+            self._has_missed_a_write |= any(map(tracked.place.overlaps, unseen))
+            tracked.seen |= unseen
+
+    def _use(self, method: Callable[[Any], Any], array: Any) -> Any:
+        self._read(array)
+        return method(array)
+
+    def _view(self, array: Any, make: Callable[[], Any], take: Callable[[Any], Any] | None) -> Any:
+        was_viewing, self._is_viewing = self._is_viewing, True
+        try:
+            view = make()
+        finally:
+            self._is_viewing = was_viewing
+        if view is not array and not was_viewing:
+            base = self._of(array)
+            place = _Place(_shape(view), base.place, take)
+            self._tracked[id(view)] = _Tracked(view, place, base.writes, base.seen)
         return view
 
-    def _behind(self, array: Any) -> Iterator[Any]:
-        while id(array) in self._bases:
-            yield (array := self._bases[id(array)][1])
+    def _view_method(self, name: str, method: Any, array: Any, *args: Any, **options: Any) -> Any:
+        take = _without_copying(name, operator.methodcaller(name, *args, **options))
+        return self._view(array, partial(method, array, *args, **options), take)
 
-    def _set_item(self, array: Any, key: Any, value: Any) -> None:
-        if isinstance(value, da.Array):  # `a[1:] += b` ends by storing its outcome.
-            for source in array, *self._behind(array):
-                self._unread.get(id(source), (None, set()))[1].discard(value.name)
-        numpy_indexing.set_item(array, key, value)
-        self._note(array, *self._behind(array))
+    def _get_item(self, method: Any, array: Any, key: Any) -> Any:
+        if not (take := _slicing(key)):
+            return self._compute(method, array, key)
+        view = self._view(array, partial(method, array, key), take)
+        if not view.ndim and view is not array:  # NumPy copies a single element.
+            self._read(view)
+            self._tracked.pop(id(view), None)
+        return view
+
+    def _call_function(
+        self, method: Any, array: Any, function: Any, types: Any, args: Any, options: Any
+    ) -> Any:
+        def call(*args: Any, **options: Any) -> Any:
+            return method(array, function, types, args, options)
+
+        arrays = nested.split((args, options), da.Array)[1]
+        if function.__name__ not in _VIEW_FUNCTIONS or len(arrays) != 1 or not args or args[0] is not array:
+            return self._compute(call, *args, **options)
+        take = _without_copying(function.__name__, lambda cells: function(cells, *args[1:], **options))
+        return self._view(array, partial(call, *args, **options), np.real if function is np.imag else take)
+
+    def _compute(self, call: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
+        """A call whose results are new arrays in NumPy, even if Dask makes them by slicing."""
+        result = call(*args, **options)
+        given = {id(array) for array in nested.split((args, options), da.Array)[1]}
+        for made in nested.split(result, da.Array)[1]:
+            if id(made) not in given:
+                self._read(made)
+                self._tracked.pop(id(made), None)
+        for out in nested.split(options.get("out"), da.Array)[1]:
+            self._write(self._of(out), self._of(out).place)
+        return result
+
+    def _set_item(self, method: Any, array: Any, key: Any, value: Any) -> None:
+        target, source = self._of(array), self._tracked.get(id(value))
+        shape = _shape(
+            self._view(array, partial(operator.getitem, array, key), None) if _slicing(key) else array
+        )
+        place = _Place(shape, target.place, _slicing(key))
+        if source and source.own and source.place.equals(place):  # `a[1:] += b` ends by storing its outcome.
+            target.learn(source.own)
+            method(array, key, value)
+        else:
+            method(array, key, value)
+            self._write(target, place)
 
     def _in_place(self, name: str, array: Any, other: Any) -> Any:
         result = getattr(operator, name)(array, other)
         if isinstance(result, da.Array) and array.ndim:  # NumPy's numbers are not changed in place either.
-            self._note(result, array, *self._behind(array))
+            old = self._of(array)
+            self._write(_Tracked(result, old.place, old.writes, old.seen, old.own), old.place)
         return result
 
-    def _note(self, outcome: Any, *changed: Any) -> None:
-        for written in changed if numpy_indexing.is_called_by_analyst() else ():
-            self._unread.setdefault(id(written), (written, set()))[1].add(outcome.name)
+    def _write(self, tracked: _Tracked, place: _Place) -> None:
+        if numpy_indexing.is_called_by_analyst():
+            self._tracked[id(tracked.array)] = tracked
+            tracked.write(_Place(place.shape, place, np.asarray))
+
+
+def _shape(array: Any) -> tuple[Any, ...]:
+    """It has NaN for a length that depends on the data."""
+    return tuple(map(sum, array.chunks))
+
+
+def _slicing(key: Any) -> Callable[[Any], Any] | None:
+    """What takes this index of a NumPy array as a view. It is None if NumPy would copy."""
+    items = key if isinstance(key, tuple) else (key,)
+    if not all(item is None or item is ... or isinstance(item, slice | int | np.integer) for item in items):
+        return None
+    return operator.itemgetter(items if any(item is ... for item in items) else (*items, ...))
+
+
+def _without_copying(name: str, take: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    """Whether NumPy can reshape a slice as a view depends on a step's order in memory, which is unknown."""
+
+    def take_view(cells: NDArray[Any]) -> Any:
+        if name in ("reshape", "ravel") and not cells.flags.c_contiguous:
+            raise ValueError("it may be a copy")
+        return take(cells)
+
+    return take_view

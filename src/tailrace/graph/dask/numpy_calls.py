@@ -15,7 +15,7 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
-from tailrace.graph.dask import arguments, copies, lengths, lost_writes, noise, reductions
+from tailrace.graph.dask import arguments, copies, lengths, lost_writes, noise, numpy_indexing, reductions
 from tailrace.graph.dask.replacements import REPLACED
 from tailrace.graph.rules.calls import (
     USE_APPLY,
@@ -32,6 +32,10 @@ _DASKS_OWN: Any = da.Array.__array_function__
 _DASKS_MATMUL: Any = getattr(da.Array, "__matmul__", None)
 _DASKS_UFUNC: Any = da.Array.__array_ufunc__
 _DASKS_COPYING: dict[str, Any] = {name: getattr(da.Array, name, None) for name in copies.METHODS}
+_WITH_OPERANDS = (
+    *(f"__{side}{name}__" for name in (*lost_writes.OPERATORS, "divmod") for side in ("", "r")),
+    *("__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__", "__getitem__", "__setitem__", "clip"),
+)
 
 
 def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
@@ -50,11 +54,19 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__matmul__": _matmul,
             "dot": lambda array, other: REPLACED[np.dot](array, other),
             **{name: partial(copies.copying, method) for name, method in _DASKS_COPYING.items()},
-            **writes.methods,
+            "__getitem__": numpy_indexing.get_item,
+            "__setitem__": numpy_indexing.set_item,
         }
+        for name in filter(partial(hasattr, array_class), _WITH_OPERANDS):
+            own[name] = partial(arguments.with_copies, own.get(name) or getattr(array_class, name))
+        own = writes.around(own)
         before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}
         added = [name for name in own.keys() - before.keys() if name.startswith("__i")]
         sizes = {name: getattr(array_class, name) for name in ("shape", "size")}
+        parts = {name: getattr(array_class, name) for name in ("real", "imag")}
+
+        def part(get: Callable[[Any], Any], array: Any) -> Any:
+            return writes.part(get, array) if get_ident() == thread else get(array)
 
         def on_this_thread(name: str) -> Callable[..., Any]:
             dasks = before.get(name, lambda *_: NotImplemented)
@@ -64,12 +76,14 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             setattr(array_class, name, on_this_thread(name))
         for name, dasks in sizes.items():
             setattr(array_class, name, property(partial(lengths.counted, dasks, thread)))
+        for name, dasks in parts.items():
+            setattr(array_class, name, property(partial(part, dasks.fget)))
         try:
             with noise.refusing_draws(f), reductions.corrected():
                 writes.check(result := f(*args))
                 return result
         finally:
-            for name, method in (before | sizes).items():
+            for name, method in (before | sizes | parts).items():
                 setattr(array_class, name, method)
             for name in added:
                 delattr(array_class, name)
