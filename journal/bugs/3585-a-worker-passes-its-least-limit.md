@@ -20,7 +20,7 @@ It was not traced. Two recent changes were suspected, and neither is the cause. 
 
 ## Fix
 
-A step claims four times its peak, so that such analyses take turns sooner on a tight worker. That is a margin, and no proof. Its cost in time on such workers was not measured.
+The margin of four peaks was taken back. [Bug 4413](4413-a-first-step-claims-no-memory.md) has the causes and their fix.
 
 ## Later
 
