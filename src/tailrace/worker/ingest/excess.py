@@ -149,10 +149,13 @@ class Excess:
     def _may_get_room(self, step: int, readers: list[int], urgent: list[int], rooms: _Rooms) -> bool:
         """Whether a commit of an earlier step is still to come, and will bring a tile's turn or free room.
 
-        A tile that only suspended pipelines read may not wait, since it takes up a buffer of its rank.
+        A tile that only hung pipelines read may not wait, since it would keep a buffer of its rank for good.
+        A pipeline that waits for its reader or its recorder does not hang.
         """
         cursors = self._view.run_state.cursors
-        suspended = {pipeline for pipeline, cursor in cursors.items() if cursor.suspended}
+        suspended = {
+            pipeline for pipeline, cursor in cursors.items() if cursor.suspended and not cursor.is_held_up
+        }
         if not urgent:
             return not suspended.issuperset(readers)
         holders = rooms.rivals_of(readers) & cursors.keys() - suspended
