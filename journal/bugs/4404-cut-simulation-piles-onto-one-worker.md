@@ -1,17 +1,32 @@
-# 4404: Cut simulation piles onto one worker
+# 4404: A simulation that was cut off piles onto one worker
 
-State: open. Harm: lost. Found by the tester `core`, a model.
+State: fixed. Harm: lost. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+The link between the simulation and eight healthy workers was down for 10 s. Afterwards one worker had all 40 ranks, and took up to 1,254 MB against a limit of 700. In 2 of 5 runs an accepted step was `failed`.
 
-After the link between the simulation and the cluster has been down for 10 s, with no worker in any trouble, all ranks and their states move to one machine. With 8 workers and a time average of 120 MB a step, one worker got 40 of 40 ranks and 1,075 to 1,254 MB against its limit of 700 MB (with 14 workers, 1,541 against 560), so a control group would kill it. Its executor was killed for memory, and in 2 of 5 runs an accepted step was `failed` and left out of the average. The case cuts twice, but one cut overfills the worker too (4 of 4), and a 10 s pause of a one-machine cluster also puts all ranks on one worker (seen once). The ranks' complaints from during the cut arrive after the heal and count as fresh (worker/ingest/control_links.py:139). Each bars a machine until only one is left (scheduler/membership/detours.py:21), and a placement that does not fit is installed anyway (scheduler/placement/assignment.py:128). 0.6.0 has it too.
+## Cause
+
+The ranks' complaints about their primaries waited in TCP's queues, and counted as fresh when the link came back. Each barred a machine, until one was left. The placement did not fit, and was installed anyway.
 
 ## Fix
 
-None has landed.
+A complaint is now only a question. The rank blames its primary when the standby's answer comes, and a late answer starts the count of the silence again (`bridge/run/links.py`).
+A rank's request for directions could be stale in the same way. It names an unreachable primary only 3 s after directions have come during the same silence.
+
+If the detours would overfill a worker even at one step at a time, and the jobs fit without them, the placement ignores them (`JobRegistry.place`).
+
+In the case, the fullest worker had 7 of 40 ranks and 453 MB. Five would be even, so on real TCP some detour or other move still happened. That was not traced.
 
 ## Test
 
-`tests/known/cases/core/cut_simulation_piles_onto_one_worker.py`, as an expected failure.
+`test_complaints_from_a_cut_of_the_whole_simulation_move_no_rank_after_it` and `test_detours_give_way_if_the_workers_in_reach_lack_the_memory`, in `tests/simulated/placement/test_crowding.py`. Both fail without the fix.
+
+## Cost
+
+A detour begins one round trip later. Ranks that reach only workers without room skip their steps until the cut heals.
+
+## What did not work
+
+Two ideas were rejected on paper. A time in the complaint would need clocks that agree. Waiting for a whole timeout after the standby's first answer would delay every detour by 1.5 s.

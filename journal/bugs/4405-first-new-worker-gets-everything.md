@@ -1,17 +1,32 @@
-# 4405: First new worker gets everything
+# 4405: The first new worker gets everything
 
-State: open. Harm: lost. Found by the tester `core`, a model.
+State: fixed. Harm: lost. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+The manual says that all old workers may be signalled before the new ones start. Eight then handed everything to the first new one, which took up to 1,258 MB against a limit of 700.
+In 2 of 4 runs its executor was killed until accepted steps were `failed`.
 
-With no fault, following operations.md ("you may signal all old workers before the new ones start"): 8 old workers hand everything to the first new one, if the other 7 come 8 s later. That worker took 1,134 to 1,258 MB against its limit of 700 MB, and was the only one serving. In 2 of 4 runs its executor was killed until accepted steps were `failed` ("ran out of memory") and are missing from the time average. Retiring workers are benched as soon as any other worker exists, with no look at the memory plan (scheduler/membership/serving.py:72).
+## Cause
+
+A retiring worker was benched as soon as any other existed. Who serves was decided before anybody looked at memory, and the placement was then installed whether it fitted or not.
 
 ## Fix
 
-None has landed.
+`Membership.select` asks whether the reservations and the backlog fit on those that would be left. If not, retiring workers serve on, and a flapping one comes back as if the second copies needed it.
+The registry keeps the placement without them in view, as it does for copies that should move apart. Once its reservations fit, nothing more is lent, and the workers go as soon as the backlog fits too.
+
+All retiring workers stay or go together. The case's fullest worker took 412 MB with the first version of this fix.
 
 ## Test
 
-`tests/known/cases/core/first_new_worker_gets_everything.py`, as an expected failure.
+The three tests of retiring workers in `tests/simulated/placement/test_crowding.py`. Each fails without the fix.
+
+## Cost
+
+A worker that the jobs cannot do without no longer leaves at SIGTERM. It waits for new workers, a cancel, or a second signal. An epoch that benches a worker works out one more placement, which was not timed.
+
+## What did not work
+
+The first version looked only at the reservations, so a backlog could still overfill the new worker. It also had a mechanism of its own to notice a cancel.
+The first tests had five workers for four ranks. Each such worker reserves a whole step, so any one of them could take everything.

@@ -349,8 +349,7 @@ class Rank(Machine):
         if (is_lost or wants_next_leg) and not self.is_closed(firm=True):
             self.lookup.look_for_addresses(now)
             if self.lookup.is_due:
-                stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
-                unreachable = links.holders[0] if links and stalled else ""
+                unreachable = links.holders[0] if links and links.is_primary_unreachable else ""
                 self.lookup.ask(replace(self.join, unreachable=unreachable), links.holders if links else ())
         elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
             self.lookup.succeeded()
@@ -456,7 +455,7 @@ class Rank(Machine):
                     self.session.schedule = Schedule(steering=self.parked.schedule.steering)
                 if directions.redistributions < self.join.redistributions:  # The leg is outdated already.
                     self.session.end_leg(self.blocks_since[directions.redistributions + 1])
-        self.session.links.follow(directions.epoch, directions.holders)
+        self.session.links.directed(directions)
         if not self.connected:
             self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Machine
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -10,6 +10,7 @@ from tailrace.scheduler.leadership.entries import Entry, stand_in_hosts
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
 from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.phases import Appending, Running
+from tailrace.scheduler.placement import assignment
 
 
 class Regrouping:
@@ -25,7 +26,23 @@ class Regrouping:
         ticks = self._machine.ticks
         absences.regroup(before, reports.keys())
         has_worked = registry.admission.run_state.complete
-        serving, benched = membership.select(before, absences.pairs, ticks, has_worked=has_worked)
+
+        def as_placed(members: list[Member]) -> list[Member]:
+            """Gives some workers the limits and the places that they would have if they alone served."""
+            names = {member.id for member in members}
+            reporting = [worker.member for worker in membership.workers.values() if worker.report]
+            limited = [member for member in assignment.with_limits(reporting) if member.id in names]
+            return assignment.keeping_places(before, limited)
+
+        serving, benched = membership.select(
+            before,
+            absences.pairs,
+            ticks,
+            has_worked=has_worked,
+            has_room=lambda members: registry.has_room_on(before, as_placed(members)),
+        )
+        is_any_kept = membership.crowded and any(worker.leaving for worker in serving)
+        registry.successors = as_placed(membership.crowded) if is_any_kept else []
         for worker in [worker for worker in membership.workers.values() if worker.report is None]:
             self._machine.hangup(membership.remove(worker.link).link)
         members = [worker.member for worker in serving], [worker.member for worker in benched]

@@ -357,7 +357,7 @@ class Scheduler(Machine):
         moving = self.balance.wants_move
         planned = (
             moving
-            or self.registry.may_separate_copies()
+            or self.registry.may_improve_placement()
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
             or self._may_recall_a_worker()
             or self.membership.detours.has_ended(self.placement, self.ticks)

@@ -95,7 +95,7 @@ class Sealed(Membership):
             )
 
     def serving(self, ticks=0):
-        serving, _ = self.select(self.placement, (), ticks, has_worked=True)
+        serving, _ = self.select(self.placement, (), ticks, has_worked=True, has_room=bool)
         self.placement = placed(names := "".join(worker.member.id for worker in serving))
         return names
 

@@ -10,6 +10,7 @@ links of their own, called *lanes*. The bulk links are replaced together, and al
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from math import inf
 
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -57,9 +58,13 @@ class Links:
         self._unanswering: set[str] = set()
         """The holders whose latest dial timed out. Waiting for the next would only hold `put` up."""
         self._unheard_ticks = self._stale_ticks = 0
+        """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
         self.halted_ticks = 0
         """For how long the primary has not said that the cluster is working."""
-        """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
+        self._open_complaints = 0
+        """How many complaints the standby has left unanswered."""
+        self._cut_off_at = self._directed_at = -inf
+        """The ticks of the standby's latest late answer, and of the first directions in a silence."""
 
     @property
     def connected(self) -> bool:
@@ -92,6 +97,14 @@ class Links:
         return self.refused or self._unheard_ticks >= TIMEOUTS.failover or self._stale_ticks >= TIMEOUTS.stall
 
     @property
+    def is_primary_unreachable(self) -> bool:
+        """Whether its links have stalled, and stayed so although the rank could get directions."""
+        in_touch_ticks = self._machine.ticks - self._directed_at
+        return (
+            self.silent_ticks >= TIMEOUTS.stall and TIMEOUTS.failover <= in_touch_ticks <= self.silent_ticks
+        )
+
+    @property
     def _open_bulk_links(self) -> list[Link]:
         first = [self.bulk] if self.bulk is not None and self._bulk_is_open else []
         return [*first, *self._open_lanes.values()]
@@ -108,6 +121,11 @@ class Links:
         self._refusing &= set(holders)
         self._unanswering &= set(holders)
         self.dial_missing()
+
+    def directed(self, directions: m.Directions) -> None:
+        self.follow(directions.epoch, directions.holders)
+        if self._machine.ticks - self._directed_at > self.silent_ticks:
+            self._directed_at = self._machine.ticks
 
     def answer_ping(self, link: Link) -> None:
         if link in self._control_links:
@@ -150,9 +168,11 @@ class Links:
         if not beat.stale:
             self._stale_ticks = 0
         if link == self.primary:
-            self.silent_ticks = 0
+            self.silent_ticks = self._open_complaints = 0
             if not beat.is_halted:
                 self.halted_ticks = 0
+        elif self._open_complaints:
+            self._blame_primary()
 
     def opened(self, link: Link) -> None:
         self._asked_at = self._machine.ticks  # What was sent on the link leaves only now.
@@ -205,8 +225,8 @@ class Links:
             self.dial_missing()
             self.tell(m.Beat())
             if self.silent_ticks >= TIMEOUTS.suspect:
-                firm = self._disconnected or self.silent_ticks >= TIMEOUTS.stall
-                self._tell_standby(m.Complaint(self.holders[0], firm))
+                self._open_complaints += 1
+                self._tell_standby(m.Complaint(self.holders[0]))
                 for copy in end_marker:
                     self._tell_others(copy)
 
@@ -257,6 +277,15 @@ class Links:
         self._drop_bulk()
         for link in self._control_links:
             self._machine.hangup(link)
+
+    def _blame_primary(self) -> None:
+        """The standby has answered. If that took long, the silence so far may have been the rank's own."""
+        if self._open_complaints * TIMEOUTS.beat > TIMEOUTS.uneasy:
+            self._cut_off_at = self._machine.ticks
+        self._open_complaints = 0
+        if (ticks := min(self.silent_ticks, self._machine.ticks - self._cut_off_at)) >= TIMEOUTS.suspect:
+            firm = self._disconnected or ticks >= TIMEOUTS.stall
+            self._tell_standby(m.Complaint(self.holders[0], firm, is_witnessed=True))
 
     def _tell_standby(self, message: Message) -> None:
         self._tell_each(self.holders[1:], message)

@@ -25,6 +25,7 @@ from tailrace.scheduler.jobs import drain, resumption
 from tailrace.scheduler.jobs.table import JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
 from tailrace.scheduler.placement.demand import Claim, Demand
+from tailrace.scheduler.placement.loads import NOW
 
 RETAINED_JOBS = 32
 WORTHWHILE_BYTES = 4 << 20
@@ -46,9 +47,11 @@ class JobRegistry:
         self.specs: dict[int, JobSpec] = {}
         """By job id, the specification of each running job that receives this run's steps."""
         self.barred: dict[str, set[int]] = {}
+        self.successors: Sequence[Member] = ()
+        """While retiring workers serve on for the sake of their memory: the workers that stay."""
         self._latest_demand: Demand | None = None
         self._safer: memory_plan.Reservations | None = None
-        """Those of a placement that keeps the copies further apart than the present one, if there is one."""
+        """Those of a placement without the retiring workers, or with copies further apart, if one fits."""
         self._quotas = quotas.Quotas()
         self._result_bytes: Mapping[int, int] = {}
         """The workers' latest `PipelineSummary.result_bytes`."""
@@ -226,8 +229,8 @@ class JobRegistry:
             ):
                 self._end(job, "finished", watermarks)
 
-    def may_separate_copies(self) -> bool:
-        """Whether second copies that share a worker or a machine with the first would now fit on another."""
+    def may_improve_placement(self) -> bool:
+        """Whether there is now the memory to let retiring workers go, or to move two copies apart."""
         if self._safer is None:
             return False
         # Such jobs still hold steps or states, which no plan counts.
@@ -235,6 +238,14 @@ class JobRegistry:
             job.state == "cancelling" or (job.is_over and job.state_holders) for job in self.jobs.values()
         )
         return not is_ending and self._safer.hold(self.admission.ledger.backlog(self.admission.run_state))
+
+    def has_room_on(self, before: Placement, members: Sequence[Member]) -> bool:
+        """Whether these workers alone could hold the jobs' reservations, and the steps that were let in."""
+        if self.run is None:
+            return True
+        backlog = self.admission.ledger.backlog(self.admission.run_state)
+        chosen = assignment.arrange_for_backlog(before, members, self.demand(), {}, backlog)
+        return chosen.fit(NOW) and chosen.hold(backlog)
 
     def preview(
         self, before: Placement, members: Sequence[Member] = ()
@@ -324,12 +335,20 @@ class JobRegistry:
         self._forget_old_jobs()
         if self.run:
             placement, budget = self.preview(before, members)
+            if self.barred and self._is_overfull(budget) and self.has_room_on(before, members):
+                self.barred = {}  # Ranks that cannot reach their primaries skip steps, which loses nothing.
+                placement, budget = self.preview(before, members)
         else:
             placement, budget = assignment.arrange(before, members, None, self.barred), memory_plan.Budget()
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         placement = self._with_jobs(placement, assignment.new_places(before, members), budget)
         self.admission.install(placement, self._enter(placement, budget) if self.run else budget)
         return placement
+
+    def _is_overfull(self, budget: memory_plan.Budget) -> bool:
+        """Whether some worker would pass its limit, even if the jobs got one step at a time."""
+        backlog = self.admission.ledger.backlog(self.admission.run_state)
+        return not (budget.runs and budget.reservations and budget.reservations.hold(backlog))
 
     def _plan(self, placement: Placement) -> memory_plan.Budget:
         return memory_plan.plan(placement, self.demand().with_results(self._result_bytes))
@@ -342,8 +361,12 @@ class JobRegistry:
             better = assignment.arrange(placement, placement.members, demand, self.barred)
             safer = memory_plan.plan(better, demand)
             if safer.fits and assignment.exposure(better) < assignment.exposure(placement):
-                # Only a backlog can keep the copies from moving there, so nothing is lent until they have.
-                self._safer, budget.reservations.lendable = safer.reservations, budget.reservations.nothing
+                self._safer = safer.reservations
+        if self.successors:
+            relieved = assignment.arrange_for_backlog(placement, self.successors, demand, {}, [])
+            self._safer = relieved if relieved.fit(NOW) else self._safer
+        if self._safer:  # Only a backlog can keep the copies from moving, so nothing is lent until they have.
+            budget.reservations.lendable = budget.reservations.nothing
         newcomers = {
             job.id
             for job in placement.fed()

@@ -2,9 +2,9 @@
 
 Every worker that answers the scheduler serves, unless one of three rules benches it.
 
-`retiring`: it wants to leave.
+`retiring`: it wants to leave, and the jobs do not need its memory.
 `cut off`: it and a worker that goes on do not reach each other. `Standing` says which of the two goes on.
-`flapping`: it was lost only lately, and the second copies do not need it.
+`flapping`: it was lost only lately, and neither the second copies nor the jobs' memory need it.
 
 A benched worker keeps its copies until it has handed them over, so a wrong choice costs only time. Workers go
 on measuring a cut for as long as it lasts, so nobody is put to work just to see whether it has healed.
@@ -54,10 +54,13 @@ def who_is_benched(
     holders: Collection[Pair],
     placement: Placement,
     ticks: int,
+    *,
+    is_memory_short: bool = False,
 ) -> dict[str, str]:
     """Returns the rule that benches each worker that does not serve. One that would leave none is skipped.
 
     `candidates` are in the order of their joining, and `holders` has the two holders of any data.
+    `is_memory_short` says that the jobs do not fit on those that would serve otherwise.
     """
     serving = {member.id for member in placement.members}
     left, benched = dict(candidates), dict[str, str]()
@@ -69,12 +72,14 @@ def who_is_benched(
 
     present = (candidates.keys() & pair for pair in holders)
     last_copies = [pair & serving or pair for pair in present if pair]
-    bench({name: "retiring" for name, worker in left.items() if worker.is_leaving})
+    if not is_memory_short:
+        bench({name: "retiring" for name, worker in left.items() if worker.is_leaving})
     if cuts := [cut for cut in cuts if cut[0] in left and cut[1] in left]:
         bench(_cut_off(left, cuts, last_copies, serving))
     if held := [left[name] for name in left.keys() - serving if left[name].outage.holds(ticks)]:
         promising = [worker.member for worker in held if worker.outage.false_starts < 2]
         needed = _needed(promising, last_copies, placement)
+        needed |= {member.id for member in promising if is_memory_short}
         rested = {name for name in needed if ticks >= left[name].outage.began_at + TIMEOUTS.hold_down}
         bench({worker.member.id: "flapping" for worker in held if worker.member.id not in rested})
     return benched

@@ -5,7 +5,7 @@ both ends are known.
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from tailrace.protocol.control.placement import Member, Placement
@@ -47,6 +47,8 @@ class Membership:
         """The links whose failure has ended the epoch. An empty id stands for the scheduler."""
         self.able_stand_ins: set[str] = set()
         """The ids of the workers whose stand-ins could lead when they were last heard."""
+        self.crowded: list[Member] = []
+        """The workers that would serve alone, were they not short of memory for the jobs. Else empty."""
         self.evictions = self.installed_at = 0
         self.detours = Detours()
         self.news: list[str] = []
@@ -170,17 +172,28 @@ class Membership:
             for name, worker in self._by_id.items()
             if name in among
         }
-        return who_is_benched(candidates, cuts, holders, placement, ticks)
+        return who_is_benched(candidates, cuts, holders, placement, ticks, is_memory_short=bool(self.crowded))
 
     def select(
-        self, before: Placement, holders: Collection[Pair], ticks: int, *, has_worked: bool
+        self,
+        before: Placement,
+        holders: Collection[Pair],
+        ticks: int,
+        *,
+        has_worked: bool,
+        has_room: Callable[[list[Member]], bool],
     ) -> tuple[list[Worker], list[Worker]]:
         """Splits the workers that reported into those that serve and those on the bench.
 
         `has_worked` says whether all copies had reached their places in the sealed epoch.
+        `has_room` says whether the jobs would fit on some of the workers.
         """
         here = {name: worker for name, worker in self._by_id.items() if worker.report}
-        benched = self.benched(here, self.cuts(before, ticks, TIMEOUTS.uneasy), holders, before, ticks)
+        cuts, self.crowded = self.cuts(before, ticks, TIMEOUTS.uneasy), []
+        benched = self.benched(here, cuts, holders, before, ticks)
+        if benched and not has_room(rest := [here[name].member for name in here if name not in benched]):
+            self.crowded = rest
+            benched = self.benched(here, cuts, holders, before, ticks)
         lost: set[str] = set()
         for member in before.members:
             is_silent = member.id not in here and member.id not in self.departed

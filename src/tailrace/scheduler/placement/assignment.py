@@ -106,7 +106,7 @@ def arrange_for_backlog(
     """Like `arrange`, but gives no worker more of the backlog than it has room for, if that can be avoided.
 
     The backlog was let in by other workers, which may have had more memory. If a smaller share does not
-    help, the placement is the one that memory was reserved for, until `JobRegistry.may_separate_copies`.
+    help, the placement is the one that memory was reserved for, until `JobRegistry.may_improve_placement`.
     Returns the jobs' reservations, which have the chosen placement.
     """
 

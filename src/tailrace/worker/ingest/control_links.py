@@ -27,6 +27,8 @@ class ControlLinks:
         """The links whose machines have stopped answering, which a busy rank's does not."""
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
         """By rank: its latest complaint, and the tick at which that came."""
+        self._witnessed: dict[int, tuple[int, m.Complaint]] = {}
+        """The same for the complaints that count against a primary."""
         self._told: dict[int, m.LinkReport] = {}
         """By primary, the link report that was last sent to it."""
         self._changed = self._is_pinging = False
@@ -136,7 +138,8 @@ class ControlLinks:
 
     def complain(self, link: Link, complaint: m.Complaint) -> None:
         if self.of(rank := self.attached[link].rank) == link:
-            self._complaints[rank] = (self._machine.ticks, complaint)
+            complaints = self._witnessed if complaint.is_witnessed else self._complaints
+            complaints[rank] = (self._machine.ticks, complaint)
 
     def is_envoy(self, rank: int, complaint: m.Complaint) -> bool:
         """Whether a stale standby should send this rank to the scheduler.
@@ -157,18 +160,18 @@ class ControlLinks:
         """
         view, ticks = self._view, self._machine.ticks
         primaries = view.placement.primaries
-        self._complaints = {
+        self._witnessed = {
             rank: (at, complaint)
-            for rank, (at, complaint) in self._complaints.items()
+            for rank, (at, complaint) in self._witnessed.items()
             if ticks - at <= 2 * TIMEOUTS.beat
             and rank < len(primaries)
             and view.workers[primaries[rank]].address == complaint.primary
         }
-        if not self._complaints or view.run is None:
+        if not self._witnessed or view.run is None:
             return []
         places = list(zip(primaries, view.run.machines, strict=True))
-        ranks, complaining = Counter(places), Counter(places[rank] for rank in self._complaints)
-        firm = {places[rank] for rank, (_, complaint) in self._complaints.items() if complaint.firm}
+        ranks, complaining = Counter(places), Counter(places[rank] for rank in self._witnessed)
+        firm = {places[rank] for rank, (_, complaint) in self._witnessed.items() if complaint.firm}
         suspects = self._peers.suspects(TIMEOUTS.uneasy)  # Those may be benched, and not merely avoided.
         machines: dict[tuple[int, bool], list[str]] = defaultdict(list)
         for place, count in sorted(complaining.items()):

@@ -135,7 +135,9 @@ class Ranks:
                 self._control_links.note_unanswered(link, is_unanswered)
             case m.Complaint() if not attach.bulk and attach.run == self._view.placement.run:
                 self._control_links.complain(link, message)
-                self._machine.send(link, m.Beat(stale and self._control_links.is_envoy(attach.rank, message)))
+                if not message.is_witnessed:
+                    is_envoy = stale and self._control_links.is_envoy(attach.rank, message)
+                    self._machine.send(link, m.Beat(is_envoy))
             case m.EndMarkerCopy() if session is None and self._control_links.of(attach.rank) == link:
                 if _is_well_formed(attach.rank, message) and attach.rank < len(
                     self._view.placement.primaries

@@ -67,11 +67,16 @@ class Assignment(Message):
 
 
 class Complaint(Message):
-    """To the standby, which answers with a `Beat`: the rank does not hear its primary."""
+    """To the standby: the rank does not hear its primary."""
 
     primary: str
-    firm: bool
+    firm: bool = False
     """Whether congestion is ruled out, because the link has closed or the silence is too long."""
+    is_witnessed: bool = False
+    """Whether the rank has heard the standby during that silence. If not, that answers with a `Beat`.
+
+    Only such a complaint counts against the primary. Any other may have waited in a link that was cut.
+    """
 
 
 class RankPhase(IntEnum):
