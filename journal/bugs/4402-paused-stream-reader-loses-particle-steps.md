@@ -1,17 +1,23 @@
-# 4402: Paused stream reader loses particle steps
+# 4402: A stream's reader that pauses loses steps of particles
 
-State: open. Harm: lost. Found by the tester `clients`, a model.
+State: fixed. Harm: lost. Found by the tester `clients`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A stream's reader computed for 35 s. Two accepted steps of 8 MB were then `failed` for lack of room, on a worker that had room for 119 MB.
 
-A stream of a particles' histogram loses accepted steps if its reader computes for 35 s: 2 steps are `accepted` and then `failed` with "8,000,000 bytes ... but worker has room for 119,352,320, and holds 32,000,000. Add workers". streams.md says that computing does no harm. reference.md admits it only for an analysis that hangs. The waiting stream is suspended, and tiles for suspended readers are refused (worker/ingest/excess.py:157).
+## Cause
+
+A pipeline that waits for its reader is suspended after 20 s, like one that hangs. A tile that only suspended pipelines read was refused, so that it would not keep its rank's buffer.
 
 ## Fix
 
-None has landed.
+Only a hang ends a tile's wait. A pipeline that is held up by its reader or its recorder keeps its tiles waiting (`worker/ingest/excess.py`).
 
 ## Test
 
-`tests/known/cases/clients/paused_stream_reader_loses_particle_steps.py`, as an expected failure.
+`test_particles_wait_for_a_pipeline_that_only_its_reader_holds_up` in `tests/simulated/jobs/test_excess.py`. It fails without the fix.
+
+## Cost
+
+Those tiles keep their ranks' buffers until the reader is back or gone. Other jobs may skip steps meanwhile, and `close` waits. No loss comes before no skips.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tailrace.protocol.control import memory
+from tailrace.worker.results.store import ResultStore
 from tests.simulated import particles, users
 from tests.simulated.jobs.test_jobs import STUCK_S
 from tests.simulated.jobs.test_neighbours import data_room
@@ -130,3 +131,13 @@ def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower)
         story.world.run(20)
     assert statuses(story.reader) == {"ok"} and len(story.results) > 40
     assert statuses(middle) - {"skipped"} == {"ok"}
+
+
+def test_particles_wait_for_a_pipeline_that_only_its_reader_holds_up(no_floods):
+    story = Story()
+    with mock.patch.object(ResultStore, "awaits_recorder", return_value=True):
+        assert story.world.run(2 * STUCK_S, lambda: story.cursors[100].suspended)
+        story.world.run(5)
+        assert waiting_tiles(story)
+    assert story.world.run(30, lambda: story.results[-1].step >= story.simulation.position - 2)
+    assert statuses(story.reader) == {"ok", "skipped"}

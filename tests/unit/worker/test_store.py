@@ -339,7 +339,7 @@ def test_a_newer_control_link_replaces_the_older_and_a_rank_of_another_run_is_se
 def test_a_standby_passes_on_a_complaint_that_is_firm_or_that_most_ranks_share(store, ranks, firm, upheld):
     store.next_epoch(primaries=[1, 1])
     for rank in ranks:
-        store.hear(f"rank{rank}", m.Complaint("b", firm))
+        store.hear(f"rank{rank}", m.Complaint("b", firm, is_witnessed=True))
     store.tick(TIMEOUTS.beat)
     assert store.take(SCHEDULER, m.Unreachable) == [m.Unreachable(2, 1, ["sim"], firm)] * upheld
 
