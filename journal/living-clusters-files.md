@@ -11,12 +11,13 @@ And nobody knew that the log could not be written until an epoch had been sealed
 - **The leader puts its files back,** every 2 s: the contact file, and the log's latest entry. If older entries lie at the end of the log, appends go behind them, still by `link()`.
 - **A new scheduler that finds no contact file waits up to 6 s for it,** if the log's leader still listens. It has no token with which to ask that leader.
 - **A claim in a copy of the log begins another cluster.** The contact file names the place where it was written.
-- **Each read of the log also tries a write.** Planned changes of workers wait while that fails, and a stand-in stops saying that it could lead.
+- **Each read of the log also asks whether its folder is writable and has room.** If not, a stand-in stops saying that it could lead.
+- **A planned change first tries a write of one byte,** since only that shows a quota, and waits while it fails. A cluster in which nothing changes writes nothing.
 
 ## Limits
 
 Clocks now matter in one case: the whole folder is removed while its leader is paused, and the new scheduler's clock is behind by more than the old cluster's age. The old cluster then wins.
 A copy cannot be recognised on a machine that does not see the original, if the scheduler that it names no longer answers.
-A change of workers in the 2 s after the disk has filled is still sealed, and waits for room.
+If the disk fills between the trial write and the append, the sealed epoch waits for room.
 
 `tests/model` was not extended. It has one log that loses nothing, for which appends are as they were. Restored logs are covered only by unit tests and by the cases.

@@ -12,7 +12,7 @@ A stand-in checked the folder only at its start, and its worker believed that fo
 
 ## Fix
 
-It tries a write with each read of the log, and its worker believes it for 3 s. A cut within about 5 s of the mount's change still finds it counted. The design is in [living-clusters-files.md](../living-clusters-files.md).
+With each read of the log it asks the file system whether the folder is writable and has room, and its worker believes it for 3 s. A cut within about 5 s of the mount's change still finds it counted. The design is in [living-clusters-files.md](../living-clusters-files.md).
 
 ## Test
 
@@ -20,4 +20,8 @@ It tries a write with each read of the log, and its worker believes it for 3 s. 
 
 ## Cost
 
-Each scheduler and stand-in writes a nameless file of 4 kB every 2 s.
+Two more system calls every 2 s. A quota that is used up does not show in them, but it stops the scheduler's appends too.
+
+## What did not work
+
+At first each read wrote a nameless file of 4 kB. A healthy cluster then never stopped writing, and `tests/promises/short/test_no_files.py` failed CI. That test had not been run before the change was landed.

@@ -1,6 +1,6 @@
 # 4520: A worker that retires on a full disk stops every analysis
 
-State: partly fixed. Harm: stops. Found by the tester `leads`, a model.
+State: fixed. Harm: stops. Found by the tester `leads`, a model.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Reads of the log worked, so the epoch was sealed for an append that could not. A
 
 ## Fix
 
-Each read tries a write, and the change waits while that fails. The scheduler sends the leaving worker heartbeats meanwhile, or that would hang up and so force a seal. A change in the 2 s after the disk has filled still stops the work. The design is in [living-clusters-files.md](../living-clusters-files.md).
+A planned change first tries a write of one byte, and waits while that fails. The scheduler sends the leaving worker heartbeats meanwhile, or that would hang up and so force a seal. The design is in [living-clusters-files.md](../living-clusters-files.md).
 
 ## Test
 
@@ -21,3 +21,7 @@ Each read tries a write, and the change waits while that fails. The scheduler se
 ## Cost
 
 The worker waits until there is room.
+
+## What did not work
+
+A trial write with each read of the log, every 2 s. It missed a change that came just after the disk had filled, as the case's does, and a healthy cluster never stopped writing.

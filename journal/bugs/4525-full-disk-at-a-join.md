@@ -12,7 +12,7 @@ Reads of the log worked, so the epoch was sealed for an append that could not.
 
 ## Fix
 
-Each read tries a write, and the change waits while that fails. A change in the 2 s after the disk has filled still stops the work. The design is in [living-clusters-files.md](../living-clusters-files.md).
+A planned change first tries a write of one byte, and waits while that fails. The design is in [living-clusters-files.md](../living-clusters-files.md).
 
 ## Test
 

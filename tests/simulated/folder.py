@@ -17,6 +17,9 @@ class MemoryFolder(LogFolder):
         super().__init__(Path("contact.json"))
         self.files = {}
         self.is_full = False
+        self.is_over_quota = False
+        """Unlike a full disk, that shows only in a write."""
+        self.writes = 0
         self._rng = random.Random(0)
 
     def list_numbers(self):
@@ -26,7 +29,7 @@ class MemoryFolder(LogFolder):
         return self.files.get(number)
 
     def link_file(self, number, content):
-        self.check_writable()
+        self.try_write()
         if self.files.setdefault(number, content) is not content or self._rng.random() < 0.3:
             raise FileExistsError
 
@@ -36,4 +39,9 @@ class MemoryFolder(LogFolder):
 
     def check_writable(self):
         if self.is_full:
+            raise self._unwritable(NO_SPACE)
+
+    def try_write(self):
+        self.writes += 1
+        if self.is_full or self.is_over_quota:
             raise self._unwritable(NO_SPACE)

@@ -24,6 +24,8 @@ class Running:
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
     stalled: set[Link] = field(default_factory=set)
     """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
+    awaits_log: bool = False
+    """Whether a planned change ends the epoch as soon as the log has shown that it can take the next."""
     is_taking_on_jobs: bool = False
     """Whether the last turn has ended with a new job, of which the workers have yet to be told."""
 

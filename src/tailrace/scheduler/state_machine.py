@@ -151,13 +151,15 @@ class Scheduler(Machine):
                 self.balance.watch(self.placement, self.ticks)
                 is_lagging = self._request_handler.revision != self.placement.revision
                 phase.watch(heard, registry.admission, is_lagging=is_lagging)
-                if phase.regroup_at is not None and self.ticks % TIMEOUTS.beat == 0:
+                if phase.awaits_log and self.ticks % TIMEOUTS.beat == 0:
                     self._reassure_leaving_workers()
                 if failure := self._failure(phase):
                     self.membership.news.append(f"the epoch ends, because {failure}")
-                if failure or self._should_regroup(phase):
                     self.seal()
                     obstacle = self.waiting_for
+                elif self._should_regroup(phase):
+                    self._plan_seal(phase)
+                    obstacle = NEXT_PLACEMENT
                 elif not registry.may_make_way():
                     obstacle = "the end of the run before it"
         self.lobby_addresses = self.membership.sample_addresses(MOST_LOBBIES)
@@ -182,6 +184,8 @@ class Scheduler(Machine):
             self._install(self.phase)
         if isinstance(self.phase, Running) and self.absences.has_lost_coordinators(self.placement):
             self.seal()
+        if isinstance(self.phase, Running) and self.phase.awaits_log and self.log.is_checked:
+            self.seal()
         if isinstance(self.phase, Running):
             self._run(self.phase, now)
         if isinstance(self.phase, Sealing) and not self.log.pending:
@@ -195,6 +199,12 @@ class Scheduler(Machine):
             self.phase = Sealing(self, self.membership, self.absences, self.log)
             self._ask_all(self.phase)
             self.log.read_soon()  # The workers may have left for a successor.
+
+    def _plan_seal(self, phase: Running) -> None:
+        """Ends a working epoch, but only once a trial write has shown that the log has room for the next."""
+        if not phase.awaits_log:
+            phase.awaits_log = True
+            self.log.check_soon()
 
     def _next_leg(self, joins: list[m.Join], verdict: Run | m.Wait) -> Run | m.Wait:
         is_ready = isinstance(self.phase, Running) and not self._campaigns.holds_leg(self.ticks)
@@ -212,8 +222,9 @@ class Scheduler(Machine):
         match message, self.phase:
             case m.Fetched(document), _:
                 self.registry.documents[document] = payload
-            case m.Register(leaving=leaving), Running() as running if self.log.is_stalled:
-                worker.leaving, running.regroup_at = leaving, self.ticks
+            case m.Register(leaving=leaving), Running() as running:
+                worker.leaving = leaving
+                self._plan_seal(running)
             case m.Register(leaving=leaving), _:
                 worker.leaving = leaving
                 self.seal()

@@ -11,8 +11,7 @@ from tests.simulated.story import Story
 @pytest.mark.parametrize("change", ["join", "retirement"])
 def test_a_change_of_workers_waits_for_room_in_the_log_and_results_go_on(change):
     story = Story(workers=3)
-    story.world.folder.is_full = True
-    story.world.run(3)
+    story.world.folder.is_over_quota = True
     if change == "join":
         story.cluster.add_worker()
     else:
@@ -20,9 +19,16 @@ def test_a_change_of_workers_waits_for_room_in_the_log_and_results_go_on(change)
     before = len(story.results)
     story.world.run(20)
     assert [result.status for result in story.results[before:]].count("ok") > 90
-    story.world.folder.is_full = False
+    story.world.folder.is_over_quota = False
     assert story.world.run(10, lambda: len(story.scheduler.placement.members) != 3)
     assert story.finish() == []
+
+
+def test_a_cluster_in_which_nothing_changes_writes_nothing():
+    story = Story(workers=3, has_stand_ins=True)
+    before = story.world.folder.writes
+    story.world.run(20)
+    assert story.world.folder.writes == before
 
 
 def test_stand_ins_count_only_while_they_can_write_the_log():

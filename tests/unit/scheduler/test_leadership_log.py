@@ -175,11 +175,19 @@ def no_room_for_files():
 
 
 def test_a_read_finds_out_that_the_log_can_no_longer_be_written(folder):
-    read = Operation(folder.read(), None)
+    read = Operation(folder.read(), None, tries_write=True)
     with no_room_for_files():
         outcome = read.run(folder)
     assert "cannot be written" in str(outcome)
     assert read.run(folder) == folder.read()
+
+
+def test_a_plain_read_sees_a_full_disk_without_writing(folder, monkeypatch):
+    read = Operation(folder.read(), None)
+    with no_room_for_files():
+        assert read.run(folder) == folder.read()
+    monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result((4096, 4096, 9, 0, 0, 9, 9, 9, 0, 255)))
+    assert "No space left" in str(read.run(folder))
 
 
 def test_a_failed_write_of_the_contact_file_leaves_no_draft(contact_file):

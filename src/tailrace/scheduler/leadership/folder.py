@@ -11,6 +11,7 @@ the log goes on behind them.
 Every call here may block for as long as the file system stalls.
 """
 
+import errno
 import os
 import tempfile
 from contextlib import suppress
@@ -24,8 +25,8 @@ from tailrace.net import contact
 from tailrace.scheduler.leadership.entries import Entry
 
 KEPT_ENTRIES = 16
-TRIAL_BYTES = 4096
-"""Too many to be kept in a file's inode, so that they need room on the disk."""
+TRIAL_OFFSET = 4095
+"""A byte this far into a file cannot be kept in its inode, and so needs room on the disk."""
 
 
 class LogFolder:
@@ -74,10 +75,21 @@ class LogFolder:
         return self.append(found, entry) if found is None or entry.follows(found) else found
 
     def check_writable(self) -> None:
+        """Raises ClusterError if the file system says that it is read-only or full. It writes nothing."""
+        try:
+            usage = os.statvfs(self.path)
+            if not os.access(self.path, os.W_OK):
+                raise _os_error(errno.EROFS if usage.f_flag & os.ST_RDONLY else errno.EACCES)
+            if usage.f_blocks and not (usage.f_bavail if os.geteuid() else usage.f_bfree):
+                raise _os_error(errno.ENOSPC)
+        except OSError as error:
+            raise self._unwritable(error) from None
+
+    def try_write(self) -> None:
         """Raises ClusterError if an append would fail now. Only a write shows that a quota is used up."""
         try:
             with tempfile.TemporaryFile(dir=self.path, prefix="draft-") as draft:
-                draft.write(bytes(TRIAL_BYTES))
+                os.pwrite(draft.fileno(), b"1", TRIAL_OFFSET)
         except OSError as error:
             raise self._unwritable(error) from None
 
@@ -109,3 +121,7 @@ class LogFolder:
             if (old := self.path / str(number)).exists():
                 (empty := self.path / f"draft-empty-{number}").touch(0o600)
                 empty.replace(old)
+
+
+def _os_error(code: int) -> OSError:
+    return OSError(code, os.strerror(code))

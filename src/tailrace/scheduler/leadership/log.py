@@ -10,10 +10,12 @@ from tailrace.scheduler.leadership.folder import LogFolder
 
 
 class Operation(NamedTuple):
-    """An append, or else a read. A read that brings no news also checks that an append would work."""
+    """An append, or else a read. A read that brings no news also checks that an append should work."""
 
     known: Entry
     entry: Entry | None
+    tries_write: bool = False
+    """Whether that check includes a trial write. A cluster in which nothing changes writes nothing."""
 
     def run(self, folder: LogFolder) -> Entry | str:
         """Returns the latest entry, or what went wrong. It blocks."""
@@ -22,6 +24,8 @@ class Operation(NamedTuple):
                 return folder.append(self.known, self.entry)
             if (latest := folder.catch_up(self.known)) == self.known:
                 folder.check_writable()
+                if self.tries_write:
+                    folder.try_write()
             return latest
         except ClusterError as error:
             return str(error)
@@ -34,6 +38,8 @@ class Log:
         """The entry that is being appended. It is tried again until the log shows whether it has won."""
         self.error = ""
         """Why the last operation failed, if it did."""
+        self.is_checked = True
+        """Whether something has been written since the last `check_soon` or error."""
         self._machine = machine
         self._running: Operation | None = None
         self._began_at = 0
@@ -51,16 +57,23 @@ class Log:
     def read_soon(self) -> None:
         self._read_at = self._machine.ticks
 
+    def check_soon(self) -> None:
+        self.is_checked = False
+        self.read_soon()
+
     def take_operation(self) -> Operation | None:
         """For the shell, after each flush. It runs the operation, and gives the outcome to `finish`."""
         ticks, retry_at = self._machine.ticks, self._began_at + TIMEOUTS.retry if self.error else 0
         if self._running or ticks < (retry_at if self.pending else self._read_at):
             return None
-        self._running = Operation(self.latest, self.pending)
+        self._running = Operation(self.latest, self.pending, tries_write=not self.is_checked)
         self._began_at, self._read_at = ticks, ticks + TIMEOUTS.log_read
         return self._running
 
     def finish(self, outcome: Entry | str) -> None:
-        self._running, self.error = None, outcome if isinstance(outcome, str) else ""
+        assert self._running
+        self.error = outcome if isinstance(outcome, str) else ""
+        self.is_checked = not self.error and (self.is_checked or self._running.tries_write)
+        self._running = None
         if isinstance(outcome, Entry) and outcome != self.latest:
             self.latest, self.pending = outcome, None
