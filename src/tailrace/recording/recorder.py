@@ -187,15 +187,30 @@ class Recorder:
             lacking = (step for step in asked.between(first, last + 1) if not recorded.has_result(run, step))
             return next(lacking, last + 1)
 
-        reading.reach(self._persist(begin))
-        results = job.results(analysis, start=reading.next_step)
-        results.is_strict = False
-        reading.set_waiting(True)
-        for batch in _batches(results, run):
-            reading.set_waiting(False)
-            self._persist(partial(add, batch=batch))
-            reading.reach(batch[-1].step + 1 if batch else reading.next_step)
+        def go_on(lock: storage.WriterLock, batch: list[Result], written: int | None) -> bool:
+            """Adds the batch, unless the row of the step that was last written has gone."""
+            if written is not None and not self._archive(lock, analysis).steps.has_row(run, written):
+                return False
+            add(lock, batch)
+            return True
+
+        def follow() -> bool:
+            """Returns whether it has come to the end of the results."""
+            reading.reach(self._persist(begin))
+            results, written = job.results(analysis, start=reading.next_step), None
+            results.is_strict = False
             reading.set_waiting(True)
+            for batch in _batches(results, run):
+                reading.set_waiting(False)
+                if not self._persist(partial(go_on, batch=batch, written=written)):
+                    return False
+                if batch:
+                    reading.reach((written := batch[-1].step) + 1)
+                reading.set_waiting(True)
+            return True
+
+        while not follow():
+            logger.warning("%s has lost rows of %r, which are read again.", self.directory, analysis)
 
     def close(self) -> None:
         self._is_closed = True
@@ -218,6 +233,7 @@ class Recorder:
                 raise ValueError("the recorder is closed")
             lock = self._lock if self._lock and self._lock.is_held() else self._take_directory()
             try:
+                self._mend_manifest(lock)
                 return write(lock)
             except Exception as error:
                 self._archives = None
@@ -247,6 +263,8 @@ class Recorder:
             if storage.exists(path):
                 self.manifest = manifest.read(directory)
                 return lock
+            if stores.by_analysis(directory) and storage.exists(directory / manifest.STATES):
+                raise DamagedError(f"{path} is missing")
             if foreign := stores.paths(directory):
                 raise ValueError(
                     f"{directory} has {foreign[0].name}, but is no recording: use another directory"
@@ -256,11 +274,20 @@ class Recorder:
             manifest.write(lock, self.manifest)
             storage.sync(directory.parent)
         except DamagedError:
-            logger.warning("%s is damaged, and is made again from the saved states' list of runs.", path)
+            logger.warning(
+                "%s is damaged or missing, and is made again from the saved states' list of runs.", path
+            )
         except BaseException:
             self._let_go()  # The next try must not write a manifest in place of one that it has not read.
             raise
         return lock
+
+    def _mend_manifest(self, lock: storage.WriterLock) -> None:
+        """A purge may have taken the file, or a restore may have brought an older one."""
+        with suppress(FileNotFoundError, DamagedError):
+            if not self._has_written or manifest.read(self.directory) == self.manifest:
+                return
+        manifest.write(lock, self.manifest)
 
     def _write_manifest(self, lock: storage.WriterLock, contents: Contents) -> None:
         manifest.write(lock, contents)
@@ -283,6 +310,8 @@ class Recorder:
         return archives
 
     def _archive(self, lock: storage.WriterLock, analysis: str) -> Archive:
+        if (known := (self._archives or {}).get(analysis)) and not known.is_current():
+            self._archives = None
         if analysis not in (archives := self._open_archives(lock)):
             path = stores.new_path(self.directory, analysis)
             if path in stores.paths(self.directory):

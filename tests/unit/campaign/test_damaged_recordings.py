@@ -4,6 +4,7 @@ import errno
 import os
 import pickle
 import shutil
+from functools import partial
 from itertools import count
 
 import numpy as np
@@ -14,8 +15,11 @@ from numpy.testing import assert_array_equal
 import tailrace
 from tailrace import storage
 from tailrace.dashboard.replay import RecordedResults
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import datasets
 from tailrace.recording.reading import read_datasets
+from tailrace.recording.recorder import Reading, Recorder
 from tailrace.recording.store import archive, shards
 from tests.unit.campaign.test_recording import RADIUS, SAMPLES, Job, ok, record, write_sample_2
 
@@ -195,3 +199,29 @@ def test_a_recording_can_be_handed_to_another_process(tmp_path):
     record_until(tmp_path, 3)
     data = tailrace.open_results(tmp_path)["x"]
     xr.testing.assert_identical(pickle.loads(pickle.dumps(data)), data)
+
+
+def record_with(directory, change_before):
+    """Records eight steps. `change_before` has, by step, what a user does just before its result comes."""
+    job = Job("a", {"x": ok(map(value_at, range(8)))}, {"profile": RADIUS}, batch=1)
+    reading = Reading(on_progress=lambda: change_before.pop(reading.next_step, lambda: None)())
+    with Recorder(directory) as recorder:
+        recorder.note_runs([Segment("a", 0, 0)])
+        recorder.record(job, "x", Steps(), reading)
+
+
+@pytest.mark.parametrize("part", ["", "x.zarr"])
+def test_a_recorder_fetches_the_rows_that_an_older_copy_of_its_directory_lacks(part, tmp_path):
+    kept, copy = tmp_path / "kept", tmp_path / "copy"
+    back_up = partial(shutil.copytree, kept / part, copy)
+    record_with(kept, {2: back_up, 5: partial(shutil.copytree, copy, kept / part, dirs_exist_ok=True)})
+    assert true_steps(kept) == [*range(8)]
+
+
+def test_a_purged_list_of_runs_is_written_again(tmp_path):
+    record_with(tmp_path, {3: (tmp_path / "recording.json").unlink})
+    assert true_steps(tmp_path) == [*range(8)]
+    (tmp_path / "recording.json").unlink()
+    (tmp_path / "states").mkdir()
+    record_until(tmp_path, 9)
+    assert true_steps(tmp_path) == [*range(9)]

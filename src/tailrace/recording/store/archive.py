@@ -36,6 +36,7 @@ from tailrace.client.columns import (
 )
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording import manifest, schemas, stores, values
 from tailrace.recording.manifest import (
@@ -169,6 +170,13 @@ class Archive:
         draft.rename(path)
         storage.sync(path.parent)
         return cls(lock, path)
+
+    def is_current(self) -> bool:
+        """Whether the store is as this object has left it. A user may have put an older copy in its place."""
+        try:
+            return bool(stores.read_commit(self._path).members["step"]["shape"] == [self.rows])
+        except DamagedError:  # The next commit mends that, unless the whole store is gone.
+            return storage.exists(self._path)
 
     def note_schema(self, schema: ResultSchema) -> None:
         if schema != self._schema:
