@@ -1,17 +1,31 @@
-# 4210: Gap is named only once
+# 4210: A gap is named only once
 
-State: open. Harm: wrong. Found by the tester `leads`, a model.
+State: fixed. Harm: wrong. Found by the tester `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A sum went on from its state after step 4 in a run that began at 100. Only the value of step 100 said so. The later ones, which lacked 95 of 110 steps, differed from a whole sum's in nothing but the number.
 
-A sum that has left out 95 of 110 steps is `ok` with `since=0`, and no field of its latest result differs from a whole sum's, also in the next run. Only step 100 has the `reason` (protocol/control/placement.py:110).
+## Cause
+
+The gap existed only as a sentence that waited for the next value, and was then erased.
 
 ## Fix
 
-None has landed.
+A state has a `Coverage` (`protocol/state/coverage.py`), which lists its gaps as numbers. It goes with the watermark, each checkpoint and each saved state (format 5), and a rollback cuts it back. Every value's `reason` is written from it, in one place.
+
+The scheduler adds a gap once it knows the pipeline's true first step. It had kept an estimate if that already showed a gap, which was good enough for a sentence but not for a list. The coordinator extends the gap over the steps in which a scan's lags fill up again.
+
+Reading for this showed one more mistake. A job that left a gap and then took no step passed its origin on as exact, so the next job's lags could reach over the gap. Lags now go on only if the coverage has no gap after the state's last step.
 
 ## Test
 
-`tests/known/cases/leads/gap_is_named_only_once.py`, as an expected failure.
+The first three tests of `tests/cluster/campaign/test_coverage.py`.
+
+## Cost
+
+A `reason` is no longer rare on an `ok` value. The list holds eight gaps, and beyond that the oldest two are named as one range. If a window follows a scan that is fed by a lag, the gap is named up to the first value, though the scan may have taken in the last of those steps. Gaps from before format 5 are not known.
+
+## What did not work
+
+A new field of `Result` was rejected on paper. Recordings, tables, `watch` and the dashboard would each have needed a column, and all of them already carry the `reason`.

@@ -1,17 +1,19 @@
-# 4211: Gap is never named
+# 4211: A gap is never named
 
-State: open. Harm: wrong. Found by the tester `leads`, a model.
+State: fixed. Harm: wrong. Found by the tester `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A sum left out steps 10 to 19 at a restart. If the clock also went back a little, the only remark was that on the time average. If a second restart left out one more step during a warm-up, only that step was named.
 
-A sum leaves out steps 10 to 19 at a restart, and NO result ever says so. If the clock also goes back a little, the only remark is "Its other scans go on" (protocol/control/clocks.py:91). With `twice`, a second gap of one step during a warm-up replaces the remark on the first: 19 of 30 steps are counted, and one is named (protocol/state/snapshots.py:252).
+## Cause
+
+A state had room for one remark, and a later one replaced it. The path for a step whose time is behind also took over nothing from the origin.
 
 ## Fix
 
-None has landed.
+Gaps are stored as numbers: see [4210](4210-gap-is-named-only-once.md). Remarks that wait for a value are joined, and both paths take over the origin's through one function, `Coordinator._with_past`.
 
 ## Test
 
-`tests/known/cases/leads/gap_is_never_named.py`, as an expected failure.
+`test_a_second_gap_during_a_warm_up_does_not_hide_the_first` and `test_a_new_clock_hides_no_gap_of_the_other_scans` in `tests/cluster/campaign/test_coverage.py`.

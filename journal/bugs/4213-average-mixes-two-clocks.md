@@ -1,17 +1,29 @@
-# 4213: Average mixes two clocks
+# 4213: An average mixes two clocks
 
-State: open. Harm: wrong. Found by the tester `leads`, a model.
+State: partly fixed. Harm: wrong. Found by the tester `leads`, a model. These are the cases (a) and (d) of [220](220-clock-goes-back.md).
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+(a) After a spin-up at the times 0 to 4, the clock began again at 0 with a time step of 10. The average was `ok` 18.3 for 1, with `since=0`. One step was `failed`, and no later value had a `reason`.
 
-After a spin-up the clock begins again with a longer time step, and `time_average` mixes both clocks: `ok` 18.3 for 1, `since=0`, with one `failed` step and no later `reason`. With `restart` (220d) the new clock's accepted first step is left out: 1.0 for 0.875, though `since` says so (protocol/control/clocks.py:60, :85).
+(d) With a restart between a new clock's first two steps, the average began at the second: 1.0 for 0.875. Its `since` said so.
+
+## Cause
+
+(a) Such a clock makes the same calls as one stray time, as 220 shows. The average took it for a stray time, and then forgot that it had guessed.
+
+(d) The first step's state is kept beside the old one, and a checkpoint holds only the old one.
 
 ## Fix
 
-None has landed.
+(a) No program can give both simulations their right value. But the guess is now part of the state's [coverage](4210-gap-is-named-only-once.md). Every later value, also after a restart, names the stray step and says that it mixes two clocks if a new one began there.
+
+(d) is not fixed. The value is the true average from its `since`, the step before that is published as `failed`, and the manual states this.
 
 ## Test
 
-`tests/known/cases/leads/average_mixes_two_clocks.py`, as an expected failure.
+`test_an_average_says_if_it_may_mix_two_clocks` in `tests/cluster/campaign/test_coverage.py`.
+
+## Cost
+
+After one stray time, every value of that average has a `reason`.

@@ -1,17 +1,19 @@
-# 4215: Upgrade gives a wrong since
+# 4215: An upgrade gives a wrong `since`
 
-State: open. Harm: wrong. Found by the tester `leads`, a model.
+State: fixed. Harm: wrong. Found by the tester `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+After a rollback to an earlier checkpoint of 0.4.0, `time_average(u[5:30:3])` had `since` 0 for 5. The value was right.
 
-After going back to an earlier checkpoint of 0.4.0, `time_average(u[5:30:3])` has `since` 0 for 5, and no `reason`. The value is right. Bug 343's estimate is skipped once an earlier restart has given that line a signature (scheduler/jobs/restore_sources.py:208, :239).
+## Cause
+
+Format 1 tells only where a state's first run began. That was moved up to the analysis' first step only for a state without a definition. After one restart, all states of the line had been given that restart's definition.
 
 ## Fix
 
-None has landed.
+The first step is worked out before a state is given a definition.
 
 ## Test
 
-`tests/known/cases/leads/upgrade_gives_a_wrong_since.py`, as an expected failure.
+`test_format_1_gives_the_same_first_step_each_time_that_it_is_resumed` in `tests/cluster/campaign/test_coverage.py`.

@@ -399,7 +399,8 @@ class Campaign:
         is_first_value = name == "lagged" and len(states) == LAG  # It remarks on how its warm-up began.
         is_after_gap = any(f"none after step {gap - 1}:" in got.reason for gap in gaps)
         was_edited = name in ("sliced", "changed") and len(set(self.editions.values())) > 1
-        if not got.reason or is_first_value or (is_after_gap and not was_edited):
+        has_remark = got.reason and not got.reason.startswith("the value lacks")
+        if not has_remark or is_first_value or (is_after_gap and not was_edited):
             return states[max(states)] if states else {}
         assert was_edited or not states, (name, got, note)
         state_version = re.search(r"state after step (\d+), since", got.reason)

@@ -19,6 +19,7 @@ from tailrace.protocol import paths
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import formats, snapshots
+from tailrace.protocol.state.coverage import Coverage, Gap
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
 
 S = TypeVar("S", bound=Struct)
@@ -97,6 +98,8 @@ class _State(Struct):
     remark: str = ""
     size_bytes: int = 0
     times: tuple[float | None, float | None] = (None, None)
+    gaps: tuple[tuple[int, int], ...] = ()
+    stray: int | None = None
 
 
 class _History(Struct):
@@ -161,6 +164,8 @@ def encode_history(history: History) -> bytes:
             state,
             signature=_stored(_Identity, state.signature, coverage=""),
             folder=Path(state.folder).name,
+            gaps=state.coverage.gaps,
+            stray=state.coverage.stray,
         )
         for state in history.snapshots
     ]
@@ -178,9 +183,10 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     ]
     states = [
         Snapshot(
-            **_fields_of(state, "signature", "times", "folder"),
+            **_fields_of(state, "signature", "times", "folder", "gaps", "stray"),
             signature=_signature(state.signature),
             times=Times(*state.times),
+            coverage=Coverage(tuple(map(Gap._make, state.gaps)), state.stray),
             held=False,
             folder=paths.text_of(path.parent / Path(state.folder).name),
         )

@@ -120,7 +120,7 @@ def test_a_restart_between_checkpoints_takes_the_state_before_and_says_so(cluste
         simulation.put_until(9)
     result = next(job.results("pod"))
     assert (result.value.n_samples, result.since) == (5 + 1, 0)
-    assert result.reason.endswith("the steps between are left out")
+    assert result.reason.endswith("the steps between are left out; the value lacks steps from 5 to 7")
     assert next(job.results("change")).status == "warmup"
     assert (
         "'pod' of job 'edge' goes on from its state after step 4, since it has none after step 7"

@@ -20,6 +20,7 @@ from tailrace.executor import packing
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import recipe_document
+from tailrace.protocol.restarts.changes import why_unfit
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
@@ -342,3 +343,18 @@ def test_a_restart_is_compiled_for_the_method_of_its_own_simulation(tmp_path):
     *_, (_, job) = answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
     sketch, full = (state.signature.shapes for state in history.snapshots)
     assert documents.unpack(job, JobSpec).analyses[0].states.signature.shapes == sketch != full
+
+
+@pytest.mark.parametrize("has_order", [False, True])
+def test_an_old_sketch_of_unknown_shape_goes_on_only_with_the_same_input(has_order):
+    def pod(rows):
+        return lambda x: tailrace.incremental_pca(
+            x[:, :rows], 1, method="sketch", components=False, version=1
+        )
+
+    whole, half = (
+        compiled(pod(rows), (1, 1), (600, 400)).analyses[0].states.signature for rows in (600, 300)
+    )
+    old = replace(whole, sketched=(), order=whole.order if has_order else ())
+    assert not why_unfit(old, whole)
+    assert "did not record the shape" in why_unfit(old, half)

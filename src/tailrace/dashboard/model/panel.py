@@ -63,6 +63,8 @@ class Panel:
         self.statuses: deque[ResultStatus] = deque(maxlen=RECENT_RESULTS)
         self.delay_s = 0.0
         """How long after its step's put the latest result came."""
+        self._last_reason = "", ""
+        """The latest value's run and reason. Every value names its state's gaps, which get only one note."""
         self.failing = False
         """Whether no value has come since the failure in `problem`."""
         self.interrupted = False
@@ -141,10 +143,11 @@ class Panel:
         if drawing is None:
             self._plot(result.step, result.time, GAP)
             return
-        if result.reason:
+        if result.reason and (result.run, result.reason) != self._last_reason:
             self.past.notes.append(
                 Note(result.step, f"Step {result.step}: {result.reason}"[:REASON_CHARACTERS])
             )
+        self._last_reason = result.run, result.reason
         self.failing = self.has_new_job = False
         alert = most_urgent(result.value)
         self.is_alert = alert is not None

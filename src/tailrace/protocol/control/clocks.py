@@ -3,6 +3,7 @@
 One such step may have a stray time, or be the first of a new clock, and only the next step tells which. So it
 runs from the initial state, and its state is kept beside the old one. The step fails, as no value is known to
 be right. If the next step is behind too, it goes on from the new state, and otherwise from the old one.
+A new clock may pass the old one with its second step, so in that case every later value names the stray step.
 
 That takes memory for one more version of the state. A large state has none, so its new clock counts from the
 second step. It would otherwise need half as much memory again, for the sake of one step.
@@ -21,7 +22,8 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import StateMap
 from tailrace.protocol.control.placement import RESUMED, NewClock, Watermark
-from tailrace.protocol.state.snapshots import RestoreSource, Times
+from tailrace.protocol.state.coverage import Coverage
+from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
 
 AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
 AVERAGES_AFTER_NEW_CLOCK = (
@@ -80,15 +82,22 @@ def after_step_behind(
     watermark: Watermark, past: RestoreSource | None, states: StateMap, step: int, time: float, *, keep: bool
 ) -> tuple[Watermark, str]:
     """The watermark once such a step has made its state, and why the step fails all the same, if it does."""
-    keep, remark = (False, AVERAGES_AFTER_NEW_CLOCK) if states.clock_slots else (keep, AFTER_NEW_CLOCK)
     if (first := watermark.new_clock) is None:
         latest = _latest_time(watermark, past)
         assert latest is not None
         failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again"
-        return replace(watermark, new_clock=NewClock(time, step if keep else None)), failure
+        new_clock = NewClock(time, step if keep and not states.clock_slots else None)
+        return replace(
+            watermark, new_clock=new_clock, coverage=Coverage(watermark.coverage.gaps, step)
+        ), failure
+    if states.clock_slots:
+        remark = joined_remarks(watermark.remark, AVERAGES_AFTER_NEW_CLOCK)
+        watermark = replace(watermark, remark=remark, coverage=Coverage(watermark.coverage.gaps))
+    else:
+        watermark = replace(watermark, remark=AFTER_NEW_CLOCK, coverage=Coverage())
     since, first_time = (step, time) if first.state_version is None else (first.state_version, first.time)
     times = Times(first_time, time)
-    return replace(watermark, state_version=step, since=since, remark=remark, times=times, new_clock=None), ""
+    return replace(watermark, state_version=step, since=since, times=times, new_clock=None), ""
 
 
 def after_refusal(watermark: Watermark, state_time: float) -> Watermark:

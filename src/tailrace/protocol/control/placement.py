@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, Steps, Timestamp
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
+from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving, surviving_in
 
 
@@ -62,6 +63,7 @@ class Checkpoint(NamedTuple):
     remark: str
     times: Times
     reads: bytes = b""
+    coverage: Coverage = Coverage()
 
 
 class NewClock(NamedTuple):
@@ -102,11 +104,12 @@ class Watermark(Struct, frozen=True, array_like=True):
     """Those that led to a step which it still lags to. By them a new executor knows a stray time."""
     reads: bytes = b""
     """As `Signature.reads`, for its state."""
+    coverage: Coverage = Coverage()
 
     def after_value(self, reason: str) -> tuple["Watermark", str]:
-        """The watermark once a value has been published, and that value's reason with the remark."""
-        reason = "; ".join(filter(None, [reason, self.remark and f"the analysis {self.remark}"]))
-        return replace(self, remark=""), reason
+        """The watermark once a value has been published, and that value's reason with the remarks."""
+        parts = [reason, self.remark and f"the analysis {self.remark}", *self.coverage.remarks]
+        return replace(self, remark=""), "; ".join(filter(None, parts))
 
     @property
     def state_versions(self) -> set[int]:

@@ -37,6 +37,10 @@ def why_unfit(old: Signature, new: Signature) -> str:
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
     if old.sketched not in ((), new.sketched):
         return "its state is a sketch of a field of another shape"
+    if new.sketched and not old.sketched and new.may_have_new_input_since(old):
+        return (
+            "it has been edited, and an earlier release did not record the shape of the field in its sketch"
+        )
     # A padded state still serves the analysis that it was padded for. Format 1 does not say which that was,
     # so it is taken on trust if nothing shows where its zeros are.
     is_padded_for_it = (

@@ -143,11 +143,10 @@ class Origins:
                 _begins_at(pipeline, analysis, first_step),
                 is_in_replacement=is_replacement,
                 adopted=adopted.get(analysis.name),
+                is_joining=is_replacement or campaign.joined == segment.run,
             )
             for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]
-        if is_replacement or campaign.joined == segment.run:  # Its first step above is only an estimate.
-            pasts = [past and restore_sources.awaiting_first_step(past) for past in pasts]
         return [
             restore_sources.awaiting(past, late[analysis.name]) if past and analysis.name in late else past
             for past, analysis in zip(pasts, spec.analyses, strict=True)
@@ -174,9 +173,8 @@ class Origins:
         if (first_step := self._first_step(job, pipeline)) is None:
             return None
         # The old one may have been cancelled, or its steps may have ended long before.
-        has_gap = hangs or self._analysis(job, pipeline).steps.between(watermark.step, first_step)
-        fate = "hangs" if hangs else "has ended" if has_gap else ""
-        return restore_sources.taking_over(pipeline.past, earlier, old, watermark, fate)
+        missed = self._analysis(job, pipeline).steps.between(watermark.step, first_step)
+        return restore_sources.taking_over(pipeline.past, earlier, old, watermark, missed, hangs=hangs)
 
     def _after_first_time(self, job: JobEntry, past: RestoreSource) -> RestoreSource | None:
         """The restore source of a pipeline that awaits its run's first time, or None until that has told."""

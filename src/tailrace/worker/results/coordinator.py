@@ -20,7 +20,8 @@ from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
-from tailrace.protocol.state.snapshots import RestoreSource, Times
+from tailrace.protocol.state.coverage import Coverage
+from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -40,7 +41,7 @@ def _with_reads(watermark: Watermark, past: RestoreSource, step_reads: bytes) ->
     """Adds what the executors have read to the state's reads, with a remark on any that have become data."""
     before = watermark.reads or (past.origin.signature.reads if past.origin else b"")
     after = reads.merged(reads.merged(before, past.signature.reads), step_reads)
-    remark = ". It also ".join(filter(None, [watermark.remark, reads.remark(before, after)]))
+    remark = joined_remarks(watermark.remark, reads.remark(before, after))
     return replace(watermark, reads=after, remark=remark)
 
 
@@ -190,6 +191,10 @@ class Coordinator:
         for waiting in (self._outcomes, self._losses):
             waiting.pop(step, None)
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
+        if self._has_scans and state_version == step:
+            watermark = self._with_past(watermark)
+            if ended.status == "warmup" and self._states.lags_feed_scans:
+                watermark = self._noting_warm_up(watermark, ended)
         if ended.state_time is not None:
             watermark = clocks.after_refusal(watermark, ended.state_time)
         elif self._follows_clock and state_version == step and clocks.is_behind(watermark, self._past, time):
@@ -243,27 +248,43 @@ class Coordinator:
             self._held_up_at = self._services.machine.ticks
         return self.is_held_up
 
+    def _with_past(self, watermark: Watermark) -> Watermark:
+        """Takes over what is known of the origin, when the first step makes a state of it."""
+        if (past := self._past) is None or watermark.since is not None:
+            return watermark
+        watermark = replace(watermark, remark=watermark.remark or past.remark)
+        if past.origin is None or watermark.state_version != RESUMED:
+            return watermark
+        times = Times(past.origin.times.first, watermark.times.last)
+        return replace(watermark, since=past.origin.since, times=times, coverage=past.coverage)
+
+    def _noting_warm_up(self, watermark: Watermark, ended: m.Ended) -> Watermark:
+        """Leaves the step out, if the scans' lags have lost their past and are filling up again.
+
+        That happens after a gap. If it happens for another cause, the first such step has that as its reason.
+        """
+        coverage, latest, past = watermark.coverage, watermark.state_version, self._past
+        if latest == RESUMED and past and past.origin:
+            latest = past.origin.state_version
+        if latest is not None and coverage.has_gap_from(latest):
+            coverage = coverage.with_last_gap_up_to(ended.step)
+        elif ended.reason:
+            coverage = coverage.without(range(ended.step, ended.step + 1))
+        return replace(watermark, coverage=coverage)
+
     def _with_state_version(
         self, watermark: Watermark, state_version: int | None, time: float | None
     ) -> Watermark:
         """Gives the watermark another state version, and notes which steps that state covers."""
         if not self._has_scans or state_version == watermark.state_version:
             return replace(watermark, state_version=state_version)
+        watermark = replace(watermark, state_version=state_version, new_clock=None)
         if state_version is None:
-            return replace(
-                watermark, state_version=None, since=None, remark=AFTER_LOSS, times=Times(), new_clock=None
-            )
-        watermark = replace(watermark, new_clock=None)
+            return replace(watermark, since=None, remark=AFTER_LOSS, times=Times(), coverage=Coverage())
         time = time if time is not None and isfinite(time) else None
-        if watermark.since is not None:
-            return replace(watermark, state_version=state_version, times=Times(watermark.times.first, time))
-        past = self._past
-        origin = past.origin if past and watermark.state_version == RESUMED else None
-        remark = watermark.remark or (past.remark if past else "")
-        since, first_time = (origin.since, origin.times.first) if origin else (state_version, time)
-        return replace(
-            watermark, state_version=state_version, since=since, remark=remark, times=Times(first_time, time)
-        )
+        if watermark.since is None:
+            return replace(watermark, since=state_version, times=Times(time, time))
+        return replace(watermark, times=Times(watermark.times.first, time))
 
     def _is_safe(self, ended: m.Ended, value: Payload) -> bool:
         """Whether all that the step has made will be on two workers by the time that its record is.
@@ -299,12 +320,9 @@ class Coordinator:
             return watermark
         first = max(state_version, noted[-1].step if noted else 0)
         named = self._timestamps[step].checkpoints if step in self._timestamps else ()
+        state = watermark.since, watermark.remark, watermark.times, watermark.reads, watermark.coverage
         marked = [
-            Checkpoint(
-                step + 1, state_version, watermark.since, watermark.remark, watermark.times, watermark.reads
-            )
-            for step in named
-            if first <= step < watermark.step
+            Checkpoint(step + 1, state_version, *state) for step in named if first <= step < watermark.step
         ]
         return replace(watermark, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else watermark
 

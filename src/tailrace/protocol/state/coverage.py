@@ -1,0 +1,60 @@
+"""What a state lacks of the steps since its first one.
+
+That is stored with the state, and every value that comes of it says so. A step that was skipped or has failed
+is not listed, since it has a result of its own that says so.
+"""
+
+from typing import NamedTuple
+
+MOST_GAPS = 8
+"""Every record carries the gaps. Beyond this many, the two oldest are listed as one."""
+
+
+class Gap(NamedTuple):
+    """Steps that a state has left out. Both ends belong to it."""
+
+    first: int
+    last: int
+
+    def __str__(self) -> str:
+        return f"step {self.first}" if self.first == self.last else f"steps from {self.first} to {self.last}"
+
+
+class Coverage(NamedTuple):
+    gaps: tuple[Gap, ...] = ()
+    """Oldest first."""
+    stray: int | None = None
+    """The latest step whose time went back, unless that has begun a new clock. See `clocks`."""
+
+    def without(self, steps: range) -> "Coverage":
+        """Adds a gap for these steps, if there are any."""
+        if not steps:
+            return self
+        gaps = [*self.gaps, Gap(steps[0], steps[-1])]
+        if len(gaps) > MOST_GAPS:
+            gaps[:2] = [Gap(gaps[0].first, gaps[1].last)]
+        return self._replace(gaps=tuple(gaps))
+
+    def before(self, step: int) -> "Coverage":
+        """Forgets the steps that a restart at this one supersedes."""
+        gaps = (Gap(gap.first, min(gap.last, step - 1)) for gap in self.gaps if gap.first < step)
+        return Coverage(tuple(gaps), self.stray if (self.stray or 0) < step else None)
+
+    def has_gap_from(self, step: int) -> bool:
+        """Whether this step or a later one is left out."""
+        return any(gap.last >= step for gap in self.gaps)
+
+    def with_last_gap_up_to(self, step: int) -> "Coverage":
+        *earlier, last = self.gaps
+        return self._replace(gaps=(*earlier, Gap(last.first, step)))
+
+    @property
+    def remarks(self) -> list[str]:
+        """What each value has to say."""
+        found = [f"the value lacks {' and '.join(map(str, self.gaps))}"] if self.gaps else []
+        if self.stray is not None:
+            found.append(
+                f"the time of step {self.stray} was taken for a stray one. "
+                "If a new clock began there, the value mixes both clocks"
+            )
+        return found

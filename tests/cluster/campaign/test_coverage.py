@@ -1,0 +1,91 @@
+"""Every value says which steps its state lacks, through restarts and saves."""
+
+import shutil
+
+import pytest
+
+import tailrace
+from tests.cluster import saved_states
+from tests.cluster.batch_jobs import simulate
+from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
+from tests.system import ROOT
+
+SAMPLES = ROOT / "tests/unit/samples"
+
+
+def count(x, **options):
+    return tailrace.scan(lambda steps, _: (steps + 1,) * 2, 0, x, **options)
+
+
+def submit(client, analysis, **options):
+    return client.submit(lambda arrays: {"x": analysis(arrays["u"][:, 0])}, "edge", **options)
+
+
+def results_of(cluster, job, steps, **options):
+    simulate(cluster.address, steps, **options)
+    return list(job.latest().results("x", timeout=30))
+
+
+def test_gaps_are_saved_with_the_state_and_a_rollback_undoes_them(cluster, client, tmp_path):
+    job = submit(client, count)
+    for steps in range(2), range(6, 8), range(9, 12):
+        last = results_of(cluster, job, steps)[-1]
+        job.save(tmp_path)
+    assert (last.value, last.reason) == (7, "the value lacks steps from 2 to 5 and step 8")
+    job.cancel()
+    job = submit(client, count, resume=tmp_path)
+    assert [result.reason for result in results_of(cluster, job, range(12, 14))] == [last.reason] * 2
+    assert results_of(cluster, job, [8])[0].reason == "the value lacks steps from 2 to 5"
+    assert results_of(cluster, job, [2])[0].reason == ""
+
+
+def test_a_gap_takes_in_the_steps_in_which_a_scans_lag_fills_up_again(cluster, client):
+    job = submit(client, lambda u: count(u - u.lag(3)))
+    for steps in range(6), range(8, 10), range(10, 14):
+        last = results_of(cluster, job, steps)[-1]
+    assert (last.value, last.reason) == (6, "the value lacks steps from 6 to 10")
+
+
+def test_a_longer_lag_under_a_version_leaves_a_gap(cluster, client):
+    results_of(cluster, submit(client, lambda u: count(u - u.lag(1), version=1)), range(4))
+    job = submit(client, lambda u: count(u - u.lag(2), version=1), replace=True)
+    last = results_of(cluster, job, range(4, 8))[-1]
+    assert (last.value, last.reason) == (5, "the value lacks steps from 4 to 5")
+
+
+def test_a_second_gap_during_a_warm_up_does_not_hide_the_first(cluster, client):
+    job = submit(client, lambda u: count(u).window(4).max(axis=1))
+    for steps in range(4), range(8, 10), range(11, 15):
+        last = results_of(cluster, job, steps)[-1]
+    assert last.value == 10 and last.reason.endswith("the value lacks steps from 4 to 7 and step 10")
+
+
+def test_a_new_clock_hides_no_gap_of_the_other_scans(cluster, client):
+    job = submit(client, lambda u: count(u) + 0 * tailrace.time_average(u))
+    results_of(cluster, job, range(4))
+    last = results_of(cluster, job, range(8, 11), time=lambda step: 2.5 + (step - 8) / 10)[-1]
+    assert (last.value, last.reason) == (6, "the value lacks steps from 4 to 7")
+
+
+@pytest.mark.parametrize("time_step", [1, 10])
+def test_an_average_says_if_it_may_mix_two_clocks(cluster, client, time_step):
+    def time(step):
+        return float(step if step < 5 else time_step * (step - 5))
+
+    job = submit(client, tailrace.time_average)
+    for steps in range(8), range(8, 10):
+        last = results_of(cluster, job, steps, time=time)[-1]
+        assert ("step 5 was taken for a stray one" in last.reason) == (last.since == 0) == (time_step == 10)
+
+
+def test_format_1_gives_the_same_first_step_each_time_that_it_is_resumed(cluster, client, tmp_path):
+    """The sample does not say that its average began at step 0, so it serves one that begins at step 2."""
+
+    def recipe(arrays):
+        return {"average": tailrace.time_average(arrays["phi"][2:, :, :4])}
+
+    path = shutil.copytree(SAMPLES / "built-in-states-1", tmp_path / "states")
+    job = client.submit(recipe, name="sample", resume=path)
+    for _ in range(2):
+        (result,) = saved_states.simulate(cluster.address, job, [saved_states.RESTART], [0, 24])["average"]
+        assert result.since == 2
