@@ -181,8 +181,8 @@ def _earlier_save(source: str, path: Path, unread: list[OSError]) -> tuple[Histo
 
 
 def _is_intact(state: Snapshot, trusted: set[str]) -> bool:
-    if not files.has_its_size(state):
-        return False
+    if not files.has_its_size(state):  # Its files may only have been compressed, which their checksums tell.
+        trusted.discard(state.folder)
     if state.folder not in trusted and not files.why_damaged(paths.path_of(state.folder)):
         trusted.add(state.folder)
     return state.folder in trusted
