@@ -227,7 +227,7 @@ class Outbox:
         """Gives up the particles of a tile, and sends the reason in their place."""
         if (tile := self._particles(key)) and (copies := self.entries[key.step].copies):
             parts = [replace(part, offset=0, rows=0, failure=reason) for part in tile.parts]
-            copies[key] = replace(tile, parts=parts, withdrawn_bytes=tile.particle_bytes), b""
+            copies[key] = replace(tile, parts=parts), b""
             self.supply([key])
 
     def give_up(self, step: int, reason: str) -> None:

@@ -33,8 +33,6 @@ FASTER = 1.4
 """A worker's speed is raised only if it grows by at least this factor, or returns to 1."""
 RECOVERED = 0.9
 """A speed that has risen to this counts as 1."""
-ROOMIER = 0.8
-"""Once particles have lacked room, ranks move if that leaves the fullest worker this share of its bytes."""
 SETTLING_TICKS = 10
 """The workers' figures for one step arrive over this long, and one move should serve them all."""
 FIRST_PROBATION_TICKS, PROBATION_GROWTH, LONGEST_PROBATION_TICKS = 300, 3, 18_000
@@ -100,15 +98,14 @@ class Balance:
             self._is_measured = links.workers - links.unmeasured == len(placement.members)
             self._registry.admission.reasons.bottlenecks = bottlenecks.describe(timings, placement, run)
             full = [stage.longest for stage in timings.stages.values() if stage.longest]
-            is_strained = self._is_measured and (full or timings.has_lacked_room)
+            is_strained = self._is_measured and full
             share = self._hot_ranks.fair_share(timings, placement) if is_strained else 1.0
             self._is_uneven = any(is_worth_a_move(timing, share) for timing in full)
-            self._is_uneven |= timings.has_lacked_room and share <= ROOMIER
 
     @property
     def is_behind(self) -> bool:
         """Whether some worker has no headroom, so that a move should not wait for a gap between steps."""
-        return any(stage.full for stage in self._timings.stages.values())
+        return self._hot_ranks.is_step_waiting or any(stage.full for stage in self._timings.stages.values())
 
     def watch(self, placement: Placement, ticks: int) -> None:
         """Works out, on each tick, which changes of speed the latest timings call for."""
@@ -125,7 +122,9 @@ class Balance:
         wanted = wanted if is_settled else {}
         if self._planned_for != (wanted, placement.revision):
             self._planned_for, self._change = (wanted, placement.revision), self._plan(placement, wanted)
+        self._hot_ranks.watch(placement)
         self.wants_move = self._change.moves_work or (is_settled and self._is_uneven)
+        self.wants_move |= self._hot_ranks.is_step_waiting
 
     def apply(self, before: Placement, reports: Iterable[Report], ticks: int) -> Placement:
         """Ends an epoch. Returns its placement with the speeds that the next one is to follow."""

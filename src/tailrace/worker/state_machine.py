@@ -360,7 +360,7 @@ class Store(Machine):
             timestamps,
             delivered,
             closed,
-            sent_bytes=self.pipelines.bytes_by_rank(),
+            sent_bytes=self.pipelines.bytes_by_rank() | self._ranks.particle_bytes(),
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:

@@ -58,8 +58,7 @@ class StepTimer:
             return TimingSummary()
         timings = {LINK: self._link_timing, **self._task_timings(view)}
         stages = {stage: StageSummary.of(timing) for stage, timing in timings.items()}
-        has_lacked_room = any(driver.has_lacked_room for driver in self._pipelines.drivers.values())
-        return TimingSummary(stages, self._load.size_bytes, self._load, has_lacked_room)
+        return TimingSummary(stages, self._load.size_bytes, self._load)
 
     def _begin_epoch(self, view: View) -> None:
         """Discards the earlier windows, which were measured with other ranks."""

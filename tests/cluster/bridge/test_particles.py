@@ -8,7 +8,7 @@ import pytest
 import tailrace
 from tests.cluster.native import BARE, HERE, build, running
 from tests.cluster.playing import published, values
-from tests.system import PATIENCE_S, eventually, wait_to_join
+from tests.system import PATIENCE_S, wait_to_join
 
 ELECTRONS = tailrace.Particles({"x": "f8", "u": "f4", "id": "u8"})
 
@@ -150,5 +150,4 @@ def test_hot_ranks_that_overflow_one_worker_are_spread():
                 bridge.put({"e": hot if bridge.rank < 4 else cold, "phi": np.ones(1)})
             return next(results)
 
-        assert "--memory-limit" in step().reason
-        eventually(lambda: step().value == 2_499_999, "the hot ranks to be spread")
+        assert [step().value for _ in range(3)] == [2_499_999] * 3

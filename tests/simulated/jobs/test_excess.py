@@ -1,5 +1,6 @@
 """Particles beyond an offer's grant wait on their ranks, and hold nobody else up."""
 
+from itertools import combinations
 from unittest import mock
 
 import numpy as np
@@ -141,3 +142,53 @@ def test_particles_wait_for_a_pipeline_that_only_its_reader_holds_up(no_floods):
         assert waiting_tiles(story)
     assert story.world.run(30, lambda: story.results[-1].step >= story.simulation.position - 2)
     assert statuses(story.reader) == {"ok", "skipped"}
+
+
+def with_shares_of_a_room(shares_at):
+    """`shares_at` gives for a step the share of a worker's room that each rank's particles take."""
+
+    def by_rank(size, step, total):
+        counts = [max(1, int(share * ROOM_STEPS * particles.MOST_ROWS)) for share in shares_at(step)]
+        tables = [{"w": np.zeros(n, "i8"), "v": np.zeros(n, "i8"), "u": np.ones(n, "f4")} for n in counts]
+        tables[0]["w"][0] = tables[0]["v"][0] = total
+        return tables
+
+    return mock.patch.object(particles, "by_rank", by_rank)
+
+
+@pytest.mark.parametrize("options", [{}, {"waits": True}, {"holds_gil": True}])
+def test_steps_that_overflow_one_worker_wait_until_their_ranks_have_moved(options):
+    """The bunch moves on to another pair of ranks every few steps."""
+    pairs = list(combinations(range(4), 2))
+    with with_shares_of_a_room(lambda step: [0.7 * (rank in pairs[step // 4 % 6]) for rank in range(4)]):
+        story = Story(period_s=1.0, **options)
+        story.world.run(30)
+        assert story.finish() == []
+    assert statuses(story.reader) == {"ok"}
+
+
+def test_ranks_move_ever_more_seldom_if_that_finds_no_room():
+    """Three such ranks would fit on two workers only if one could be halved."""
+    with with_shares_of_a_room(lambda step: [0.6 * (step > 4)] * 3 + [0]):
+        story = Story(period_s=0.5)
+        epochs = story.scheduler.epochs
+        assert story.world.run(60, lambda: story.results[-1].step > 60)
+    assert {got.status for got in story.results[5:]} == {"failed"}
+    assert story.scheduler.epochs - epochs <= 6
+
+
+def test_a_standby_of_many_workers_takes_none_of_their_room_and_keeps_to_its_own():
+    with with_shares_of_a_room(lambda step: [0.9 * (step > 20)] * 4):
+        story, most_bytes = Story(waits=True, period_s=0.5), []
+        for _ in range(6):
+            story.cluster.add_worker(machine="machine0")
+
+        def check(_):
+            items = story.cluster.workers[1].machine._replicas.items.values()
+            most_bytes.append(sum(item.copy.excess_bytes for item in items if item.copy.key.particle_tile))
+
+        story.world.check = check
+        story.world.run(20)
+        assert story.finish() == []
+    assert statuses(story.reader) == {"ok"}
+    assert max(most_bytes) <= memory.particle_room(MACHINE_BYTES)

@@ -156,6 +156,31 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
         )
 
 
+class Crowding(Struct, frozen=True, array_like=True):
+    """The particles beyond the offers' grants that some workers' pipelines need next."""
+
+    size_bytes: int = 0
+    largest_rank_bytes: int = 0
+    counted_step: int = 0
+    """The latest step in those sizes. A worker that has yet to hear of a commit counts an earlier one."""
+    step: int = FOREVER
+    """The first step with a tile that can get room only if ranks move."""
+    room_bytes: int = FOREVER
+    """How much of its particles the worker of such a tile could keep."""
+
+    def merge(self, other: "Crowding") -> "Crowding":
+        if not (self.size_bytes and other.size_bytes):
+            return self if self.size_bytes else other
+        counted_step = max(self.counted_step, other.counted_step)
+        current = [part for part in (self, other) if part.counted_step == counted_step]
+        return Crowding(
+            sum(part.size_bytes for part in current),
+            max(part.largest_rank_bytes for part in current),
+            counted_step,
+            *min((self.step, self.room_bytes), (other.step, other.room_bytes)),
+        )
+
+
 class ProgressReport(Message):
     """What a subtree of workers knows of its ranks and pipelines. The default stands for nothing."""
 
@@ -174,6 +199,7 @@ class ProgressReport(Message):
     votes: Votes = Votes()
     contracts: ContractSummary = ContractSummary()
     pipelines: PipelineSummary = PipelineSummary()
+    crowding: Crowding = Crowding()
     timings: TimingSummary = TimingSummary()
     """The workers' measured step times. The root leaves them out while they are unchanged."""
     clock: Clock | None = None
@@ -199,6 +225,7 @@ class ProgressReport(Message):
             votes=self.votes.merge(other.votes),
             contracts=self.contracts.merge(other.contracts),
             pipelines=self.pipelines.merge(other.pipelines),
+            crowding=self.crowding.merge(other.crowding),
             timings=self.timings.merge(other.timings),
             clock=self.clock or other.clock,
             serial=min(self.serial, other.serial),
@@ -209,6 +236,7 @@ class ProgressReport(Message):
         return (
             (self.revision, self.settled, self.reached) != (sent.revision, sent.settled, sent.reached)
             or self.ranks != sent.ranks
+            or self.crowding.step != sent.crowding.step
             or self.votes.adds_to(sent.votes)
             or self.contracts.adds_to(sent.contracts)
             or self.pipelines.adds_to(sent.pipelines)

@@ -195,6 +195,8 @@ class RunState(Message):
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
     unreserved_bytes: int = FOREVER
     """What the tightest worker has beside its reservations and results. Values may be sent to any worker."""
+    spread_before: int = 0
+    """No rank will be moved to find room for the particles of a step before this one."""
     steered_at: dict[str, int] = {}
     """By steering name: the step of the latest value that an analysis has given it."""
 

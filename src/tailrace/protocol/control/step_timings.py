@@ -134,8 +134,6 @@ class TimingSummary(Struct, frozen=True, array_like=True):
     size_bytes: int = 0
     """What all their ranks send for a step."""
     fullest: WorkerLoad = WorkerLoad()
-    has_lacked_room: bool = False
-    """Whether a step of this epoch has failed because one of them had no room for its particles."""
 
     def merge(self, other: "TimingSummary") -> "TimingSummary":
         shared = self.stages.keys() & other.stages.keys()
@@ -144,7 +142,6 @@ class TimingSummary(Struct, frozen=True, array_like=True):
             self.stages | other.stages | merged,
             self.size_bytes + other.size_bytes,
             max(self.fullest, other.fullest),
-            self.has_lacked_room or other.has_lacked_room,
         )
 
 

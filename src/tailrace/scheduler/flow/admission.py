@@ -192,6 +192,9 @@ class Admission:
     def declare_complete(self) -> None:
         self._run_state = replace(self.run_state, complete=True, awaits_workers=False)
 
+    def keep_ranks_in_place(self, before_step: int) -> None:
+        self._run_state = replace(self.run_state, spread_before=before_step)
+
     def await_workers(self) -> None:
         self._run_state = replace(self.run_state, awaits_workers=True)
 

@@ -122,4 +122,4 @@ def _urgent_parts(run_state: RunState, jobs: Sequence[JobEntry]) -> tuple[object
     watermarks = [
         cursor.watermark.step for pipeline in capturing if (cursor := run_state.cursors.get(pipeline.id))
     ]
-    return run_state.cursors.keys(), run_state.schedule.steering, watermarks
+    return run_state.cursors.keys(), run_state.schedule.steering, run_state.spread_before, watermarks

@@ -69,7 +69,10 @@ class Reservations:
         ):
             oldest_readers.setdefault(priority, job)
         for earlier, job in enumerate(oldest_readers.values()):
-            self.fixed[job] += np.array([memory.particle_room(limit, earlier) for limit in loads.limits])
+            rooms = np.array([memory.particle_room(limit, earlier) for limit in loads.limits])
+            served = np.bincount(placement.standbys, minlength=len(rooms)).clip(min=1)
+            # Half is for its own ranks, and each worker that it stands by for may send it an equal part.
+            self.fixed[job] += rooms // 2 + rooms // (1 + served) * served
         self.tasks = self.nothing
         """The room for the executors."""
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}

@@ -108,8 +108,6 @@ class TaskDriver:
         self._starts_from = view.pipelines.get(self.state_pipeline, pipeline).resume
         self.tile_bytes: dict[tuple[int, int], int] = {}
         """By rank and tile: the size of the latest that the executor was given, or should have been."""
-        self.has_lacked_room = False
-        """Whether a step of this epoch has failed because the worker had no room for its particles."""
         self.overrunning_s = 0.0
         """For how long in this epoch one executor after another has overrun the deadline."""
         self._first_overran_at: int | None = None
@@ -165,8 +163,7 @@ class TaskDriver:
                     self.link, tasks.Arrived(key.step, key.partition, copy.parts), item.payload
                 )
             elif pipeline in key.readers and self._uses(key.step):
-                self.tile_bytes[key.partition, copy.tile] = len(item.payload) + copy.withdrawn_bytes
-                self.has_lacked_room |= copy.withdrawn_bytes > 0
+                self.tile_bytes[key.partition, copy.tile] = len(item.payload)
                 tiles = copy.counts[key.readers.index(pipeline)]
                 arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles)
                 self._machine.send(self.link, arrived, item.payload)

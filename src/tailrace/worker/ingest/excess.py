@@ -7,13 +7,18 @@ If only some of a tile's readers have room, it is split. A slow reader would oth
 that a quick one has fetched.
 
 Only a tile for which waiting cannot help is refused. It waits for earlier steps alone, so that two workers
-never wait for each other.
+never wait for each other. If its own step is in the way, it waits for the scheduler to move ranks.
+
+A standby of several workers has less room for each. A step that exceeds that gets no second copy, and so
+stays pending on its rank until it is committed.
 """
 
 from collections import Counter
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from tailrace.protocol.control import memory
+from tailrace.protocol.control.progress_report import Crowding
 from tailrace.protocol.control.run_state import Cursor
 from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.wire import messages as m
@@ -37,7 +42,15 @@ class _Rooms:
             if analysis.spec.reads_particles
         }
         highest_first = sorted(set(self._priorities.values()), reverse=True)
-        self._sizes = {priority: _room_bytes(view, above) for above, priority in enumerate(highest_first)}
+        self.copied_sizes = {priority: _copied_bytes(view, n) for n, priority in enumerate(highest_first)}
+        """By priority: how much may have second copies. Lags and backlogs need those, to free their ranks."""
+        lagging = {priority for n, priority in self._priorities.items() if view.pipelines[n].depth}
+        own_bytes = view.workers[view.me].memory_limit_bytes
+        self.sizes = self.copied_sizes | {
+            priority: max(self.copied_sizes[priority], memory.particle_room(own_bytes, above) // 2)
+            for above, priority in enumerate(highest_first)
+            if priority not in lagging
+        }
         self.taken_bytes = 0
         self._by_priority, self._backlogs, self._by_reader = (Counter[int]() for _ in range(3))
         """A tile counts in full for each priority and reader that needs it. Backlogs are by priority too."""
@@ -58,13 +71,13 @@ class _Rooms:
         self._backlogs.update(dict.fromkeys(behind, size_bytes))
 
     def size_for(self, reader: int) -> int:
-        return self._sizes[self._priorities[reader]]
+        return self.sizes[self._priorities[reader]]
 
     def rivals_of(self, readers: list[int]) -> set[int]:
         """The pipelines that hold some of these readers' rooms."""
         priorities = {self._priorities[reader] for reader in readers}
         priorities |= {
-            priority for priority, taken in self._by_priority.items() if taken > self._sizes[priority]
+            priority for priority, taken in self._by_priority.items() if taken > self.sizes[priority]
         }
         return {holder for holder in self._by_reader if self._priorities[holder] in priorities}
 
@@ -72,10 +85,11 @@ class _Rooms:
         priority, room_bytes = self._priorities[reader], self.size_for(reader)
         # The total matters only while a priority still holds what it took before a higher one came.
         free_bytes = min(
-            room_bytes - self._by_priority[priority], sum(self._sizes.values()) - self.taken_bytes
+            room_bytes - self._by_priority[priority], sum(self.sizes.values()) - self.taken_bytes
         )
         if not is_next:  # A backlog leaves as much of its half free as it has taken, for other backlogs.
-            free_bytes = min(free_bytes, room_bytes // 2 - self._backlogs[priority] - self._by_reader[reader])
+            taken_bytes = self._backlogs[priority] + self._by_reader[reader]
+            free_bytes = min(free_bytes, self.copied_sizes[priority] // 2 - taken_bytes)
         return size_bytes <= free_bytes
 
 
@@ -86,11 +100,41 @@ class Excess:
         self._waiting: dict[m.Key, _Waiting] = {}
         self._held: dict[m.Key, int] = {}
         """The sizes of the tiles that are here or on their way."""
+        self._refused: dict[m.Key, int] = {}
+        """Those of the tiles that were refused."""
+        self._crowded: dict[m.Key, int] = {}
+        """The tiles that wait for a move of ranks, each with the size of its priority's room."""
 
     @property
     def readers(self) -> frozenset[int]:
         """The pipelines that some waiting tile is for."""
         return frozenset(reader for key in self._waiting for reader in key.readers)
+
+    def needed_by_rank(self) -> Counter[int]:
+        return _by_rank(self._needed_next())
+
+    def crowding(self) -> Crowding:
+        if not (self._held or self._waiting or self._refused):
+            return Crowding()
+        tiles, priority_of = self._needed_next(self._refused), self._view.priority_of
+        total_bytes, latest = sum(tiles.values()), max((key.step for key in tiles), default=0)
+        sizes = total_bytes, max(_by_rank(tiles).values(), default=0), latest
+        if not (crowded := self._crowded.keys() & self._waiting.keys() & tiles.keys()):
+            return Crowding(*sizes)
+        key = min(crowded, key=lambda key: (key.step, -priority_of(key), key))
+        rival_bytes = sum(size for other, size in tiles.items() if priority_of(other) == priority_of(key))
+        return Crowding(*sizes, key.step, total_bytes * self._crowded[key] // rival_bytes)
+
+    def may_be_copied(self, key: m.Key) -> bool:
+        """Whether the standby has room for this item."""
+        item = self._replicas.get(key) if key.particle_tile else None
+        if not (item and isinstance(item.copy, m.TileCopy) and (size_bytes := item.copy.excess_bytes)):
+            return True
+        if (rooms := _Rooms(self._view)).sizes == rooms.copied_sizes:
+            return True
+        held = filter(None, map(self._replicas.get, self._held))
+        copied_bytes = sum(self._held[other.copy.key] for other in held if other.shared)
+        return copied_bytes + size_bytes <= sum(rooms.copied_sizes.values())
 
     def hold(self, key: m.Key, size_bytes: int) -> None:
         self._held[key] = size_bytes
@@ -103,8 +147,9 @@ class Excess:
         self._waiting = {key: waiting for key, waiting in self._waiting.items() if waiting.link != link}
 
     def follow_run_state(self) -> None:
-        for key in self._view.obsolete([*self._held]):
-            del self._held[key]
+        for sizes in self._held, self._refused:
+            for key in self._view.obsolete([*sizes]):
+                del sizes[key]
         self.admit()
 
     def admit(self) -> None:
@@ -112,12 +157,24 @@ class Excess:
         view = self._view
         if view.is_sealed or not self._waiting:
             return
-        rooms = _Rooms(view)
+        rooms, self._crowded = _Rooms(view), {}
         for key, size_bytes in self._held.items():
             rooms.take(key, size_bytes)
         for key in sorted(self._waiting, key=lambda key: (-view.priority_of(key), key.step)):
             if answer := self._answer(key, rooms):
                 self._machine.send(self._waiting.pop(key).link, answer)
+
+    def _needed_next(self, others: Mapping[m.Key, int] = {}) -> dict[m.Key, int]:
+        """The sizes of those held, waiting and other tiles that some pipeline needs for its next step."""
+        view, waiting = self._view, {key: waiting.size_bytes for key, waiting in self._waiting.items()}
+        return {
+            key: size_bytes
+            for key, size_bytes in {**self._held, **waiting, **others}.items()
+            if any(
+                _is_next(view.cursor(reader), key.step) and view.run_state.is_needed(key.step, [reader])
+                for reader in key.readers
+            )
+        }
 
     def _answer(self, key: m.Key, rooms: _Rooms) -> Message | None:
         """What to tell the rank about a waiting tile, or None if it has to wait on."""
@@ -139,6 +196,10 @@ class Excess:
         room_bytes = max(map(rooms.size_for, readers))
         if size_bytes <= room_bytes and self._may_get_room(key.step, readers, urgent, rooms):
             return None
+        if size_bytes <= room_bytes and urgent and key.step >= view.run_state.spread_before:
+            self._crowded[key] = room_bytes
+            return None
+        self._refused[key] = size_bytes
         return m.NoRoom(
             key,
             f"rank {key.partition} has {size_bytes:,} bytes of particles to read on this step, but worker "
@@ -162,7 +223,14 @@ class Excess:
         return any(_is_behind(cursors[holder], step) for holder in holders)
 
 
-def _room_bytes(view: View, priorities_above: int) -> int:
+def _by_rank(tiles: Mapping[m.Key, int]) -> Counter[int]:
+    sizes = Counter[int]()
+    for key, size_bytes in tiles.items():
+        sizes[key.partition] += size_bytes
+    return sizes
+
+
+def _copied_bytes(view: View, priorities_above: int) -> int:
     """Each tile may be copied to the standby, which divides its room among all whose tiles it holds."""
     members, standbys = view.placement.members, view.placement.standbys
     served = Counter(standby for primary, standby in enumerate(standbys) if standby != primary)

@@ -4,7 +4,7 @@ Silence never ends a rank, since its thread may not run for minutes. It is gone 
 control link and no worker has another, or once the run state says that ranks like it are given up.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
@@ -179,7 +179,7 @@ class Ranks:
         if self._detach_session(link, rank):  # It may have died, and its pending steps may yet be saved.
             for key in [key for key in self._replicas.items if key.partition == rank]:
                 if not (self._view.lacks_verdict(key) or self._view.is_draining(key)):
-                    self._replicas.share(key)
+                    self._share(key)
 
     def take_link_report(self, worker: int, report: m.LinkReport) -> None:
         self._link_reports[worker] = report
@@ -276,7 +276,12 @@ class Ranks:
     def progress(self) -> ProgressReport:
         self.has_news = self.has_changed = False
         votes = count_votes(self._sessions, self._view.run_state, self._delivered)
-        return replace(votes, pipelines=PipelineSummary(short_of_room=self._excess.readers))
+        pipelines = PipelineSummary(short_of_room=self._excess.readers)
+        return replace(votes, pipelines=pipelines, crowding=self._excess.crowding())
+
+    def particle_bytes(self) -> Counter[int]:
+        """By rank: the particles that the pipelines need next, whether or not they have found room."""
+        return self._excess.needed_by_rank()
 
     def _find_proven_votes(self) -> None:
         """A rank cuts a step for a pipeline only if it has voted for it, so its copies prove its votes."""
@@ -418,6 +423,10 @@ class Ranks:
                 session.received = []
             self._machine.send(session.link, message)
 
+    def _share(self, key: m.Key) -> None:
+        if self._excess.may_be_copied(key):
+            self._replicas.share(key)
+
     def _replicate(self, session: RankSession, changed: set[m.Key]) -> None:
         """Passes on to the standby those of these items that the rank waits for, and says which are there."""
         if not session.to_replicate:
@@ -426,7 +435,7 @@ class Ranks:
             return  # One copy is enough for a lone worker, but the seal may be for another that has come.
         if keys := sorted(session.to_replicate & changed):
             for key in keys:
-                self._replicas.share(key)
+                self._share(key)
             done = [key for key in keys if self._replicas.is_replicated(key) or self._view.is_obsolete(key)]
             if done and session.link is not None:
                 session.to_replicate.difference_update(done)

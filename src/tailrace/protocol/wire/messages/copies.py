@@ -77,8 +77,6 @@ class TileCopy(Copy):
     """Tells the tiles of one piece apart."""
     counts: list[int]
     """For each of the tile's readers: how many of the piece's tiles it reads."""
-    withdrawn_bytes: int = 0
-    """The size of the particles that the tile would have had, if its primary had found room for them."""
 
     @property
     def is_summary(self) -> bool:
