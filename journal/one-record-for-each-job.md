@@ -24,6 +24,21 @@ A model that wrote none of the code reasoned about three designs. We built the s
 5. **Only a run's end ends it.** `open_run` means only that new jobs are taken, and no reader asks for it. Requests name the whole run.
 6. **A replay is checked.** See [4116](bugs/4116-map-changes-its-meaning-at-redistribution.md).
 
+## Replacements
+
+A replaced recipe was retired at the submit of its replacement, and lived on only through the program that it had. So the next leg ended it ([5002](bugs/5002-replacing-after-redistribute-drops-steps.md), [5006](bugs/5006-pending-replacement-silences-the-alert.md)).
+It now stays the **incumbent** until its replacement has started (`scheduler/jobs/replacements.py`). It is compiled for each leg and starts first, and the replacement takes over as in the middle of any run.
+A recipe that joined the run and has yet to start owes no step in later legs either, and so holds no other job back. The living recipes of one line have one history, since any may get the next program.
+
+Letting whichever is compiled first start would have been shorter. But a replacement that then hangs as it loads would silence the old job again.
+
+A replacement whose compile outlasts every leg would never start, so ranks that wait do so for it in its legs 2, 4, 8 and so on. Waiting in each leg would cost 30 s a leg for one that hangs.
+
+`tests.simulated.borders` compares such runs with the values of a run without legs. Five of its first 26 seeds failed, for two causes:
+
+- A replacement that was itself replaced, and then returned, was given a gap for steps that the incumbent had served. They had two results. That gap is deleted.
+- A leg that ended at a checkpoint left only the checkpoint's state, which was not carried across a following gap. So 4110 was still there if the regrid and the checkpoint fell together.
+
 ## Cost
 
 A placement has up to 256 more small entries for each job. Spans before the last 48 are merged once their programs are forgotten, and a reader then misses all their steps, even those that were only skipped.

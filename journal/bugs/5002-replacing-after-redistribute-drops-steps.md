@@ -1,8 +1,8 @@
 # 5002: Replacing after redistribute drops steps
 
-State: open. Harm: lost. Found by the tester `core`, a model.
+State: fixed. Harm: lost. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
@@ -14,10 +14,18 @@ No fault. `submit(recipe, replace=True)` just after a `redistribute` ends the ol
 
 Script: `5002_replacing_after_redistribute_drops_steps.py [control]`, with `core2_harness.py`. (With `typo`, a refused replacement, the steps are at least reported, as `skipped`: 109 of 150.)
 
+## Cause
+
+A replaced recipe got no further program, even if it had none in the present leg.
+
 ## Fix
 
-None has landed.
+It stays the incumbent until its replacement has started: see [one record for each job](../one-record-for-each-job.md#replacements).
 
 ## Test
 
-`tests/known/cases/core/replacing_after_redistribute_drops_steps.py`, as an expected failure.
+`test_a_recipe_that_is_replaced_before_it_has_started_in_a_leg_serves_until_the_takeover` in `tests/simulated/jobs/test_borders.py`.
+
+## Cost
+
+Both recipes are compiled for each leg until then. A replacement that comes at a leg's start takes over some steps into it.

@@ -1,8 +1,8 @@
 # 5003: Replacement raises false results missed
 
-State: open. Harm: wrong. Found by the tester `core`, a model.
+State: fixed. Harm: wrong. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
@@ -14,10 +14,18 @@ No fault. A recipe that replaces another just before a `redistribute` tells its 
 
 Script: `5003_replacement_raises_false_results_missed.py [control]`, with `core2_harness.py`.
 
+## Cause
+
+The reader guessed from the history's segments which legs had been served and forgotten.
+
 ## Fix
 
-None has landed.
+Rules 1 and 3 of [one record for each job](../one-record-for-each-job.md): the span of a withdrawn replacement owes no step.
 
 ## Test
 
-`tests/known/cases/core/replacement_raises_false_results_missed.py`, as an expected failure.
+`test_a_replacement_that_was_loading_as_its_leg_ended_has_missed_no_results` in `tests/cluster/client/test_legs.py`.
+
+## Cost
+
+See the design's entry.

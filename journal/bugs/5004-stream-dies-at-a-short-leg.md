@@ -1,8 +1,8 @@
 # 5004: Stream dies at a short leg
 
-State: open. Harm: stops. Found by the tester `core`, a model.
+State: fixed. Harm: stops. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
@@ -14,10 +14,18 @@ No fault, new in 2c6a98d7. A stream's loop dies in mid-run with `ClusterError: t
 
 Script: `5004_stream_dies_at_a_short_leg.py [control]`, with `core2_harness.py`. One pass does not prove a cure.
 
+## Cause
+
+A reader fetched a program's outline on the word of its own, older placement, and took a failure for final.
+
 ## Fix
 
-None has landed.
+It then looks at the chain again, which says that the leg was skipped or has another program.
 
 ## Test
 
-`tests/known/cases/core/stream_dies_at_a_short_leg.py`, as an expected failure.
+`test_a_stream_passes_over_a_program_that_is_withdrawn_as_it_comes_to_it` in `tests/cluster/client/test_legs.py`. It plants the scheduler's answer, since the real moment is too short to meet at will.
+
+## Cost
+
+None.

@@ -1,8 +1,8 @@
 # 5005: New keep directory erases states
 
-State: open. Harm: promise. Found by the tester `core`, a model.
+State: fixed. Harm: promise. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
@@ -14,10 +14,18 @@ No fault. `submit --keep NEW --replace` in mid-run, as when a disk fills, carrie
 
 Script: `5005_new_keep_directory_erases_states.py [control]`, with `core2_harness.py`.
 
+## Cause
+
+`propose` asked whether the leg had begun, and not the run.
+
 ## Fix
 
-None has landed.
+For a replacement it asks whether the whole run has.
 
 ## Test
 
-`tests/known/cases/core/new_keep_directory_erases_states.py`, as an expected failure.
+`test_a_recording_that_moves_to_a_new_directory_at_the_start_of_a_leg_keeps_its_states` in `tests/simulated/jobs/test_borders.py`.
+
+## Cost
+
+None.

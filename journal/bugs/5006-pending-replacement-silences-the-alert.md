@@ -1,8 +1,8 @@
 # 5006: Pending replacement silences the alert
 
-State: open. Harm: lost. Found by the tester `core`, a model.
+State: fixed. Harm: lost. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
@@ -14,10 +14,18 @@ While a replacement hangs as it compiles, the old top-priority alert rightly goe
 
 Script: `5006_pending_replacement_silences_the_alert.py [control]` (50 s), with `core2_harness.py`.
 
+## Cause
+
+That of [5002](5002-replacing-after-redistribute-drops-steps.md). The hanging recipe also counted as due from the new leg's first step, so it held back the offers to its equals for 30 s. A hanging recipe that replaced nothing did that too.
+
 ## Fix
 
-None has landed.
+The incumbent goes on, and a recipe that has yet to start is not due: see [one record for each job](../one-record-for-each-job.md#replacements).
 
 ## Test
 
-`tests/known/cases/core/pending_replacement_silences_the_alert.py`, as an expected failure.
+`test_a_recipe_that_never_compiles_costs_the_running_jobs_no_step_in_later_legs` in `tests/simulated/jobs/test_borders.py`.
+
+## Cost
+
+See the design's entry.

@@ -101,7 +101,9 @@ class HelperProcess(Machine):
         return None
 
     def receive(self, link, message, payload):
-        self.world.after(self.world.rng.expovariate(20), self._answer, message, payload)
+        is_order = isinstance(message, campaign_messages.Compile)
+        compile_s = self.world.compile_s.get(message.campaign, 0) if is_order else 0
+        self.world.after(compile_s + self.world.rng.expovariate(20), self._answer, message, payload)
 
     def _answer(self, message, payload):
         for output in self.helper.receive(message, payload) if self.node.alive else ():
@@ -119,6 +121,11 @@ class HelperProcess(Machine):
 
 
 class WorldWithHelpers(World):
+    def __init__(self, *args, **options):
+        super().__init__(*args, **options)
+        self.compile_s = {}
+        """By recipe: how much longer it takes to compile."""
+
     def _dial(self, node, link, address, use):
         super()._dial(node, link, EXECUTOR if address == campaign_messages.HELPER else address, use)
         if address == campaign_messages.HELPER:

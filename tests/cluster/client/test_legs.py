@@ -1,13 +1,16 @@
 """What analysts do at the border between two legs of a run: submit, replace, cancel, peek and steer."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import tailrace
+from tailrace.client.directory import Directory
 from tests.system import eventually
 
 LENGTH = 8
@@ -271,3 +274,66 @@ def test_a_file_that_changes_during_a_run_resets_no_state_in_the_next_leg(client
     rank.put()
     result = next(results)
     assert (result.value, result.since) == (11, 0)
+
+
+def slow_to_load(passed, arrays):
+    """Executors pass the gate as they load it."""
+
+    class Model:
+        def __init__(self):
+            self.compiled_in = os.getpid()
+
+        def __setstate__(self, state):
+            vars(self).update(state if state["compiled_in"] == os.getpid() else passed(state))
+
+        def __call__(self, step):
+            return step[0]
+
+    return {"x": arrays["u"].apply(Model(), shape=(), dtype=float)}
+
+
+def test_a_replacement_that_was_loading_as_its_leg_ended_has_missed_no_results(client, rank, gate, pool):
+    old = client.submit(first, "watch")
+    rank.put(2)
+    gate.shut()
+    replacing = pool.submit(client.submit, partial(slow_to_load, gate.passage()), "watch", replace=True)
+    eventually(gate.is_reached)
+    rank.redistribute(client)
+    gate.open()
+    new = replacing.result()
+    eventually(lambda: rank.put() or old.ending)
+    rank.put()
+    rank.bridge.close()
+    assert statuses(old) + statuses(new) == all_ok(range(rank.step))
+
+
+def test_a_stream_passes_over_a_program_that_is_withdrawn_as_it_comes_to_it(client, rank, monkeypatch):
+    """The moment is too short to meet, so the first fetch gets the scheduler's answer for such a program."""
+    fetch = Directory.fetch
+
+    async def withdrawn(*_):
+        monkeypatch.setattr(Directory, "fetch", fetch)
+        raise tailrace.ClusterError("the cluster no longer retains this job or its run")
+
+    with client.stream({"u": client.array("u")}, timeout=60) as stream:
+        rank.put()
+        assert next(stream).step == 0
+        monkeypatch.setattr(Directory, "fetch", withdrawn)
+        rank.redistribute()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(rank.put)
+            assert next(stream).value["u"][0] == 1
+    assert Directory.fetch is fetch
+
+
+def test_a_stream_goes_on_while_the_scheduler_names_no_open_run(client, rank, pool, monkeypatch):
+    """So answers a stand-in that has inherited the jobs, until its first epoch."""
+    remember = Directory._remember
+    with client.stream({"u": client.array("u")}, timeout=60) as stream:
+        monkeypatch.setattr(Directory, "_remember", lambda *told: replace(remember(*told), open_run=""))
+        steps = pool.submit(lambda: [result.step for result in stream])
+        rank.put()
+        rank.redistribute()
+        rank.put()
+        rank.bridge.close()
+        assert steps.result() == [0, 1]

@@ -113,10 +113,8 @@ class Subscription:
                 raise self._cancelled()
             span = chain.from_number(self._next_number)
             if span and (job := placement.job(span.job)):
-                if job.id != job_id:
-                    (compiled,) = (await self.directory.fetch(job.outline, JobSpec)).analyses
-                    assert compiled.shards
-                    self.plan, self._reading = compiled.shards, job.id
+                if job.id != job_id and not await self._turn_to(job):
+                    continue
                 self._next_number = span.number
                 return job
             if span and (error := span.refusal):
@@ -140,6 +138,20 @@ class Subscription:
                 "for the new ones: get its arrays again with client.array(), and open another"
             )
         return None
+
+    async def _turn_to(self, job: JobEntry) -> bool:
+        """Takes up a later leg's program. Returns False if the cluster has withdrawn that meanwhile."""
+        try:
+            (compiled,) = (await self.directory.fetch(job.outline, JobSpec)).analyses
+        except ClusterError:
+            # The scheduler lets go of the document a moment before it shows the placement that lacks the job.
+            deadlines.raise_if_late(f"stream {self.name!r} to go on after a redistribution")
+            await asyncio.sleep(TICK_S)
+            await self.directory.present_placement()
+            return False
+        assert compiled.shards
+        self.plan, self._reading = compiled.shards, job.id
+        return True
 
     async def finish(self, job: JobEntry) -> None:
         """Tells the scheduler that it has read the job to its end. Each later `Hold` says so again."""

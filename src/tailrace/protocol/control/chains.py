@@ -45,7 +45,7 @@ def chain(placement: Placement, job_id: int) -> Chain | None:
 
 
 def of_campaign(campaign: Campaign) -> Chain:
-    return Chain(campaign.spans, campaign.is_active or campaign.may_return, campaign.is_dict)
+    return Chain(campaign.spans, campaign.is_living, campaign.is_dict)
 
 
 def of_one_program(run: str, job_id: int) -> Chain:
@@ -58,13 +58,13 @@ def over_gaps(states: Iterable[Snapshot], spans: Sequence[Span]) -> list[Snapsho
 
     Their steps are `skipped`, and a skipped step leaves a state as it is, with its lags and windows.
     """
-    gaps = [span for span in spans if span.is_closed and not span.job]
-
-    def carried(state: Snapshot) -> Snapshot:
+    gaps = sorted((span for span in spans if span.is_closed and not span.job), key=lambda span: span.first)
+    carried = []
+    for state in states:
+        later = state
         for gap in gaps:
-            is_next = gap.first <= state.step < gap.end and legs.is_same_run(state.run, gap.run)
-            if is_next and not state.is_checkpoint:
-                state = replace(state, run=gap.run, step=gap.end)
-        return state
-
-    return [*map(carried, states)]
+            if gap.first <= later.step < gap.end and legs.is_same_run(later.run, gap.run):
+                later = replace(later, run=gap.run, step=gap.end, is_checkpoint=False)
+        # A leg may end at a checkpoint, whose state must still serve a restart from there.
+        carried += [state, later] if state.is_checkpoint and later is not state else [later]
+    return [*dict.fromkeys(carried)]

@@ -379,6 +379,8 @@ class Campaign(Struct, frozen=True):
     """The run of its first attempt, which may no longer be listed."""
     may_return: bool = False
     """Its replacement has yet to start. If that is refused, this recipe is active again."""
+    incumbent_in: str = ""
+    """The run that it goes on serving until then, if any."""
     recorded: list[int] = []
     """The recipes whose results wait for its recorder: itself, and those that it has replaced."""
     recorder: str = ""
@@ -402,6 +404,11 @@ class Campaign(Struct, frozen=True):
     def is_active(self) -> bool:
         """Whether it still serves new runs."""
         return self.state == "active"
+
+    @property
+    def is_living(self) -> bool:
+        """Whether it may yet get another program."""
+        return self.is_active or self.may_return
 
     def runs_in_use(self) -> set[str]:
         """Those of which the cluster has a job or a state."""
@@ -437,7 +444,8 @@ class Campaign(Struct, frozen=True):
         """Whether it has yet to be compiled for the run."""
         if self.is_dict and not legs.is_same_run(self.first_run, run):
             return False
-        return self.is_active and all(attempt.run != run or attempt.is_due for attempt in self.attempts)
+        is_serving = self.is_active or (self.may_return and legs.is_same_run(self.incumbent_in, run))
+        return is_serving and all(attempt.run != run or attempt.is_due for attempt in self.attempts)
 
 
 class Placement(Struct, frozen=True):
@@ -544,9 +552,7 @@ class Placement(Struct, frozen=True):
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
-        return (named - {""}) | {
-            campaign.document for campaign in self.campaigns if campaign.is_active or campaign.may_return
-        }
+        return (named - {""}) | {campaign.document for campaign in self.campaigns if campaign.is_living}
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""

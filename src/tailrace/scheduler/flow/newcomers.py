@@ -27,6 +27,8 @@ class Newcomers:
     def __init__(self) -> None:
         self._compiling: Collection[int] = ()
         self._may_wait = self._is_any_on_its_way = False
+        self.is_any_starving = False
+        """Whether `wait_for_analysis` is to wait for a recipe that owes no step, and so holds none back."""
         self._first_offer_at: float | None = None
         self._invitations: dict[int, int] = {}
         """By job that has yet to start: how often it has been invited."""
@@ -63,6 +65,8 @@ class Newcomers:
         """As `Schedule.preparing`. It holds back no offer, so a higher job gets whatever is put meanwhile."""
         if run_state.next_offer and self._first_offer_at is None:
             self._first_offer_at = now
+        if self.is_any_starving:
+            return True
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
         is_awaiting = self._may_wait and bool(self.unready(run_state, running))
         return is_awaiting and (

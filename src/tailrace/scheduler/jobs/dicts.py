@@ -6,35 +6,30 @@ The recipe is the job's transcript, and has the job's id. Until then the job is 
 from msgspec.structs import replace
 
 from tailrace.protocol.control import endings
-from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec
+from tailrace.protocol.control.jobs import AnalysisSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline
 from tailrace.protocol.restarts.dicts import signature_of
 from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.state.snapshots import History, RestoreSource
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.jobs.replacements import has_been_cut_short
 
 
 def hand_over(registry: JobRegistry) -> None:
     """At the end of a leg, decides how each dict and stream goes on, whether or not it has started."""
-    end = registry.admission.run_state.end
+    end = registry.admission.run_state.schedule.reached
     for job in registry.own_jobs():
         if job.campaign or job.is_peek or job.id not in registry.specs or not job.asks_from(end):
             continue
         namesakes = registry.running(job.name)
         replacements = namesakes[[other.id for other in namesakes].index(job.id) + 1 :]
-        if any(map(registry.has_started, replacements)) or _has_been_cut_short(registry, job):
+        if any(map(registry.has_started, replacements)) or has_been_cut_short(registry, job):
             continue
         is_being_replaced = bool(replacements or registry.table.active_campaign(job.name))
         if registry.specs[job.id].transcript:
             _make_recipe(registry, job, is_being_replaced)
         else:
             registry.leave_behind(job, endings.left_behind(end))
-
-
-def _has_been_cut_short(registry: JobRegistry, job: JobEntry) -> bool:
-    """Whether a replacement has given the job an end, even if that replacement is itself over by now."""
-    cursor = registry.admission.run_state.cursors.get(job.pipelines[0].id)
-    return cursor is not None and cursor.end != FOREVER
 
 
 def _make_recipe(registry: JobRegistry, job: JobEntry, is_being_replaced: bool) -> None:

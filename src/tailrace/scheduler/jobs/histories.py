@@ -189,9 +189,8 @@ class Histories:
             self.bequeath(job, states)
 
     def bequeath(self, job: JobEntry, states: Iterable[Snapshot]) -> None:
-        """Gives the states to the recipe that inherits the job's: the active one, or one that may return."""
+        """Gives the states to the living recipes that inherit the job's, if there are any."""
         table = self._registry.table
-        returning = [campaign for campaign in table.campaigns.values() if campaign.may_return]
-        heirs = filter(None, [table.active_campaign(job.name), *reversed(returning)])
+        heirs = (campaign for campaign in table.campaigns.values() if campaign.is_living)
         if heir := next((heir for heir in heirs if self.is_inherited(job, heir)), None):
             table.keep_states(heir, states)

@@ -25,7 +25,7 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import dicts, restore_sources, spans, submission, validation
+from tailrace.scheduler.jobs import dicts, replacements, restore_sources, spans, submission, validation
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.pins import Pins
@@ -113,8 +113,11 @@ class Campaigns:
             adopt=request.adopt,
             resumed_run=max(request.resumed_runs, default=""),
         )
-        if registry.run and registry.admission.run_state.schedule.reached > registry.run.first_step:
-            new = replace(new, joined=registry.run.id)
+        if run := registry.run:
+            # At the start of a later leg a new job is in time, but one that it replaces is under way.
+            began = (run.earlier_legs or run) if old else run
+            if registry.admission.run_state.schedule.reached > began.first_step:
+                new = replace(new, joined=run.id)
         if old and _carries_on(old, request, bool(new.joined)):
             saved = new.saved or old.saved
             is_kept = old.is_kept and saved == old.saved
@@ -155,41 +158,14 @@ class Campaigns:
         if campaign := self._table.campaigns.get(job.campaign):
             attempts = [replace(a, error=reason) if a.job == job.id else a for a in campaign.attempts]
             self._table.put_campaign(replace(campaign, attempts=attempts))
-        self._undo_replacement(job.name, job.campaign)
-
-    def _undo_replacement(self, name: str, refused: int) -> None:
-        """Brings back the recipe that a refused job was to replace. `refused` is that job's recipe, if any.
-
-        A recipe that is refused for this run itself stays replaced by another recipe.
-        """
-        table, run = self._table, self._registry.run
-        old = next((c for c in [*table.campaigns.values()][::-1] if c.name == name and c.may_return), None)
-        new = table.active_campaign(name)
-        if old is None or run is None or (new.id if new else 0) != refused:
-            return
-        if new and any(attempt.run == run.id and attempt.error for attempt in old.attempts):
-            return
-        if new:
-            table.retire_campaign(name, "replaced")
-            table.let_go(new.id)
-        history = new.history if new and new.cluster == old.cluster else old.history
-        table.put_campaign(replace(old, state="active", may_return=False, history=history))
-
-    def _settle_replacements(self) -> None:
-        """Lets go of each replaced recipe whose replacement can no longer be refused for this run."""
-        registry, run = self._registry, self._registry.open_run
-        for old in [campaign for campaign in self._table.campaigns.values() if campaign.may_return]:
-            new = self._table.active_campaign(old.name)
-            is_compiling = run and new and new.awaits(run.id)
-            if not is_compiling and all(map(registry.has_started, registry.running(old.name))):
-                self._table.let_go(old.id)
+        replacements.undo(self._registry, job.name, job.campaign)
 
     def _retry_refused(self, run: str, memory_bytes: float) -> None:
         """A lack of room is not final: workers may join, a job may end, or a recorder may free captures."""
         for campaign in [
             campaign
             for campaign in self._table.campaigns.values()
-            if campaign.is_active and campaign.attempts
+            if campaign.is_living and campaign.attempts
         ]:
             *earlier, last = campaign.attempts
             if last.run == run and 0 < last.refused_at_bytes < memory_bytes:
@@ -232,7 +208,7 @@ class Campaigns:
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns a compiled recipe into a job, and lets go of what is no longer needed."""
         registry, admission = self._registry, self._registry.admission
-        self._settle_replacements()
+        replacements.settle(registry)
         self._review()  # A job that has just ended may have the state that the next one needs.
         if not self._table.campaigns or registry.run is None or registry.run.id != placement.run:
             return
@@ -244,7 +220,7 @@ class Campaigns:
             if campaign.awaits(run)
         )
         self._wanted_since = {run: ticks if is_early else self._wanted_since.get(run, ticks)}
-        may_wait = ticks - self._wanted_since[run] < COMPILE_WAIT_TICKS
+        may_wait = self._may_wait(ticks)
         self._start_next(run, placement, ticks)
         self._histories.note_run()
         unfinished = {job.id for job in registry.unfinished() if not job.is_peek}
@@ -260,6 +236,9 @@ class Campaigns:
         compiling = [campaign.priority for campaign in due if campaign.awaits(run)]
         is_any_on_its_way = may_wait and any(self._is_on_its_way(campaign, run) for campaign in due)
         admission.newcomers.await_recipes(compiling, may_wait=may_wait, is_any_on_its_way=is_any_on_its_way)
+        admission.newcomers.is_any_starving = may_wait and any(
+            self._is_starving(campaign, run) for campaign in self._table.campaigns.values()
+        )
 
     def _start_next(self, run: str, placement: Placement, ticks: int) -> None:
         """Goes through the compiled recipes until one has given a job."""
@@ -268,13 +247,46 @@ class Campaigns:
             campaign = self._table.campaigns.get(offer.compiled.campaign)
             if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
                 is_behind = self._is_catching_up(campaign) or dicts.is_unread(registry, campaign)
-                if self._histories.first_step() is None or is_behind:
+                if (
+                    self._histories.first_step() is None
+                    or is_behind
+                    or self._awaits_turn(campaign, run, ticks)
+                ):
                     continue
                 self._pins.pin_present(campaign, ticks)
                 self._start(campaign, offer, placement)
             del self._offers[offer.compiled.campaign]
             if len(registry.jobs) > job_count:
                 return
+
+    def _may_wait(self, ticks: int) -> bool:
+        return all(ticks - since < COMPILE_WAIT_TICKS for since in self._wanted_since.values())
+
+    def _awaits_turn(self, campaign: Campaign, run: str, ticks: int) -> bool:
+        """An incumbent starts before its replacement. If it is too late for that, it must not replace it."""
+        registry = self._registry
+        if not campaign.is_active:
+            return bool(registry.running(campaign.name))
+        old = replacements.incumbent(registry, campaign.name)
+        return (
+            old is not None
+            and old.goes_on_in(run)
+            and self._may_wait(ticks)
+            and self._is_on_its_way(old, run)
+        )
+
+    def _is_starving(self, campaign: Campaign, run: str) -> bool:
+        """Whether ranks should wait for a recipe that joins the run, since whole legs were too short for it.
+
+        It may never be ready, so they wait only in its legs with the numbers 2, 4, 8 and so on.
+        """
+        if not (campaign.is_active and campaign.joined == run and campaign.spans):
+            return False
+        registry, number = self._registry, campaign.spans[-1].number
+        is_unready = campaign.awaits(run) or not all(
+            map(registry.has_started, registry.running(campaign.name))
+        )
+        return is_unready and number > 1 and number.bit_count() == 1
 
     def _is_on_its_way(self, campaign: Campaign, run: str) -> bool:
         """Whether the recipe waits only for the cluster, to compile it, load it or bring back its states.
@@ -303,9 +315,8 @@ class Campaigns:
         registry, admission = self._registry, self._registry.admission
         own = registry.own_jobs()
         highest = max((job.priority for job in own if registry.has_started(job)), default=-inf)
-        may_wait = all(ticks - since < COMPILE_WAIT_TICKS for since in self._wanted_since.values())
         unready = admission.newcomers.unready(admission.run_state, own)
-        return may_wait and any(priority >= highest for priority in unready)
+        return self._may_wait(ticks) and any(priority >= highest for priority in unready)
 
     def open(self, run: Run) -> None:
         """Ends the present leg or run, and begins the next."""
@@ -314,14 +325,30 @@ class Campaigns:
             self._end_leg()
         spans.note(registry, is_leg_end=bool(run.earlier_legs))
         registry.open(run)
+        for campaign in list(self._table.campaigns.values()):
+            if campaign.is_living and self._is_still_joining(campaign, run.id):
+                self._table.put_campaign(replace(campaign, joined=run.id))
         spans.note(registry)
+
+    def _is_still_joining(self, campaign: Campaign, leg: str) -> bool:
+        """Whether it came in an earlier leg, and has yet to start. It then owes no step, and holds none back.
+
+        A dict has been compiled before, so it owes the whole leg unless another job still serves for it.
+        """
+        if (
+            legs.is_later_leg(leg)
+            and campaign.is_active
+            and replacements.incumbent(self._registry, campaign.name)
+        ):
+            return True
+        return legs.is_other_leg(campaign.joined, leg) and not (campaign.is_dict or campaign.goes_on_in(leg))
 
     def _end_leg(self) -> None:
         """Gives every dict and stream a campaign. A job that has yet to start is compiled again."""
         registry = self._registry
-        self._settle_replacements()
-        registry.admission.end_leg()
         dicts.hand_over(registry)
+        replacements.settle(registry)
+        registry.admission.end_leg()
         for job in [job for job in registry.own_jobs() if not registry.has_started(job)]:
             self._withdraw(job)
         self._review()
@@ -341,12 +368,13 @@ class Campaigns:
             for pipeline in job.pipelines:
                 self.origins.settle_origin(job.id, pipeline)
         self._histories.take_final_states()
-        for campaign in [campaign for campaign in self._table.campaigns.values() if campaign.is_active]:
+        for living in [campaign.id for campaign in self._table.campaigns.values() if campaign.is_living]:
+            campaign = self._table.campaigns[living]
             pruned = replace(campaign, history=self._histories.pruned(campaign))
             self._table.put_campaign(self._with_saved_states(pruned))
         in_use = {job.campaign for job in registry.unfinished()}
         in_use |= {self._table.jobs[job_id].campaign for job_id in self._table.unrecorded_jobs()}
-        retired = [c.id for c in self._table.campaigns.values() if not c.is_active and c.id not in in_use]
+        retired = [c.id for c in self._table.campaigns.values() if not c.is_living and c.id not in in_use]
         for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
             self._table.remove_campaign(campaign_id)
 
@@ -434,4 +462,4 @@ class Campaigns:
             replace(campaign, attempts=attempts, history=History(segments, kept), first_run=first_run)
         )
         if error:
-            self._undo_replacement(campaign.name, campaign.id)
+            replacements.undo(registry, campaign.name, campaign.id)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Span
 from tailrace.protocol.state import legs
-from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 EXACT_SPANS = 48
@@ -26,18 +25,13 @@ def note(registry: JobRegistry, *, is_leg_end: bool = False) -> None:
         if not spans or spans[-1].run != run.id:
             if not (attempt or (registry.open_run and campaign.awaits(run.id))):
                 continue
-            spans = _with_next(_merged(spans, registry), run)
+            spans = [
+                *_merged(spans, registry),
+                Span(spans[-1].number + 1 if spans else 0, run.id, run.first_step),
+            ]
         span = _present(registry, campaign, spans[-1], attempt, is_leg_end)
         if (spans := [*spans[:-1], span]) != campaign.spans:
             registry.table.put_campaign(replace(campaign, spans=spans))
-
-
-def _with_next(spans: list[Span], run: Run) -> list[Span]:
-    """A job that returns, because its replacement was refused, may have missed whole legs meanwhile."""
-    for last in spans[-1:]:
-        if legs.is_same_run(last.run, run.id) and last.end < run.first_step:
-            spans = [*spans, Span(last.number + 1, last.run, last.end, run.first_step)]
-    return [*spans, Span(spans[-1].number + 1 if spans else 0, run.id, run.first_step)]
 
 
 def _present(
@@ -53,7 +47,7 @@ def _present(
         job=program.id if program else 0,
         refusal=attempt.error if attempt else "",
     )
-    is_retired = not (campaign.is_active or campaign.may_return or campaign.state == "finished")
+    is_retired = not (campaign.is_living or campaign.state == "finished")
     if span.is_closed and is_retired:
         return span
     if run_state.has_ended:

@@ -54,11 +54,7 @@ class JobTable:
 
         To an analyst the legs of a job are one job. So they count as one, and the last few of them stay.
         """
-        living = {
-            campaign.cluster
-            for campaign in self._campaigns.values()
-            if campaign.is_active or campaign.may_return
-        }
+        living = {campaign.cluster for campaign in self._campaigns.values() if campaign.is_living}
         stopped = [job for job in self._jobs.values() if job.is_over and not job.is_peek]
         by_owner: dict[int, dict[tuple[int, str], list[int]]] = defaultdict(dict)
         for job in reversed(stopped):
@@ -96,9 +92,14 @@ class JobTable:
         self._revision += 1
 
     def put_campaign(self, campaign: Campaign) -> None:
-        if campaign != self._campaigns.get(campaign.id):
-            self._revision += 1
-            self._campaigns[campaign.id] = replace(campaign, revision=self._revision)
+        """The living recipes of one line have one history, since any of them may get the next program."""
+        if campaign == self._campaigns.get(campaign.id):
+            return
+        self._revision += 1
+        self._campaigns[campaign.id] = replace(campaign, revision=self._revision)
+        for other in list(self._campaigns.values()) if campaign.is_living else ():
+            if other.is_living and other.cluster == campaign.cluster:
+                self._campaigns[other.id] = replace(other, history=campaign.history)
 
     def keep_states(self, campaign: Campaign, states: Iterable[Snapshot]) -> None:
         history = History(campaign.history.segments, [*campaign.history.snapshots, *states])
@@ -114,7 +115,9 @@ class JobTable:
     def let_go(self, campaign_id: int) -> None:
         """A retired recipe will not return, so its states need not stay in memory."""
         old = self._campaigns[campaign_id]
-        self.put_campaign(replace(old, may_return=False, history=History(old.history.segments)))
+        self.put_campaign(
+            replace(old, may_return=False, incumbent_in="", history=History(old.history.segments))
+        )
 
     def remove_campaign(self, campaign_id: int) -> None:
         del self._campaigns[campaign_id]

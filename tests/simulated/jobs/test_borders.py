@@ -1,0 +1,75 @@
+"""Jobs that are submitted, replaced or refused near the border between two legs."""
+
+import pytest
+
+from tailrace.protocol.state_machine import SCHEDULER
+from tailrace.protocol.wire.campaign_messages import Pin
+from tests.simulated.borders import NEVER_S, Borders, alert, sums
+from tests.simulated.campaign import LENGTH, Asker
+from tests.simulated.redistribution import MovingRun
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_results_are_those_of_a_run_without_legs(seed):
+    Borders(seed).play()
+
+
+@pytest.fixture
+def story():
+    """An alert above a recipe that takes a second to compile, and two ranks that have put three steps."""
+    story = Borders(0)
+    story.submit(alert, "alert", priority=1)
+    story.submit(sums, compile_s=1)
+    story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 6, LENGTH])
+    put(story, 3)
+    return story
+
+
+def put(story, steps, waits=True):
+    for _ in range(steps):
+        story.run.step(waits=waits)
+
+
+def open_next_leg(story):
+    leg = story.placement.run
+    story.run.redistribute()
+    assert story.world.run(30, lambda: story.placement.run != leg)
+
+
+def test_a_recipe_that_is_replaced_before_it_has_started_in_a_leg_serves_until_the_takeover(story):
+    open_next_leg(story)
+    put(story, 3, waits=False)
+    story.submit(sums, compile_s=6)
+    put(story, 100, waits=False)
+    assert set(story.finish(story.run)[40:]) == {"ok"}
+    assert story.placement.campaigns[-1].spans[-1].job
+
+
+@pytest.mark.parametrize("name", ["edge", "another"])
+def test_a_recipe_that_never_compiles_costs_the_running_jobs_no_step_in_later_legs(story, name):
+    story.submit(sums, name, priority=1, compile_s=NEVER_S)
+    for _ in range(2):
+        open_next_leg(story)
+        story.world.run(5)
+        put(story, 3, waits=False)
+    assert story.finish(story.run) == ["ok"] * 9
+
+
+def test_a_replacement_takes_over_although_it_compiles_for_longer_than_a_leg_lasts(story):
+    new = story.submit(sums, compile_s=15)
+    for _ in range(4):
+        open_next_leg(story)
+        put(story, 3)
+    assert [job.campaign for job in story.placement.fed() if job.name == "edge"] == [new]
+    assert story.finish(story.run) == ["ok"] * 15
+
+
+def test_a_recording_that_moves_to_a_new_directory_at_the_start_of_a_leg_keeps_its_states(story, tmp_path):
+    kept = Pin(story.placement.campaigns[-1].id, saved=str(tmp_path / "small"), keeps=True)
+    story.world.start("recorder", recorder := Asker(story.world, SCHEDULER, kept))
+    assert story.world.run(30, lambda: recorder.done)
+    open_next_leg(story)
+    story.submit(sums, resume=str(tmp_path / "large"))
+    put(story, 40)
+    assert story.finish(story.run) == ["ok"] * 43
+    assert story.placement.campaigns[-1].spans[-1].first < 43
