@@ -25,3 +25,5 @@ A few small tasks for each step. A NaN in only some elements, as in a mean for e
 ## What else was tried or weighed
 
 Leaving out single elements needs a weight for each, which changes every saved average's form. Fields are left alone, since a field of NaN is a run that has blown up.
+
+This first rule caused bugs 5092 to 5094, and [the fix of 5092](5092-average-hides-a-blow-up.md) replaced it.

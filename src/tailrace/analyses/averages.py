@@ -2,7 +2,7 @@
 
 from functools import partial
 from operator import itemgetter
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,11 +20,11 @@ from tailrace.executor.kernels.running_means import (
 from tailrace.executor.packing import read_only
 from tailrace.executor.templates import Varying
 from tailrace.graph import VirtualArray
-from tailrace.graph.api.array import apply_elementwise, built_in_scan
+from tailrace.graph.api.array import built_in_scan
 from tailrace.graph.blockwise.calls import Chunking, called, mapped
 from tailrace.graph.blockwise.scans import Initial, Turnover
 from tailrace.graph.ir.expressions import Expression
-from tailrace.graph.ir.moving_windows import sources_behind
+from tailrace.graph.ir.samples.empty_steps import unless_without_rows
 from tailrace.graph.templates.regions import Edges, Regions
 from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import check_version, public_call
@@ -46,23 +46,9 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
     check_version(version)
-    mean = built_in_scan(_advance, _initial, (x.with_wide_products(), _times_of_values(x)))
+    mean = built_in_scan(_advance, _initial, (x.with_wide_products().rewritten(unless_without_rows), x.time))
     mean.place_on_cells_of(x)
     return mean.altered(axes=x.axes, units=x.units)
-
-
-def _times_of_values(x: VirtualArray) -> VirtualArray:
-    """The steps' times. A step fails if `x` is a statistic of particles, and has no value for want of any."""
-    if x.dtype.kind not in "fc" or not any(source.column for source in sources_behind([x.expression])):
-        return x.time
-    has_value = ~np.isnan(x.with_wide_products()).all(tuple(range(1, x.ndim)))
-    return apply_elementwise(_time_of_value, x.time, has_value)
-
-
-def _time_of_value(time: Any, has_value: Any) -> Any:
-    if not has_value:
-        raise ValueError("the time average leaves this step out, since it has no particles or is all NaN")
-    return np.float64(time)
 
 
 def _initial(first: tuple[Expression, Expression]) -> tuple[Initial, ...]:

@@ -57,10 +57,10 @@ _origins: dict[int, _Origin] = {}
 """By the `id` of each living array or reaction that can be built again."""
 
 
-def noted_arrays(run: Run) -> dict[str, VirtualArray]:
+def noted_arrays(run: Run, fixed_axes: set[str] | None = None) -> dict[str, VirtualArray]:
     """The run's arrays. The calls on them are noted, and so are those on the results."""
     public_calls.observe_by_default(_note_call)
-    arrays = sources(run.id, run.layouts)
+    arrays = sources(run.id, run.layouts, fixed_axes)
     for name, array in arrays.items():
         _note_origin(array, name)
     return arrays

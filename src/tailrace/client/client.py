@@ -50,6 +50,8 @@ class Client:
         self._directory = Directory(contact.check(address), timeout)
         self._survey = Survey(self._directory)
         self._subscriptions: WeakSet[Subscription] = WeakSet()
+        self._fixed_axes: dict[str, set[str]] = {}
+        """By run: the axes whose coordinates the analyst has taken as plain numbers, from any array."""
         loops.call(self._directory.describe())
 
     @property
@@ -66,7 +68,8 @@ class Client:
     def arrays(self, timeout: float | None = None) -> dict[str, "VirtualArray"]:
         from tailrace.campaign.transcripts import noted_arrays  # Watching a cluster needs no Dask.
 
-        return noted_arrays(wait_for_run(self, timeout))
+        run = wait_for_run(self, timeout)
+        return noted_arrays(run, self._fixed_axes.setdefault(legs.whole_run(run.id), set()))
 
     def submit(
         self,

@@ -107,3 +107,26 @@ def test_coordinates_that_were_taken_as_fixed_fail_the_steps_that_move_them(clus
     assert [result.status for result in results["centre"]] == ["ok", "failed", "failed", "failed"]
     assert "moving='z'" in results["centre"][1].reason
     assert {result.status for result in results["alert"]} == {"ok"}
+
+
+def test_coordinates_count_as_taken_for_all_arrays_of_a_client(cluster, client):
+    with opened(cluster) as bridge:
+        z = client.array("e").coords["z"]
+        job = client.submit({"moment": (client.array("e") * z).sum(("r", "z"))})
+        play(bridge)
+    assert [result.status for result in published(job)["moment"]] == ["ok"] + ["failed"] * 3
+
+
+def test_bins_stay_fixed_in_a_pcas_modes_and_in_a_saved_capture(cluster, client, tmp_path):
+    with tailrace.Bridge(
+        cluster.address, rank=0, size=1, arrays={"e": tailrace.Particles({"z": "f8", "u": "f8"})}
+    ) as bridge:
+        e = client.array("e")
+        counts = np.histogram2d(e["z"], e["u"], 4, [(0, 4)] * 2)[0]
+        event = tailrace.capture(counts, when=e.count() > 0)
+        job = client.submit({"modes": tailrace.incremental_pca(counts, 1), "event": event})
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        bridge.put({"e": {"z": np.ones(3), "u": np.ones(3)}}, shift={"z": 20.0})
+    published(job)["event"][0].value.save(tmp_path / "event.zarr")
+    assert "z" in tailrace.open_capture(tmp_path / "event.zarr").value.attrs["fixed_axes"]
+    assert "z" in job.labels("modes")["mode"].fixed

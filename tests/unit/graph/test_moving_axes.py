@@ -110,3 +110,16 @@ def test_a_moving_axis_follows_through_a_copy_of_the_coordinates_or_refuses_it()
         assert isinstance(copy["z"], VirtualArray)
     with pytest.raises(TypeError, match="change with each step"):
         pickle.dumps(coords)
+
+
+@pytest.mark.parametrize(
+    "take",
+    [
+        lambda x: (2 * x.coords["z"]).coords["z"],
+        lambda x: x.coords.pop("z"),
+        lambda x: x.coords.popitem()[1],
+        lambda x: x.coords.setdefault("z"),
+    ],
+)
+def test_coordinates_move_however_they_are_asked_for(take):
+    assert isinstance(take(arrays(("z",))["ez"]), VirtualArray)

@@ -407,3 +407,48 @@ def test_the_pca_of_columns_in_different_units_keeps_the_volume_of_their_phase_s
     volume = np.linalg.det(np.cov(rows.T)) * np.prod(scales) ** 2
     assert_allclose(pca.explained_variance.prod(), volume, rtol=1e-9)
     assert_allclose(pca.components @ pca.components.T, np.eye(3), atol=1e-12)
+
+
+@pytest.mark.parametrize("statistic", [np.mean, np.max, np.std])
+@pytest.mark.parametrize("earlier", [lambda x: x.lag(1), tailrace.derivative, lambda x: x.window(2).mean(1)])
+def test_an_earlier_step_without_rows_spoils_no_time_average(statistic, earlier):
+    sim = simulation((0, 5, 0, 7, 6, 5, 8, 9))
+    last = sim.run(tailrace.time_average(earlier(statistic(sim["e"]["w"]))))[-1]
+    assert last.status == "ok" and np.isfinite(last.value)
+
+
+@pytest.mark.parametrize(("field", "weight"), [(np.nan, 1.0), (1.0, np.nan)])
+def test_a_time_average_shows_a_blow_up_on_a_step_with_rows(field, weight):
+    sim = Simulation({"u": np.full((1, 4), field), "e": [{"w": np.full(2, weight)}]})
+    (result,) = sim.run(tailrace.time_average(sim["u"] / sim["e"]["w"].sum()))
+    assert result.status == "ok" and np.isnan(result.value).all()
+
+
+def test_a_slice_of_a_time_average_with_particles_behind_it_reads_only_its_ranks():
+    sim = Simulation({"u": np.ones((1, 4)), "e": [{"w": np.ones(2)}]})
+    read = sim.mask(tailrace.time_average(sim["u"] / sim["e"]["w"].sum())[:, :2], "u")
+    assert read.tolist() == [True, True, False, False]
+
+
+@pytest.mark.parametrize("seed", [1, 45, 70])
+def test_each_variance_of_columns_with_unequal_scales_has_its_digits(seed):
+    random = np.random.default_rng(seed)
+    rows = (
+        random.normal(size=(500, 5)) @ (np.eye(5) + random.normal(size=(5, 5)) / 2) * [1, 1e-4, 1e2, 0.1, 0.1]
+    )
+    sim = Simulation({"e": [dict(zip("abcde", rows.T, strict=True))]})
+    (pca,) = sim.values(tailrace.incremental_pca(sim["e"][list("abcde")], n_components=5))
+    assert_allclose(pca.explained_variance, np.linalg.svdvals(rows - rows.mean(0)) ** 2 / 499, rtol=1e-6)
+
+
+def test_the_check_for_empty_steps_adds_no_lag_to_a_state():
+    """The states of earlier releases would lack it."""
+    earlier = simulation((5,))["e"]["w"].sum().lag(3)
+    averaged, summed = (
+        compile_job("job", {"it": analysis}, None, is_dict=True).analyses[0].states.history
+        for analysis in (
+            tailrace.time_average(earlier),
+            tailrace.scan(lambda s, x: (s + x,) * 2, 0.0, earlier),
+        )
+    )
+    assert len(averaged) == len(summed)

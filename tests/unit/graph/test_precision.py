@@ -334,3 +334,36 @@ def test_the_sums_of_a_mesh_see_the_true_values(product, reduction, ranks):
     sim = Simulation({"n": n, "phi": phi, "corners": CORNERS}, (ranks,), static={"corners"})
     found = sim.values(reduce(PRODUCTS[product](sim["n"], sim["phi"]), sim["corners"]))
     np.testing.assert_allclose(found, reference(PRODUCTS[product](n.astype(float), phi.astype(float))), 1e-6)
+
+
+@pytest.mark.parametrize("scale", [1e-24, 3e19])
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda sim: np.average(sim["p"], axis=1, weights=sim["p0"] ** 2),
+        lambda sim: np.cov(sim["e"]["p"], aweights=sim["e"]["p"] ** 2),
+        lambda sim: (sim["e"]["p"] ** 2 / sim["e"]["p"].max() ** 2).mean(),
+        lambda sim: np.maximum(sim["p"] ** 2, 0).max(1) / (sim["p"] ** 2).mean(1),
+        lambda sim: np.maximum(sim["e"]["p"] ** 2, 0).max() - (sim["e"]["p"] ** 2).mean(),
+    ],
+    ids=["static weights", "covariance", "number of the step", "peak over mean", "peak less mean"],
+)
+def test_products_in_weights_and_extremes_give_what_float64_gives(analysis, scale):
+    found = []
+    for dtype in "f4", "f8":
+        p = (scale * np.linspace(1, 4, 8)).astype(dtype)
+        sim = Simulation({"p": p[None], "p0": p, "e": [{"p": p}]}, static=["p0"])
+        found.append(sim.values(analysis(sim)))
+    np.testing.assert_allclose(*found, rtol=1e-5)
+
+
+def test_a_sparse_matrix_takes_integers_in_64_bits():
+    sim, matrix = Simulation({"count": np.full((1, 6), 100_000, "i4")}), np.full((6, 1), 100_000, "i4")
+    np.testing.assert_array_equal(sim.values(sim["count"] @ sparse.csr_array(matrix)), [[6 * 10**10]])
+
+
+@pytest.mark.parametrize("cells", [2, 1 << 19])
+def test_a_time_average_keeps_an_infinity_of_its_first_step(cells):
+    (steps := np.ones((6, cells), "f4"))[0, 0] = np.inf
+    sim = Simulation({"u": steps})
+    np.testing.assert_array_equal(sim.values(time_average(sim["u"])[:, :2]), [[np.inf, 1]] * 6)

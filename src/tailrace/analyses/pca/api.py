@@ -192,9 +192,8 @@ def _mode_labels(x: VirtualArray, request: Request) -> Labels | None:
         return None
     cuts = zip(dims, (request.thinning[n] for n in shown), strict=True)
     coords = {dim: labels.coords[dim][cut] for dim, cut in cuts if dim in labels.coords}
-    return Labels(
-        dims, coords, None, {dim: unit for dim, unit in labels.coord_units.items() if dim in coords}
-    )
+    units = {dim: unit for dim, unit in labels.coord_units.items() if dim in coords}
+    return Labels(dims, coords, None, units, tuple(dim for dim in labels.fixed if dim in dims))
 
 
 def _feature_axes(x: VirtualArray, given: int | Sequence[int] | None) -> tuple[int, ...]:

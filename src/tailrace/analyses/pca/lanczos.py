@@ -25,7 +25,8 @@ CHECK_GROWTH = 1.25
 def leading(scatter: NDArray[Any], samples: int, wanted: int) -> Eigenpairs:
     """The first `wanted` eigenpairs of the scatter matrix of some features."""
     values, rows = _largest(scatter, samples, wanted)
-    if not values[: samples - 1].all() and has_unequal_scales(scatter):
+    has_lost_digits = (values[: samples - 1] <= values[:1] * np.finfo(np.float64).eps ** 0.5).any()
+    if has_lost_digits and has_unequal_scales(scatter):
         values, rows = decompose_scaled(scatter, samples)
     return values[:wanted], rows[:wanted]
 

@@ -26,7 +26,7 @@ from zarr.storage import LocalStore
 from tailrace import storage
 from tailrace.client.captures import checksums
 from tailrace.client.captures.shards import Sink, place
-from tailrace.client.columns import Axes
+from tailrace.client.columns import Axes, fixed_attribute
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.state import formats
@@ -143,8 +143,8 @@ def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int])
     variables, layouts = {}, {}
     for name, kept in arrays.items():
         dims = axes.name("value", plan.shape, kept.labels, reserved={*arrays, "step", "time"})
-        units = storage.unit_attributes(kept.labels.units)
-        variables[name] = (("step", *dims), da.zeros(shape, dtype=kept.dtype, chunks=-1), units)
+        described = storage.unit_attributes(kept.labels.units) | fixed_attribute(dims, kept.labels)
+        variables[name] = (("step", *dims), da.zeros(shape, dtype=kept.dtype, chunks=-1), described)
         layouts[name] = {"chunks": (1, *_chunk_shape(plan, kept.dtype)), "chunk_key_encoding": flat}
     coords: dict[str, Any] = {"step": ("step", list(steps)), "time": ("step", np.zeros(len(steps)))}
     for dim, axis in axes.known.items():

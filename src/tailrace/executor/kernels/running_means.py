@@ -63,6 +63,7 @@ def next_mean(mean: Array | LoggedMean, previous: Array, step: Array, share: flo
     dtype = DOUBLE if isinstance(mean, LoggedMean) else mean.dtype
     if share is None:
         return np.array(step, dtype)
+    mean = _unless_weightless(mean, share)
     # A replayed mean has the step's order in memory, and sums round differently in the other one.
     if isinstance(mean, LoggedMean) and mean.cache is not None and mean.cache.flags.fnc == step.flags.fnc:
         cached: Array = mean.cache
@@ -86,11 +87,16 @@ def carried_mean(
     """
     if share is None or (length := log_length(step.dtype, step.size)) == 1:
         return read_only(updated)
-    log = _log(mean, previous, length - turn % length).extended(step, share)
+    log = _log(_unless_weightless(mean, share), previous, length - turn % length).extended(step, share)
     if len(log.shares) == log.length:  # A blob must not change, so it is no cache.
         return LoggedMean(read_only(updated), (step,), length=length)
     log.cache = updated
     return log
+
+
+def _unless_weightless(mean: Array | LoggedMean, share: float) -> Array | LoggedMean:
+    """The mean before the first interval has the weight 0, which would turn an infinity into NaN."""
+    return np.zeros_like(mean) if share == 1 and not isinstance(mean, LoggedMean) else mean
 
 
 def _log(mean: Array | LoggedMean, previous: Array, length: int = 1) -> LoggedMean:

@@ -1,6 +1,6 @@
 """The part of a virtual array's interface that speaks of axis names and coordinates, as xarray's does."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, MutableMapping
 from dataclasses import replace
 from typing import Any, NoReturn, Self, cast
 
@@ -11,6 +11,7 @@ from tailrace.graph.api.base import ArrayBase
 from tailrace.graph.ir.expressions import Elementwise
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.ir.moving_windows import Distance, sources_behind
+from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.graph.rules import labelling, selecting
 from tailrace.graph.rules.axis_arrays import AxisArray, note_handed_out
 from tailrace.graph.rules.calls import PUT_IT_FIRST, constant
@@ -38,7 +39,13 @@ class _Coordinates(dict[str, Any]):
         """None for a moving axis. Of any other that could be shifted, it notes that they have been taken."""
         coords, sources = super().__getitem__(name), sources_behind([self.array.expression])
         if not coords.made_from.is_fixed:
-            if any(name in source.layout.moving for source in sources):
+            distances = (
+                field for field in fields_behind([self.array.expression]) if isinstance(field, Distance)
+            )
+            moving = {distance.axis for distance in distances}.union(
+                *(read.layout.moving for read in sources)
+            )
+            if name in moving:
                 return None
             for source in sources:
                 source.fixed_axes.add(name)
@@ -50,6 +57,13 @@ class _Coordinates(dict[str, Any]):
 
     # Unlike those of a dict, these methods go through `__getitem__`.
     get, items, values = Mapping.get, Mapping.items, Mapping.values  # type: ignore[assignment]
+    popitem = MutableMapping.popitem
+    setdefault = MutableMapping.setdefault
+
+    def pop(self, name: str, *default: Any) -> Any:
+        coords = self.get(name, *default)
+        super().pop(name, *default)
+        return coords
 
     @property
     def variables(self) -> NoReturn:

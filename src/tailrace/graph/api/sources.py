@@ -10,9 +10,11 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import FOREVER
 
 
-def sources(run: str, layouts: Mapping[str, Layout]) -> dict[str, VirtualArray]:
+def sources(
+    run: str, layouts: Mapping[str, Layout], fixed_axes: set[str] | None = None
+) -> dict[str, VirtualArray]:
     """A run's arrays. Each knows which coordinates the analyst has taken from any of them."""
-    fixed_axes = set[str]()
+    fixed_axes = set() if fixed_axes is None else fixed_axes
     return {name: source(run, layout, fixed_axes) for name, layout in layouts.items()}
 
 

@@ -65,5 +65,5 @@ def _covariance(variables: list[Any], weights: Any, ddof: float) -> Any:
     moments = moments_of(variables, weights)
     total, lost = moments[:, 0, 0].real, ddof
     if weights is not None and ddof:
-        lost = ddof * np.square(weights.astype(float)).sum() / total
+        lost = ddof * np.square(weights.with_wide_products().astype(float)).sum() / total
     return moments[:, 2:].conj() / np.maximum(total - lost, 0)

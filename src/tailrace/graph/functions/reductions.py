@@ -165,7 +165,8 @@ def _average(
         names = getattr(weights, "dims", (None,))
         by_position = getattr(weights, "static", True) and (None in names or not set(names) <= set(x.dims))
         if by_position and weights.ndim == len(axes) and weights.shape != x.shape:
-            total = count // prod(weights.shape) * weights.astype(precision.double(weights.dtype)).sum()
+            wide = weights.with_wide_products() if isinstance(weights, VirtualArray) else weights
+            total = count // prod(weights.shape) * wide.astype(precision.double(wide.dtype)).sum()
             if not isinstance(total, VirtualArray) and total == 0:
                 raise ZeroDivisionError("the weights of an average add up to zero")
             others = [n for n in range(len(x.axes)) if n not in axes]

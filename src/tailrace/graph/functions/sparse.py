@@ -42,7 +42,9 @@ def _along_last_axis(matrix: Any, x: Any) -> Any:
         joined.passes_on([used])
         used = joined.view()
     factors: VirtualArray = x.derive(Picked(used, last, repeated).view())
-    sums = (factors * entries.data).groupby(entries.row, matrix.shape[0]).sum()
+    kind = np.result_type(factors.dtype, matrix.dtype).kind
+    data = entries.data.astype(f"{kind}8") if kind in "iu" else entries.data
+    sums = (factors * data).groupby(entries.row, matrix.shape[0]).sum()
     if factors.dtype == matrix.dtype == bool:
         sums = sums.astype(bool)
     return sums.derive(sums.step, [*x.axes[:last], Axis()])

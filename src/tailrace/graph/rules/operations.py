@@ -18,7 +18,7 @@ from tailrace.graph.ir.precision import (
     widen_range,
 )
 from tailrace.graph.rules.calls import USE_APPLY
-from tailrace.graph.rules.extremes import in_published_type
+from tailrace.graph.rules.extremes import Rounded, in_published_type
 
 FOLDS: dict[str, np.ufunc] = {
     "sum": np.add,
@@ -43,8 +43,13 @@ def elementwise(function: Callable[..., Any], operands: Sequence[Any]) -> Expres
     ndim = len(np.broadcast_shapes(*(x.shape for x in arrays)))
     weak = all(x.weak for x in arrays)
     aligned: list[Any] = []
+    has_double = any(
+        getattr(x, "dtype", "") in ("f8", "c16") and not getattr(x, "weak", False) for x in operands
+    )
     for x in operands:
         if isinstance(x, Expression):
+            if has_double and any(isinstance(view.field, Rounded) for view in x.views):
+                x = widen_range(x)  # An extreme is not rounded to float32 only to be widened again.
             if len(x.shape) < ndim:
                 x = x.arrange([*[None] * (ndim - len(x.shape)), *range(len(x.shape))])
             if x.weak and not weak:

@@ -39,6 +39,8 @@ class Combined(Derived):
     in_whole_cells = True
     formulas: Sequence[Expression] = ()
     """For particles: the maths and the masks that `start` works out for each row."""
+    count_rows: Callable[[], "Combined"] | None = None
+    """For particles: makes the number of the rows that it is a statistic of."""
 
     def __init__(
         self,

@@ -6,14 +6,15 @@ axis has a nominal length. Its leaves only name inputs of the pass, and never ha
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, NoReturn
 
 import numpy as np
 
 from tailrace.executor.kernels.samples.rows import ColumnKernel, RowPass
-from tailrace.executor.kernels.samples.statistics import Statistic
+from tailrace.executor.kernels.samples.statistics import Count, Statistic
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Selection
-from tailrace.graph.ir.fields import Derived, Source
+from tailrace.graph.ir.fields import Passing, Source
 from tailrace.graph.ir.fusing import kernel
 from tailrace.graph.ir.samples.combined import Answer, Combined
 from tailrace.protocol.arrays.particles import ColumnRead, Comparison
@@ -48,7 +49,7 @@ class DeclaredColumn(_Input):
         return (self.read.name,)
 
 
-class StepNumber(_Input, Derived):
+class StepNumber(_Input, Passing):
     """One number of the step, which meets every row."""
 
     edges = ((0, 1),)
@@ -56,6 +57,7 @@ class StepNumber(_Input, Derived):
     def __init__(self, number: Expression) -> None:
         super().__init__([number])
         self.dtype, self.weak = number.dtype, number.weak
+        self.passes_on([number])
 
 
 class SentColumn(Source):
@@ -84,7 +86,7 @@ def over_rows(
     """
     conditions = {term: _comparison(term) for mask in masks for term in _terms(mask)}
     where = tuple(sorted({*filter(None, conditions.values())}))
-    masks = [term for term, comparison in conditions.items() if comparison is None]
+    all_masks, masks = masks, [term for term, comparison in conditions.items() if comparison is None]
     leaves = dict.fromkeys(view.field for x in (*masks, *variables) for view in x.views)
     reads = list(dict.fromkeys(leaf.read for leaf in leaves if isinstance(leaf, DeclaredColumn)))
     numbers = [leaf for leaf in leaves if isinstance(leaf, StepNumber)]
@@ -102,6 +104,9 @@ def over_rows(
     # A lag carries the answer, since keeping the particles and passing over them again would cost far more.
     field.replayable = field.repeats = False
     field.formulas = [*conditions, *variables]
+    if column := next((leaf for leaf in leaves if isinstance(leaf, DeclaredColumn)), None):
+        number = Answer((), np.dtype(np.int64))
+        field.count_rows = partial(over_rows, source, all_masks, Count(), number, [column.view()], ())
     return field
 
 
