@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+import numpy as np
 import psutil
 from msgspec.structs import replace
 
@@ -26,7 +27,7 @@ from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
 from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.jobs import COORDINATOR, Timestamp
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState, Schedule
@@ -73,6 +74,7 @@ from tailrace.worker.meter import Meter
 from tailrace.worker.state_machine import Store
 from tailrace.worker.step_timer import StepTimer
 from tailrace.worker.storage.arena import Arena
+from tailrace.worker.view import Analysis
 
 logger = logging.getLogger("tailrace")
 
@@ -498,8 +500,15 @@ class _StoreShell(Shell[Store]):
         for pipeline, driver in self.machine.pipelines.drivers.items():
             if driver.link == link and isinstance(message, tasks.Borrow):
                 turn = scratch.Turn(message.step, pipeline, driver.analysis.priority)
-                self._scratch.ask(link, scratch.Request(turn, message.size_bytes))
+                waiting_bytes = self._waiting_bytes(driver.analysis) if message.size_bytes is None else 0
+                self._scratch.ask(link, scratch.Request(turn, message.size_bytes, waiting_bytes))
         self._lend_scratch()
+
+    def _waiting_bytes(self, analysis: Analysis) -> int:
+        """The most that a step's waiting values take on any worker, so that all give it the same claim."""
+        spec, primaries = analysis.spec, self.machine.view.placement.primaries
+        by_worker = np.bincount(primaries, spec.scratch_bytes.by_rank(len(primaries))[: len(primaries)])
+        return int(by_worker.max(initial=0)) + spec.scratch_bytes.get(COORDINATOR, 0) + spec.result_bytes
 
     def _turns(self) -> dict[Link, scratch.Turn]:
         return {

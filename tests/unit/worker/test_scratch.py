@@ -96,10 +96,21 @@ def test_claims_must_fit_on_the_tightest_worker_too(scratch, unreserved_bytes, g
 
 def test_a_first_step_keeps_a_claim_between_its_batches(scratch):
     turns = {0: Turn(0, 0, 0), 1: Turn(0, 1, 0)}
-    assert [ask(scratch, link, None) for link in range(2)] == [[0], []]
+    for link, turn in turns.items():
+        scratch.ask(link, Request(turn, None, waiting_bytes=40 << 20))
+    assert lend(scratch, turns) == [0]
     scratch.end_loan(0, None)
     assert lend(scratch, turns) == []
     scratch.end_loan(0, 0)
+    assert lend(scratch, turns) == [1]
+
+
+def test_a_small_first_step_that_hangs_holds_up_no_other(scratch, executors):
+    turns = {0: Turn(0, 0, 0), 1: Turn(0, 1, 0)}
+    assert ask(scratch, 0, None) == [0]
+    scratch.end_loan(0, None)
+    assert [ask(scratch, link, None) for link in range(2)] == [[0], []]
+    executors[0] = executor(stuck_s=0.5)
     assert lend(scratch, turns) == [1]
 
 

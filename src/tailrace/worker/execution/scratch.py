@@ -37,6 +37,13 @@ class Request(NamedTuple):
     turn: Turn
     size_bytes: int | None
     """None for an executor's first step, whose peak is not known."""
+    waiting_bytes: int = 0
+    """For a first step: the compiler's estimate of the values that it holds between its batches."""
+
+    @property
+    def claimed_bytes(self) -> int:
+        """Values that are no larger than an idle executor are not worth a turn."""
+        return self.size_bytes or (self.waiting_bytes if self.waiting_bytes > EXECUTOR_BASE_BYTES else 0)
 
 
 class Scratch:
@@ -47,8 +54,8 @@ class Scratch:
         self._loans: dict[Link, Request] = {}
         self._held_bytes: dict[Link, int] = {}
         """The memory of each executor, as last measured while it had no loan."""
-        self._claimed_bytes: dict[Link, int | None] = {}
-        """The peak of each executor that has a claim. It is None until its first step has ended."""
+        self._claimed_bytes: dict[Link, int] = {}
+        """The peak of each executor that has a claim, or its `waiting_bytes` during its first step."""
 
     def allowance_bytes(self, allowed_bytes: int) -> int:
         """What each executor may take and keep without asking.
@@ -57,7 +64,7 @@ class Scratch:
         step that is no larger than an idle executor is not worth a turn.
         """
         count = len(self._executors)
-        left_bytes = allowed_bytes - max(filter(None, self._claimed_bytes.values()), default=0)
+        left_bytes = allowed_bytes - max(self._claimed_bytes.values(), default=0)
         return max(left_bytes // count, min(EXECUTOR_BASE_BYTES, allowed_bytes // count))
 
     def ask(self, link: Link, request: Request) -> None:
@@ -65,7 +72,10 @@ class Scratch:
         self.note_held(link, self._executors[link].own_bytes())
 
     def end_loan(self, link: Link, next_bytes: int | None = 0) -> None:
-        self._loans.pop(link, None)
+        """`next_bytes` is None during a first step."""
+        loan = self._loans.pop(link, None)
+        if next_bytes is None:
+            next_bytes = loan.claimed_bytes if loan else 0
         self._claimed_bytes[link] = next_bytes
         self.note_held(link, self._executors[link].own_bytes())
 
@@ -109,7 +119,7 @@ class Scratch:
             return []
         free_bytes, granted = min(unreserved_bytes, measure_room_bytes() - sum(self._held_bytes.values())), []
         guess_bytes = min(allowed_bytes, FIRST_STEP_PARTS * allowed_bytes // len(self._executors))
-        known_turns = turns() if any(peak != 0 for peak in self._claimed_bytes.values()) else {}
+        known_turns = turns() if any(self._claimed_bytes.values()) else {}
         for link, request in sorted(
             self._waiting.items(), key=lambda item: (-item[1].turn.priority, item[1].turn)
         ):
@@ -121,9 +131,9 @@ class Scratch:
             }
             if loans and needed_bytes + sum(loans.values()) > free_bytes:
                 break
-            claims = self._claims_before(link, known_turns, guess_bytes)
-            claimed_bytes = CLAIMED_PEAKS * needed_bytes + sum((loans | claims).values())
-            if claims and claimed_bytes > free_bytes:
+            claims = self._claims_before(link, known_turns)
+            claimed_bytes = CLAIMED_PEAKS * request.claimed_bytes + sum((loans | claims).values())
+            if claims and request.claimed_bytes and claimed_bytes > free_bytes:
                 if self._waited_ticks[link] >= TIMEOUTS.stuck:
                     # The first of those steps hangs on another worker. It claims again once it runs here.
                     self._claimed_bytes[min(claims, key=known_turns.__getitem__)] = 0
@@ -133,9 +143,9 @@ class Scratch:
             granted.append(link)
         return granted
 
-    def _claims_before(self, link: Link, turns: Mapping[Link, Turn], guess_bytes: int) -> dict[Link, int]:
+    def _claims_before(self, link: Link, turns: Mapping[Link, Turn]) -> dict[Link, int]:
         if (own := turns.get(link)) is None:
             return {}
         earlier = (other for other, turn in turns.items() if turn < own and turn.priority >= own.priority)
         peaks = {other: self._claimed_bytes.get(other, 0) for other in earlier}
-        return {other: CLAIMED_PEAKS * (peak or guess_bytes) for other, peak in peaks.items() if peak != 0}
+        return {other: CLAIMED_PEAKS * peak for other, peak in peaks.items() if peak}
