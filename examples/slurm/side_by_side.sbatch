@@ -42,10 +42,14 @@ if [[ -z ${SLURM_JOB_ID:-} ]]; then
     exit
 fi
 
+# One member of a job array has the array's own id, which Slurm's commands take to mean all members.
+export this_job=$SLURM_JOB_ID
+if [[ ${SLURM_ARRAY_JOB_ID:-} == "$SLURM_JOB_ID" ]]; then this_job+=_$SLURM_ARRAY_TASK_ID; fi
+
 say() { echo "$(date '+%F %T') job $SLURM_JOB_ID: $*" >&2; }
 # Slurm's controller may be away for minutes, and its commands give up much sooner.
 squeue() { until command squeue "$@"; do sleep 2; done; }
-about_job() { squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format="$1"; }
+about_job() { squeue --noheader --states=all --jobs="$this_job" --format="$1"; }
 commas() { (IFS=, && echo "$*"); }
 lines() { printf '%s\n' "$@"; }
 # Each step has --overlap, or on a shared node it would wait for the other to end.
@@ -101,7 +105,7 @@ if [[ $KEEP ]] || ((LINKS > 1)); then
 fi
 set_comment() {
     for _ in {1..10}; do # Slurm refuses an update while it enters a job in its accounts.
-        scontrol update JobId="$SLURM_JOB_ID" Comment="$1" && break
+        scontrol update JobId="$this_job" Comment="$1" && break
         sleep 2
     done
 }
@@ -175,13 +179,13 @@ stop_steps() {
     node_watcher=
     # After Slurm's own SIGTERM the ranks may still put a last step, so the workers keep their few seconds.
     [[ ${is_terminated:-} || ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || true
-    until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
+    until scancel --signal=TERM "$this_job" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
     rm -rf "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
 }
 trap 'trap "" TERM; settle_next_link; stop_steps' EXIT
 trap 'trap "" TERM; is_terminated=1; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM
-trap 'scancel --signal=USR1 "$SLURM_JOB_ID"' USR1 # A warning that came to this script alone is passed on.
+trap 'scancel --signal=USR1 "$this_job"' USR1 # A warning that came to this script alone is passed on.
 if ((LINKS > 1)); then queue_next_link || true; fi
 
 # Runs a command on an analysis node. If that node is lost, it runs the command again on the next, unless
@@ -228,7 +232,7 @@ listen_for_warning() {
     # Slurm's SIGCONT starts a new sleep just before its SIGTERM. One that escapes that keeps the step open.
     until [[ -e $warned ]]; do sleep 1 & wait $!; done
     while [[ $SECONDS -lt ${stop_at:=$((SECONDS + $1))} ]]; do sleep 1 & wait $!; done
-    squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' | awk '$2 == "simulation" { print $1 }' |
+    squeue --noheader --steps --jobs="$this_job" --format='%i %j' | awk '$2 == "simulation" { print $1 }' |
         xargs -r scancel --signal=TERM
 }
 step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1 \
@@ -237,7 +241,7 @@ step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1
 # With --no-kill, Slurm 22.05 keeps the job even if it loses this script's node. Another node then has it requeued.
 # If Slurm requeues it first, that node gets SIGTERM, and finds that the job's count of restarts has risen.
 is_requeued() {
-    (($(squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --Format=RestartCnt) > ${SLURM_RESTART_COUNT:-0}))
+    (($(squeue --noheader --states=all --jobs="$this_job" --Format=RestartCnt) > ${SLURM_RESTART_COUNT:-0}))
 }
 requeue_without() {
     trap 'if is_requeued; then : >"$interrupted"; fi; exit 0' TERM
@@ -246,7 +250,7 @@ requeue_without() {
         wait $!
         has_lost "$1" || continue
         : >"$interrupted"
-        scontrol requeue "$SLURM_JOB_ID" || scancel "$SLURM_JOB_ID"
+        scontrol requeue "$this_job" || scancel "$this_job"
     done
 }
 on_analysis_node watchdog \

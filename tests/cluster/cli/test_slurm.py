@@ -23,6 +23,18 @@ assert bridge.wait_for_analysis()
 bridge.put({"x": np.array([1, np.inf])}).wait()
 os._exit(7)
 """
+OUTLIVES_THE_LAST_MEMBER = """#!/usr/bin/env python
+import os, sys, time, numpy as np, tailrace
+if os.environ["SLURM_PROCID"] != "0":
+    sys.exit()
+is_first = os.environ["SLURM_ARRAY_TASK_ID"] == "1"
+with tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": tailrace.Block((2,), (0,), (2,), "f8")}) as to:
+    assert to.wait_for_analysis()
+    to.put({"x": np.ones(2)})
+    open("first-runs" if is_first else "last-runs", "w").close()
+    while not os.path.exists("last-has-ended" if is_first else "first-runs"):
+        time.sleep(0.1)
+"""
 SAVES_AT_THE_END = """import sys, tailrace
 with tailrace.Client(sys.argv[1]) as client:
     print(client.submit({"top": client.array("x").max(axis=1)}).results("top").to_pandas().value[0])
@@ -287,3 +299,16 @@ def test_a_chain_ends_if_a_link_that_slurm_has_requeued_is_cancelled_and_forgott
     slurm.run("scancel", first)
     eventually(lambda: len(jobs := slurm.jobs()) > 2 or set(jobs.values()) <= {"CANCELLED", "COMPLETED"})
     assert sorted(slurm.jobs().values()) == ["CANCELLED", "COMPLETED"]
+
+
+@pytest.mark.slow
+def test_the_member_that_has_an_arrays_own_id_ends_no_other(slurm, folder):
+    (folder / "member").write_text(OUTLIVES_THE_LAST_MEMBER)
+    (folder / "member").chmod(0o755)
+    (folder / "top.py").write_text(SAVES_AT_THE_END)
+    command = "side_by_side.sbatch", "top.py", "./member"
+    last = slurm.run("sbatch", "--parsable", "--array=1-2", *command, cwd=folder, **LOCAL)
+    eventually(lambda: slurm.jobs()[last] == "COMPLETED", "the last member's end")
+    (folder / "last-has-ended").touch()
+    eventually(lambda: not slurm.run("squeue", "--noheader"), "the first member's end")
+    assert list(slurm.jobs().values()) == ["COMPLETED"] * 2
