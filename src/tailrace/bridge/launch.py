@@ -88,9 +88,13 @@ def place_in_launch(size: int, comm: object) -> Place:
     """Tells apart the simulations of one launch, unless the user has named them."""
     if is_named() or (launcher := _launcher(size)) is None:
         return Place()
+    if launcher.name == MPICH and _number_in("PMI_SPAWNED"):
+        # Each spawned world numbers its processes from 0, and all of them share the launch's name.
+        return Place(is_ambiguous=True)
     if processes := _processes_of(comm):
         return Place.of_communicator(processes)
-    return Place(process=_number_in(launcher.process))
+    is_larger = bool(launcher.process) and (_number_in(launcher.size) or 0) > size
+    return Place(process=_number_in(launcher.process), is_ambiguous=is_larger)
 
 
 def process_in_launch() -> tuple[int | None, int | None]:

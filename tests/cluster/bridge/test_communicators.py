@@ -27,17 +27,8 @@ with tailrace.Bridge("absent.json", arrays={{"u": block}}, **({who})) as bridge:
 """
 
 
-@pytest.mark.parametrize(
-    "who",
-    [
-        "dict(comm=MPI.Comm(comm))",
-        "dict(rank=1, size=2) if comm.rank else dict(comm=comm)",
-        "dict(comm=comm) if comm.rank else dict(rank=0, size=2)",
-        "dict(comm=comm) if world.rank >= 2 else dict(rank=comm.rank, size=2)",
-    ],
-)
-def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
-    """Four processes, of which the first two and the last two each have a communicator."""
+def launch(who):
+    """Returns a function that gives the run, if any, which some of four processes make."""
     command = [BIN / "mpiexec", "-n", "4", sys.executable, "-c", SAY_JOIN.format(who=who)]
     lines = subprocess.check_output(command, text=True).split()
     joins = [msgspec.msgpack.decode(bytes.fromhex(line), type=Join) for line in lines]
@@ -53,6 +44,20 @@ def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
         run = rendezvous.form_run("run", "", next_leg=None)
         return run and run.instances
 
+    return run_of
+
+
+@pytest.mark.parametrize(
+    "who",
+    [
+        "dict(comm=MPI.Comm(comm))",
+        "dict(rank=1, size=2) if comm.rank else dict(comm=comm)",
+        "dict(comm=comm) if comm.rank else dict(rank=0, size=2)",
+    ],
+)
+def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
+    """Four processes, of which the first two and the last two each have a communicator."""
+    run_of = launch(who)
     assert run_of(0, 3) is run_of(1, 2) is None
     assert run_of(0, 1, 2) == run_of(0, 1, 3) == ["0", "1"]
     assert run_of(0, 2, 3) == run_of(1, 2, 3) == ["2", "3"]
@@ -61,3 +66,10 @@ def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
 @pytest.mark.parametrize("processes", [[3], [1, 2, 3, 5, 6, 7], [7, 5, 3, 4]])
 def test_a_place_lists_the_communicators_processes(processes):
     assert list(Place.of_communicator(processes).processes()) == processes
+
+
+@pytest.mark.parametrize("with_comm", [(), (2, 3)])
+def test_part_of_a_launch_makes_no_run_unless_a_communicator_lists_it(with_comm):
+    run_of = launch(f"dict(comm=comm) if world.rank in {with_comm} else dict(rank=comm.rank, size=2)")
+    assert run_of(0, 3) is run_of(1, 2) is run_of(0, 1) is None
+    assert run_of(2, 3) == (["2", "3"] if with_comm else None)

@@ -17,6 +17,8 @@ class Place(Struct, frozen=True, array_like=True, gc=False):
     """The process of the communicator's rank 0. Ranks that no communicator lists go with each other."""
     strides: tuple[tuple[int, int], ...] = ()
     """From each rank's process to the next: a distance, and how often it repeats. That keeps it short."""
+    is_ambiguous: bool = False
+    """Whether the launch has further processes, and the rank cannot say which are its simulation's."""
 
     @classmethod
     def of_communicator(cls, processes: list[int]) -> "Place":

@@ -11,7 +11,7 @@ from tailrace.protocol.arrays.assembly import assemble_packed
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.messages import Join, Wait
+from tailrace.protocol.wire.messages import SIMULATION_VARIABLE, Join, Wait
 
 _MUST_AGREE = {
     "size": "their number",
@@ -109,6 +109,12 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
         return Wait(f"{name_ranks(filterfalse(roll.ranks.__contains__, range(size)))} to {action}")
     by_rank = {join.rank: join for join in sorted(joins, key=attrgetter("redistributions"))}
     ordered = [by_rank[rank] for rank in range(size)]
+    if size > 1 and all(join.place.is_ambiguous for join in ordered):
+        return Wait(
+            f"these {size} ranks are only part of their launch, and may belong to several simulations: "
+            f"give each simulation a name of its own in {SIMULATION_VARIABLE}",
+            fatal=True,
+        )
     if sides := _disagreement(ordered, "redistributions"):  # The slower ranks may yet catch up.
         return Wait(f"all ranks to call redistribute equally often; the count is {sides}")
     return ordered
