@@ -1,8 +1,8 @@
 # 901: Two joiners without a module fail a job's accepted steps
 
-State: partly fixed. Harm: lost. Found by the core tester. What remains is bug 4504.
+State: fixed. Harm: lost. Found by the core tester.
 
-The fix below was later withdrawn for that of [982](982-lower-job-benches-workers.md): a missing module now counts as an error of its analysis, and fails its steps.
+The fix below was later withdrawn for that of [982](982-lower-job-benches-workers.md): a missing module then failed the steps again. [4504](4504-joiner-without-a-package-fails-steps.md) has the present fix.
 
 This entry has the design for [905](905-sigterm-beside-unfit-workers.md) and [980](980-unfit-worker-never-tried-again.md) too.
 

@@ -1,6 +1,8 @@
 # 982: A lower job's missing module keeps workers from the higher jobs
 
-State: fixed. Harm: promise. Found while fixing [901](901-unfit-joiners-fail-steps.md).
+State: partly fixed. Harm: promise. Found while fixing [901](901-unfit-joiners-fail-steps.md).
+
+The fix below lost steps, and [4504](4504-joiner-without-a-package-fails-steps.md) has replaced it. An unfit worker now keeps second copies, but again has no ranks while the lower job runs.
 
 ## How it showed
 

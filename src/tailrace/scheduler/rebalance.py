@@ -7,12 +7,14 @@ stage of a step. It then gets that share for a *probation*, which is longer afte
 The work itself may be what is slow. `trials.py` finds that out.
 """
 
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import NO_SPEED, Placement
+from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.protocol.control.step_timings import (
     FULL_SHARE,
     LINK,
@@ -22,6 +24,7 @@ from tailrace.protocol.control.step_timings import (
     TimingSummary,
 )
 from tailrace.protocol.wire.messages import Report
+from tailrace.scheduler import unfit_workers
 from tailrace.scheduler.flow import bottlenecks
 from tailrace.scheduler.hot_ranks import HotRanks
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -50,11 +53,22 @@ class _Probation(NamedTuple):
     length_ticks: int
 
 
-def speed_of(timing: Timing, stage: StageSummary) -> float:
+def _hangs_widely(stage: StageSummary, members: Sequence[Member]) -> bool:
+    """Whether most of the stage's workers hang, and one sick machine among several does not explain that."""
+    if 2 * stage.hung <= stage.workers:
+        return False
+    sizes = Counter(member.machine for member in members)
+    if len(sizes) < 2:
+        return True
+    machines = {members[timing.worker].machine for timing in stage.slowest if timing.is_hung}
+    return len(machines) != 1 or stage.hung > sizes[machines.pop()]
+
+
+def speed_of(timing: Timing, stage: StageSummary, members: Sequence[Member]) -> float:
     """A worker's speed at one stage. It is 1 unless its peers show that it could be faster."""
     usual_s = stage.usual_s(timing)
     if timing.is_hung:
-        is_usual = 2 * stage.hung > stage.workers or timing.own_s < CLEARLY * (usual_s or 0.0)
+        is_usual = _hangs_widely(stage, members) or timing.own_s < CLEARLY * (usual_s or 0.0)
         return 1.0 if is_usual and stage.workers > 1 else NO_SPEED
     speed = 1.0 if usual_s is None else usual_s / timing.own_s
     return 1.0 if speed >= RECOVERED else speed if speed >= LEAST_SPEED else NO_SPEED
@@ -90,6 +104,9 @@ class Balance:
         self._probations: dict[str, _Probation] = {}
         """By the worker's id."""
         self._trials = Trials()
+        self._unfit = frozenset[int]()
+        """The workers that are to be relieved because they cannot load a job."""
+        self._fitness_judged_by: object = None
 
     def hear(self, timings: TimingSummary, placement: Placement) -> None:
         """Takes in a progress report's timings, which are empty if they are unchanged."""
@@ -105,7 +122,8 @@ class Balance:
     @property
     def is_behind(self) -> bool:
         """Whether some worker has no headroom, so that a move should not wait for a gap between steps."""
-        return self._hot_ranks.is_step_waiting or any(stage.full for stage in self._timings.stages.values())
+        is_step_waiting = self._hot_ranks.is_step_waiting or bool(self._unfit)
+        return is_step_waiting or any(stage.full for stage in self._timings.stages.values())
 
     def watch(self, placement: Placement, ticks: int) -> None:
         """Works out, on each tick, which changes of speed the latest timings call for."""
@@ -113,6 +131,11 @@ class Balance:
         trials.follow_restarts(stages, admission.run_state.cursors, placement, ticks)
         trials.judge(stages, self._stragglers(placement), placement, ticks, is_measured=self._is_measured)
         admission.tried_elsewhere = trials.hanging_again
+        self._judge_fitness(placement)
+        if self._unfit:  # Steps are waiting for this move, so any other can come later.
+            self._change = _Change(dict.fromkeys(self._unfit, NO_SPEED), moves_work=True)
+            self._planned_for, self.wants_move = (self._change.speeds, placement.revision), True
+            return
         wanted = {} if trials.holds_returns(stages, ticks) else self._recovered(placement, ticks)
         for _, timing, speed in self._stragglers(placement):
             wanted[timing.worker] = min(speed, wanted.get(timing.worker, speed))
@@ -142,11 +165,35 @@ class Balance:
                 self._impose_probation(before.members[timing.worker].id, ticks)
         for worker, speed in speeds.items():
             cause = "is slow or hangs" if speed < before.speeds[worker] else "is tried again"
+            if worker in self._unfit:
+                cause = "cannot load a job"
+                self._impose_probation(before.members[worker].id, ticks)
             self.news.append(f"worker {before.members[worker].name} {cause}, and gets {speed:.0%} of a share")
         self._timings, self._change, self._planned_for = TimingSummary(), _Change({}), ({}, 0)
         self._balanced_at = ticks
         self._is_measured = self._is_uneven = self.wants_move = False
+        self._unfit, self._fitness_judged_by = frozenset(), None
         return _with_speeds(before, speeds)
+
+    def _judge_fitness(self, placement: Placement) -> None:
+        """Decides again if the workers' word has changed. Each look at a move costs a placement."""
+        admission = self._registry.admission
+        if admission.progress is None:
+            return
+        summary = admission.progress.pipelines
+        facts = (summary.unfit, summary.untried, placement.revision) if summary.unfit else None
+        if facts != self._fitness_judged_by:
+            verdict = unfit_workers.judge(summary, placement, partial(self._can_spare, placement))
+            self._unfit, self._fitness_judged_by = verdict.relieved, facts
+            admission.declare_unloadable(verdict.unloadable)
+
+    def _can_spare(self, placement: Placement, workers: frozenset[int]) -> bool:
+        """Whether other workers are left, and have the memory for these workers' ranks."""
+        without = _with_speeds(placement, dict.fromkeys(workers, NO_SPEED))
+        if max(without.speeds) == NO_SPEED:
+            return False
+        budget = self._registry.preview(without)[1]
+        return bool(budget.runs) and budget.fits >= self._registry.preview(placement)[1].fits
 
     def _stragglers(self, placement: Placement) -> Iterator[tuple[int, Timing, float]]:
         """Yields each stage with the timing and the speed of each worker that holds it up."""
@@ -154,7 +201,7 @@ class Balance:
         for number, stage in self._timings.stages.items():
             # Over full links a move costs steps, which merely earlier results are not worth.
             for timing in (timing for timing in stage.slowest if timing.is_full or not are_links_full):
-                speed = speed_of(timing, stage)
+                speed = speed_of(timing, stage, placement.members)
                 share = speed / placement.speeds[timing.worker]
                 if is_worth_a_move(timing, share) and not self._trials.excuses(number, timing, placement):
                     yield number, timing, speed
@@ -168,7 +215,7 @@ class Balance:
         }
         for stage in self._timings.stages.values():
             for timing in (timing for timing in stage.slowest if timing.worker in speeds):
-                speeds[timing.worker] = min(speeds[timing.worker], speed_of(timing, stage))
+                speeds[timing.worker] = min(speeds[timing.worker], speed_of(timing, stage, placement.members))
         if self._registry.open_run and not self._is_measured:
             return {}
         return {w: speed for w, speed in speeds.items() if speed >= min(1.0, FASTER * placement.speeds[w])}

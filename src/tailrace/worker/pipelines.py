@@ -210,7 +210,9 @@ class Pipelines:
                 if coordinator.committed
             },
             loading=frozenset(loading | uploading),
-            load_errors={pipeline: driver.error for pipeline, driver in drivers if driver.error},
+            load_errors={pipeline: driver.error for pipeline, driver in drivers if driver.refuses_job},
+            unfit=frozenset((pipeline, self._view.me) for pipeline, driver in drivers if driver.is_unfit),
+            untried=frozenset(pipeline for pipeline, driver in drivers if driver.is_untried),
             stuck=frozenset(
                 stuck | {pipeline for pipeline, coordinator in coordinators if coordinator.is_stuck}
             ),

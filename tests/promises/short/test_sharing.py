@@ -148,7 +148,7 @@ def test_a_worker_with_little_memory_costs_no_step(stack, tmp_path):
     assert set(company.statuses("total")) == {"ok"}
 
 
-def test_a_worker_without_a_module_costs_the_other_jobs_no_step(stack, tmp_path, monkeypatch):
+def test_a_worker_without_a_module_fails_no_step(stack, tmp_path, monkeypatch):
     (installed := tmp_path / "site-packages").mkdir()
     (installed / "site_library.py").write_text("def same(block):\n    return block\n")
     monkeypatch.syspath_prepend(installed)
@@ -163,8 +163,13 @@ def test_a_worker_without_a_module_costs_the_other_jobs_no_step(stack, tmp_path,
     company.submit("needy", company.phi.map_blocks(site_library.same, dtype="float32").sum(axis=(1, 2)))
     company.step("total")
     site.add_worker("lacks-the-module")
-    eventually(lambda: company.step("total") and "failed" in company.statuses("needy"), "a step to fail")
-    assert "'site_library' is missing" in company.readings.pop("needy").results[-1].reason
+
+    def is_relieved():
+        return any(worker.share < 0.01 for worker in company.client.status().workers)
+
+    eventually(lambda: company.step("total") and is_relieved(), "the joiner to give up its work")
+    company.step("needy")
+    assert "ok" in set(company.statuses("needy")) <= {"ok", "skipped"}
     assert [worker.state for worker in company.client.status().workers] == ["serving"] * 3
     company.finish()
     assert set(company.statuses("total")) == {"ok"}

@@ -147,23 +147,24 @@ def after_a_first_run(seed):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_recipe_that_joiners_cannot_load_serves_the_run_after_the_module_is_installed(seed):
+def test_a_recipe_serves_the_next_run_beside_joiners_that_cannot_load_it(seed):
     campaign = after_a_first_run(seed)
     world, cluster = campaign.world, campaign.cluster
     for _ in range(4):
         cluster.add_worker()
-    for name, lacking in [("second", cluster.workers[1:]), ("third", [])]:
-        world.unfit = Lacking(lacking)
-        world.run(5)
-        run = Run(world, name, 4, 1.0)
-        world.run(15, run.is_admitted)
-        run.put()
-        world.run(10)
-        run.end(killed=False)
-        world.run(10)
+    world.unfit = Lacking(cluster.workers[-4:])
+    world.run(5)
+    second = Run(world, "second", 4, 1.0)
+    assert world.run(30, second.is_admitted)
+    second.put()
+    world.run(20)
+    second.end(killed=False)
+    world.run(10)
     (recipe,) = campaign.placement.campaigns
-    assert ["'halden' is missing" in attempt.error for attempt in recipe.attempts] == [False, True, False]
-    assert max(chunked_values(campaign)) >= run.position - 2
+    assert [(attempt.error, attempt.compiler) for attempt in recipe.attempts] == [
+        ("", recipe.attempts[0].compiler)
+    ] * 2
+    assert max(chunked_values(campaign)) >= second.position - 2
 
 
 def test_a_recipe_that_no_worker_can_load_any_more_is_refused_for_the_run():

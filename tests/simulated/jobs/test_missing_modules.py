@@ -1,8 +1,10 @@
-"""A worker that cannot load a job fails that job's steps, and goes on working for the others."""
+"""A worker that cannot load a job gives up its work. The job's steps fail only if no other can take it."""
 
 import pytest
 
+from tailrace.protocol.control.step_timings import LINK, Timing
 from tests.checker.records import Excuses
+from tests.simulated.gauges import keep_measuring
 from tests.simulated.story import SIZE, Story
 
 
@@ -12,21 +14,31 @@ def add_unfit(story, count, pipeline):
         story.world.unfit.add((story.cluster.workers[-1].name, pipeline))
 
 
+def time_steps(story):
+    """A relieved worker is tried again only once all workers have timed some steps."""
+    keep_measuring(
+        story.world, story.cluster.live_workers, lambda _, view: {LINK: Timing(view.me, 1, 1, 0, 0)}
+    )
+
+
 def latest(reader):
     return reader.reading.results[-1]
 
 
 @pytest.mark.parametrize("priority", [1, 0, -1])
 @pytest.mark.parametrize("fault", ["", "worker", "scheduler"])
-def test_a_missing_module_fails_its_job_alone_until_it_is_installed(fault, priority):
+def test_a_module_that_no_worker_has_fails_its_job_alone_until_it_is_installed(fault, priority):
     story = Story()
     needy = story.submit(200, "chunked", priority=priority)
     needy.reading.priority = priority
-    add_unfit(story, 2, 200)
+    add_unfit(story, 3, 200)
+    story.world.run(4)
+    for node in story.cluster.workers[:2]:
+        story.cluster.retire(node)
     story.world.run(10)
     assert {got.status for got in story.results} == {"ok"}
     if fault == "worker":
-        story.world.kill(story.cluster.workers[0])
+        story.world.kill(story.cluster.workers[-1])
     elif fault == "scheduler":
         story.world.kill(story.cluster.scheduler)
         story.cluster.restart_scheduler()
@@ -36,7 +48,8 @@ def test_a_missing_module_fails_its_job_alone_until_it_is_installed(fault, prior
     assert latest(needy).status == "failed"
     story.world.unfit.clear()
     assert story.world.run(15, lambda: latest(needy).status == "ok")
-    assert story.cluster.scheduler.machine.placement.epoch == placement.epoch
+    time_steps(story)
+    assert story.world.run(100, lambda: len(working(story)) == len(placement.members))
     assert story.finish(needy, excuses=Excuses(failed=frozenset(["chunked"]))) == []
 
 
@@ -59,7 +72,8 @@ def test_a_new_job_that_some_worker_cannot_load_is_refused():
     submitter = story.cluster.submit(200, SIZE, ("total",))
     assert story.world.run(5, lambda: submitter.done)
     assert "halden" in submitter.refusal
-    assert not story.scheduler.placement.benched
+    story.world.run(3)
+    assert not story.scheduler.placement.benched and len(working(story)) == 2
     assert story.finish() == []
 
 
@@ -68,6 +82,73 @@ def test_a_job_whose_submit_has_returned_starts_although_a_joiner_cannot_load_it
     story.world.run(3)
     needy = story.submit(200, "total")
     add_unfit(story, 1, 200)
-    assert story.world.run(200, lambda: "failed" in {got.status for got in needy.reading.results})
+    assert story.world.run(200, lambda: "ok" in statuses(needy))
+    assert "failed" not in statuses(needy)
+
+
+def working(story):
+    return set(story.cluster.scheduler.machine.placement.primaries)
+
+
+def test_a_worker_gets_work_once_its_missing_module_is_installed():
+    time_steps(story := Story())
+    add_unfit(story, 1, 100)
+    story.world.run(100)
+    assert len(working(story)) == 2
     story.world.unfit.clear()
-    assert story.world.run(200, lambda: latest(needy).status == "ok")
+    story.world.run(50)
+    assert len(working(story)) == 3
+    assert story.finish() == []
+
+
+def statuses(reader):
+    return {got.status for got in reader.reading.results}
+
+
+@pytest.mark.parametrize("priority", [1, -1])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_no_number_of_joiners_without_a_module_fails_a_step(crashes, priority):
+    story = Story()
+    reader = story.submit(200, "total", priority=priority)
+    add_unfit(story, 8, 200)
+    story.world.run(10)
+    if crashes:
+        story.world.kill(story.cluster.workers[0])
+    story.world.run(60)
+    assert story.finish() == []
+    assert "ok" in statuses(reader) <= {"ok", "skipped"}
+
+
+def test_a_job_that_no_worker_can_load_fails_no_other():
+    story = Story()
+    story.submit(200, "total")
+    old = list(story.cluster.workers)
+    add_unfit(story, 3, 200)
+    story.world.unfit.add(("worker2", 100))
+    story.world.run(4)
+    for node in old:
+        story.cluster.retire(node)
+    story.world.run(30)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("workers", [5, 6, 7])
+def test_a_lower_job_fails_no_step_while_one_of_the_workers_that_it_started_beside_can_load_it(workers):
+    story = Story(workers=workers)
+    reader = story.submit(200, "corner", priority=-1)
+    idle = [node for node in story.cluster.workers if 200 not in node.machine.pipelines.drivers]
+    story.world.unfit |= {(node.name, 200) for node in idle}
+    story.world.kill(story.primary(0))
+    story.world.run(20)
+    assert "ok" in statuses(reader) <= {"ok", "skipped"}
+
+
+def test_a_worker_that_is_unfit_as_the_scheduler_is_replaced_tells_the_next():
+    story = Story()
+    add_unfit(story, 1, 100)
+    joiner = story.cluster.workers[-1].machine
+    assert story.world.run(5, lambda: joiner.pipelines.summary(set()).load_errors)
+    story.world.kill(story.cluster.scheduler)
+    story.cluster.restart_scheduler()
+    story.world.run(10)
+    assert story.finish() == []

@@ -12,32 +12,22 @@ from tailrace.protocol.control.step_timings import (
     NAMED_WORKERS,
     StageSummary,
     Timing,
-    TimingSummary,
 )
 from tailrace.scheduler import rebalance, trials
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
+from tests.simulated.gauges import keep_measuring
 from tests.simulated.seeds import mostly_slow
 
 WORKERS, RANKS = 4, 16
-PIECE_BYTES, PERIOD_S, WINDOW_S = 100, 5.0, 2.0
+PIECE_BYTES, PERIOD_S = 100, 5.0
 ORDINARY = 200.0
 """Bytes a second, so that an ordinary worker takes 2 s over its four ranks."""
 
 
-def keep_measuring(world, nodes, measure):
-    for node in nodes():
-        store = node.machine
-        if store.running and store.view.serving:
-            store.timings = TimingSummary(
-                {stage: StageSummary.of(timing) for stage, timing in measure(node, store.view).items()}
-            )
-    world.after(WINDOW_S, keep_measuring, world, nodes, measure)
-
-
 class Measured(story.Story):
-    def __init__(self):
-        super().__init__(WORKERS)
+    def __init__(self, workers=WORKERS, machines=None):
+        super().__init__(workers, machines=machines)
         self.links, self.cores, self.senders = {}, {}, {}
         """Bytes a second, where they are not ordinary. Senders are by rank."""
         self.costs = {}
@@ -170,6 +160,14 @@ def test_a_worker_that_hangs_gives_up_its_ranks_and_its_pipelines_for_a_probatio
     run.hangs.clear()
     assert run.world.run(40, lambda: run.scheduler.placement.speeds == [1] * WORKERS)
     assert not run.finish()
+
+
+def test_a_hung_machine_is_relieved_although_it_has_most_of_the_workers():
+    with mock.patch.object(story, "SIZE", RANKS), users.rows_by_rank(1):
+        run = Measured(workers=5, machines=2)
+        run.block("worker0", "worker2", "worker4")
+        run.world.run(2)
+        assert run.has_result_within(20)
 
 
 def test_workers_that_hang_together_all_give_up_their_ranks(run):

@@ -107,13 +107,13 @@ def test_a_step_that_overran_its_deadline_gets_no_second_try():
     assert published(store) == [(0, 1, "failed")]
 
 
-def test_a_worker_that_cannot_load_the_program_says_so_and_fails_its_steps():
+def test_a_worker_that_cannot_load_the_program_says_so_and_fails_no_step():
     store = DrivenStore()
     store.follow([0], reached=1)
     store.put(0)
     store.hear(EXECUTOR, tasks.Loaded(1, "no module"))
     assert store.progress().pipelines.load_errors[1].endswith("cannot load it: no module")
-    assert published(store) == [(0, 1, "failed")]
+    assert (published(store), store.progress().pipelines.loading) == ([], {1})
 
 
 def test_a_result_is_shown_and_committed_only_once_the_second_coordinator_has_it():

@@ -130,12 +130,18 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     """The pipelines that lack an input, a state or their program, which a silent worker may yet bring."""
     short_of_room: frozenset[int] = frozenset()
     """The pipelines whose particles wait on some rank. That is not worth a report of its own."""
+    unfit: frozenset[tuple[int, int]] = frozenset()
+    """Each pipeline with a worker that has some of its work, and has failed to load it."""
+    untried: frozenset[int] = frozenset()
+    """The pipelines of which some worker has yet to find out whether it can load its share in this epoch."""
 
     def merge(self, other: "PipelineSummary") -> "PipelineSummary":
         return PipelineSummary(
             watermarks=self.watermarks | other.watermarks,
             loading=self.loading | other.loading,
             load_errors=self.load_errors | other.load_errors,
+            unfit=self.unfit | other.unfit,
+            untried=self.untried | other.untried,
             stuck=self.stuck | other.stuck,
             lacking=self.lacking | other.lacking,
             stopped=self.stopped | other.stopped,
@@ -150,6 +156,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
         return (
             self.watermarks.keys() != sent.watermarks.keys()
             or (self.loading, self.stuck, self.stopped) != (sent.loading, sent.stuck, sent.stopped)
+            or self.unfit != sent.unfit
             or self.load_errors.keys() != sent.load_errors.keys()
             or (self.held_up, self.result_bytes) != (sent.held_up, sent.result_bytes)
             or any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())

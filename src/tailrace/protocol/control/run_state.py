@@ -199,6 +199,8 @@ class RunState(Message):
     """No rank will be moved to find room for the particles of a step before this one."""
     steered_at: dict[str, int] = {}
     """By steering name: the step of the latest value that an analysis has given it."""
+    unloadable: frozenset[int] = frozenset()
+    """The pipelines whose work cannot move off the workers that fail to load them. Their steps fail."""
 
     @property
     def has_ended(self) -> bool:

@@ -96,6 +96,10 @@ class Admission:
             self.run_state, schedule=replace(self.run_state.schedule, unknown_before=FOREVER)
         )
 
+    def declare_unloadable(self, pipelines: frozenset[int]) -> None:
+        if pipelines != self.run_state.unloadable:
+            self._run_state = replace(self.run_state, unloadable=pipelines)
+
     def inherit_offers(self, delivered: Set[int]) -> None:
         self._steps.take_over(delivered)
 
@@ -128,6 +132,7 @@ class Admission:
             complete=False,
             awaits_workers=False,
             rerouted=FOREVER,
+            unloadable=frozenset(),
         )
         self._batcher, self.progress = Batcher(self.run_state), None
         return self.run_state

@@ -70,7 +70,11 @@ class TaskDriver:
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
         self.error = ""
-        """Why this worker cannot load the program. The steps fail meanwhile."""
+        """Why this worker cannot load the program. The scheduler then moves the steps, or has them fail."""
+        self.is_unfit = False
+        """Whether its latest try to load the program has failed. Unlike `error`, it lasts through a retry."""
+        self._loaded_in = 0
+        """The latest epoch whose share of the program the executor has loaded."""
         self._reload_at = 0
         self.fetching = False
         """Whether it waits for fragments of the program."""
@@ -87,7 +91,27 @@ class TaskDriver:
 
     @property
     def is_loading(self) -> bool:
-        return not (self.loaded or self.error)
+        return not (self.loaded or self._fails_steps)
+
+    @property
+    def is_untried(self) -> bool:
+        return not self.is_unfit and self._loaded_in != self._view.epoch
+
+    @property
+    def refuses_job(self) -> bool:
+        """Whether `error` is a reason to refuse the job, if that has yet to start.
+
+        A dict's analyst is there to hear of it. A recipe must serve its runs while any worker can load it.
+        """
+        if not self.error:
+            return False
+        recipes = (job for job in self._view.placement.jobs if job.campaign)
+        is_recipe = any(pipeline.id == self._pipeline.id for job in recipes for pipeline in job.pipelines)
+        return self._fails_steps or not is_recipe
+
+    @property
+    def _fails_steps(self) -> bool:
+        return bool(self.error) and self._pipeline.id in self._view.run_state.unloadable
 
     @property
     def _run_state(self) -> RunState:
@@ -148,10 +172,9 @@ class TaskDriver:
         for place, step in enumerate(used[done : done + pipeline.at_once], done):
             if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - pipeline.depth) : place][::-1]
-                if self.error:
-                    self._end(step, "failed", self.error)
-                elif step not in self._finished:
+                if not self.error and step not in self._finished:
                     self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
+        self._fail_if_unloadable()
         self._carry()
 
     def added(self, item: Item) -> None:
@@ -196,6 +219,8 @@ class TaskDriver:
         match message:
             case tasks.Loaded():
                 self.loaded = self.loaded or not message.error
+                if not message.error:
+                    self.is_unfit, self._loaded_in = False, message.epoch
                 self._break(message.error)
             case blobs.Blob():
                 self._incoming.add(message, payload)
@@ -374,12 +399,17 @@ class TaskDriver:
         self.follow_run_state()
 
     def _break(self, error: str) -> None:
-        """Stops the executor after an error in loading, and fails the steps that have begun."""
+        """Stops the executor after an error in loading."""
         if error and not self.error:
             self.error = f"worker {self._view.workers[self._view.me].name} cannot load it: {error}"
             self._reload_at = self._machine.ticks + RELOAD_TICKS
             self._machine.hangup(self.link)
-            for step in self._windows:
+            self.is_unfit = True
+            self._fail_if_unloadable()
+
+    def _fail_if_unloadable(self) -> None:
+        if self._fails_steps:
+            for step in sorted(self._windows.keys() - self._finished):
                 self._end(step, "failed", self.error)
 
     def _uses(self, step: int) -> bool:
