@@ -28,3 +28,6 @@ One more call in each put, which was not timed.
 ## What did not work
 
 Letting every refused put use up its step was rejected on paper. A program that corrects its put, as the manual allows, would then be one step ahead.
+
+The first version gave a step up after a refusal with any other time. `beam.c` makes its deliberate mistakes with the time 0, and so lost steps. Now the refused time must lie between those of its neighbours.
+That test also showed that `tailrace_wait_for_receipt` counted on steps without a gap. It had not been run before the first version landed.

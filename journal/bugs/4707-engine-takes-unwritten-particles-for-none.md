@@ -1,17 +1,27 @@
-# 4707: Engine takes unwritten particles for none
+# 4707: Particles that were not written are published as none
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+The engine does the same: a global array of 100 particles that is left out of a step gives [100, 0, 100, 0] as `ok`, where the manual promises an error. So does real variable-based openPMD. The rows are never compared with the global shape.
 
-The engine does the same: a global array of 100 particles that is left out of a step gives [100, 0, 100, 0] as `ok`, where the manual promises an error. So does real variable-based openPMD. The rows are never compared with the global shape (native/engine/plain.py:60, native/engine/openpmd.py:151).
+## Cause
+
+Each rank counted its own rows, and nothing compared them with the columns' global shape.
 
 ## Fix
 
-None has landed.
+The ranks' tallies must add up to that shape, or the step fails for the analyses that read the rows. An only rank raises. See [the design](../engine-steps.md).
 
 ## Test
 
-`tests/known/cases/outside/engine_takes_unwritten_particles_for_none.py`, as an expected failure.
+`test_rows_that_do_not_make_up_the_global_shape_fail_their_step` and the next test in `tests/cluster/engine/test_engine_steps.py`.
+
+## Cost
+
+About 11 more bytes for each column of a tile from the engine. The time was not measured.
+
+## What did not work
+
+Comparing only the sum of the counts was rejected on paper, since an overlap and a gap may cancel.

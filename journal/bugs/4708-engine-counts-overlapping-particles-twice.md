@@ -1,17 +1,27 @@
-# 4708: Engine counts overlapping particles twice
+# 4708: Rows that two ranks put count twice
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Two ranks that both put rows 0 to 99 of a global particle column of 100 give a count of 200, as `ok`. Overlapping blocks of a field are refused.
 
-Two ranks that both put rows 0 to 99 of a global particle column of 100 give a count of 200, as `ok`. Overlapping blocks of a field are refused (native/engine/steps.py:70-83).
+## Cause
+
+Each rank counted its own rows, and nothing compared them with the columns' global shape.
 
 ## Fix
 
-None has landed.
+The ranks' tallies must add up to that shape, or the step fails for the analyses that read the rows. An only rank raises. See [the design](../engine-steps.md).
 
 ## Test
 
-`tests/known/cases/outside/engine_counts_overlapping_particles_twice.py`, as an expected failure.
+`test_rows_that_do_not_make_up_the_global_shape_fail_their_step` and the next test in `tests/cluster/engine/test_engine_steps.py`.
+
+## Cost
+
+About 11 more bytes for each column of a tile from the engine. The time was not measured.
+
+## What did not work
+
+Comparing only the sum of the counts was rejected on paper, since an overlap and a gap may cancel.

@@ -1,17 +1,23 @@
-# 4710: Engine repeats a constant mesh that is missing
+# 4710: A constant mesh that a step leaves out keeps its old value
 
-State: open. Harm: wrong. Found by the tester `outside`, a model.
+State: fixed. Harm: wrong. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+In a variable-based openPMD series, a constant mesh that a step leaves out is published with the step before's value: [3, 3, 5], as `ok`. Replay refuses it. Also seen with the real openPMD 0.17.1, and for a species of constants. Old attributes are taken for current.
 
-In a variable-based openPMD series, a constant mesh that a step leaves out is published with the step before's value: [3, 3, 5], as `ok`. Replay refuses it. Also seen with the real openPMD 0.17.1, and for a species of constants. Old attributes are taken for current (native/engine/openpmd.py:121-122).
+## Cause
+
+In a variable-based series, ADIOS2 keeps the variables and attributes of earlier steps, and the engine took them for the present one's.
 
 ## Fix
 
-None has landed.
+What this rank has not put counts only if openPMD's table of groups lists it for the step. A missing species raises, as a missing mesh does.
 
 ## Test
 
-`tests/known/cases/outside/engine_repeats_a_constant_mesh_that_is_missing.py`, as an expected failure.
+`test_what_an_iteration_leaves_out_is_not_taken_from_the_one_before` in `tests/cluster/engine/test_adios2.py`, on files from the real openPMD.
+
+## Cost
+
+None that was measured.

@@ -1,17 +1,23 @@
-# 4711: Engine reads a buffer after perform data write
+# 4711: The engine reads a buffer after `PerformDataWrite`
 
-State: open. Harm: wrong. Found by the tester `physicist`, a model.
+State: fixed. Harm: wrong. Found by the tester `physicist`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A code that reuses a scratch array after `PerformDataWrite`, which is ADIOS2's way to save memory, has right BP5 files, but through the engine one field arrives with the next one's values: the mean density is `ok` 500 (the temperature) for 1. Blocks of 4 MiB or more are borrowed until `EndStep`, and a plugin never hears of that call, so freed memory would be read too. It is not in the list of what the engine cannot carry. WarpX with blocks of 4.7 MB was right. The tester `outside` found it too.
 
-A code that reuses a scratch array after `PerformDataWrite`, which is ADIOS2's way to save memory, has right BP5 files, but through the engine one field arrives with the next one's values: the mean density is `ok` 500 (the temperature) for 1. Blocks of 4 MiB or more are borrowed until `EndStep`, and a plugin never hears of that call, so freed memory would be read too. It is not in the list of what the engine cannot carry (native/engine/engines.py:106). WarpX with blocks of 4.7 MB was right. The tester `outside` found it too.
+## Cause
+
+Deferred blocks of 4 MiB were borrowed until `PerformPuts` or `EndStep`. `PerformDataWrite` gives them back too, and a plugin is not told of it.
 
 ## Fix
 
-None has landed.
+Every block that a job reads is copied at its `Put`. The code for borrowing is gone.
 
 ## Test
 
-`tests/known/cases/physicist/engine_reads_a_buffer_after_perform_data_write.py`, as an expected failure.
+`test_a_large_buffer_may_be_reused_after_perform_data_write` in `tests/cluster/engine/test_engine_steps.py`, and the comparison with BP5 in `test_against_bp5.py`.
+
+## Cost
+
+A deferred `Put` now costs what a sync one does.

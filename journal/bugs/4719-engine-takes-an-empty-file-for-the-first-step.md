@@ -1,17 +1,23 @@
-# 4719: Engine takes an empty file for the first step
+# 4719: An empty file is taken for the first step
 
-State: open. Harm: stops. Found by the tester `physicist`, a model.
+State: fixed. Harm: stops. Found by the tester `physicist`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A code that creates its output file empty, and then appends each step, dies at its first real step with "'u' was not in the first step". BP5 gets its 3 steps. An engine that is closed with no step and no put counts as a step once variables are defined, and declares no arrays.
 
-A code that creates its output file empty, and then appends each step, dies at its first real step with "'u' was not in the first step". BP5 gets its 3 steps. An engine that is closed with no step and no put counts as a step once variables are defined, and declares no arrays (native/source/adios2_engine.cpp:129).
+## Cause
+
+A file needs no `BeginStep`, and a rank may put nothing into it. So every file counted, to keep the ranks in step.
 
 ## Fix
 
-None has landed.
+A file without a step or a put is no step if the program begins its steps elsewhere, or if the rank holds fields. The first file waits for the second to show that. Several ranks with `Particles` and no `BeginStep` could disagree, so that is refused.
 
 ## Test
 
-`tests/known/cases/physicist/engine_takes_an_empty_file_for_the_first_step.py`, as an expected failure.
+`test_an_empty_file_is_no_step` in `tests/cluster/engine/test_engine_steps.py`.
+
+## Cost
+
+In a program without `BeginStep`, a rank that makes no `Put` in the first file joins only with the second. The others wait out `FirstWait`, and the first step is skipped.

@@ -1,17 +1,23 @@
-# 4723: Engine waits again for each file
+# 4723: Each new file waits out `FirstWait` again
 
-State: open. Harm: promise. Found by the tester `outside`, a model.
+State: fixed. Harm: promise. Found by the tester `outside`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Without a cluster, a program that begins a new file every few steps waits out `FirstWait`, 60 s by default, for each file: waits of [8, 0, 8, 0, 8, 0] s at `FirstWait=8`.
 
-Without a cluster, a program that begins a new file every few steps waits out `FirstWait`, 60 s by default, for each file: waits of [8, 0, 8, 0, 8, 0] s at `FirstWait=8` (native/engine/engines.py:87-88, native/engine/feed.py:69).
+## Cause
+
+Each file of several steps is a run, and every run's first step waited.
 
 ## Fix
 
-None has landed.
+A later run of a process waits only if its last step was not skipped. That was already the rule after a redistribution.
 
 ## Test
 
-`tests/known/cases/outside/engine_waits_again_for_each_file.py`, as an expected failure.
+`test_without_a_cluster_only_the_first_file_waits` in `tests/cluster/engine/test_engine_steps.py`.
+
+## Cost
+
+None that was measured.

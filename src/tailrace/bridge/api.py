@@ -243,7 +243,7 @@ class Bridge:
         self._check_process()
         step, promise = machine.handoff.position, machine.promise
         checked = self._arguments.check(arrays, step, promise.unwanted if promise.step == step else ())
-        timestamp = float(step if time is None else time)
+        self._refusals.good_time = timestamp = float(step if time is None else time)
         if machine.statics.arrays is None:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)

@@ -16,16 +16,20 @@ class Refusals:
         self._machine, self._give_up_step = machine, give_up_step
         self._latest = (-1, nan, False)
         """The step, time and checkpoint of the latest put that raised."""
+        self.good_time = nan
+        """The time of the latest put that did not."""
 
     def note(self, step: int, time: Any, checkpoint: bool) -> None:
         self._latest = (step, _number(time), checkpoint)
 
     def move_on(self, time: Any) -> bool:
-        """Gives up the next step if a put of it with another time was refused. Returns whether it did."""
+        """Gives up the next step if it was refused, and its time has passed. Returns whether it did."""
         step, refused_time, checkpoint = self._latest
         if step != self._machine.handoff.position or self._machine.join.size == 1:
             return False
-        if has_moved_on := abs(_number(time) - refused_time) > 0:
+        before, after = refused_time - self.good_time, _number(time) - refused_time
+        # A time that does not lie between its neighbours was not that of a step.
+        if has_moved_on := abs(after) > 0 and not before * after <= 0:
             self._give_up_step(checkpoint)
         return has_moved_on
 

@@ -82,12 +82,17 @@ def unmasked(value: Any) -> Any:
     return np.where(np.ma.getmaskarray(value), np.nan, value.data)[()]
 
 
+def shift_of(row: Result, axis: str) -> float:
+    """A step that was put without a shift has not moved. Of one without a time, nothing is known."""
+    return row.shift.get(axis, np.nan if row.time is None else 0.0)
+
+
 def row_labels(rows: Sequence[Result]) -> dict[str, NDArray[Any]]:
     labels: dict[str, NDArray[Any]] = {
         name: np.array([getattr(row, name) for row in rows], kind) for name, kind in ROW_LABELS.items()
     }
     for axis in dict.fromkeys(axis for row in rows for axis in row.shift):
-        labels[shifts.column_name(axis)] = np.array([row.shift.get(axis, np.nan) for row in rows])
+        labels[shifts.column_name(axis)] = np.array([shift_of(row, axis) for row in rows])
     return labels
 
 

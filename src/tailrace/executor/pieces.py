@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.executor.kernels.samples.tallies import with_tally
 from tailrace.executor.kernels.summaries import summarise
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
@@ -186,10 +187,17 @@ class ColumnReader:
     def view(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any] | None:
         """The values, if the rank has sent just those. Only `read` may raise, which fails the one step."""
         with suppress(TooManyParticles, LookupError):
-            return self._sent(self._column.name, self._column.where, parts, payloads)
+            return self._tallied(self._sent(self._column.name, self._column.where, parts, payloads), parts)
         return None
 
     def read(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any]:
+        return self._tallied(self._values(parts, payloads), parts)
+
+    def _tallied(self, values: NDArray[Any], parts: PartIndex) -> NDArray[Any]:
+        tally = next(part.tally for held in parts.tiles for part in held if part.array == self._array)
+        return with_tally(values, self._array, tally)
+
+    def _values(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any]:
         name, where = self._column.name, self._column.where
         try:
             return self._sent(name, where, parts, payloads)

@@ -210,9 +210,8 @@ class Calls:
 
     def wait_for_receipt(self, handle: int, out: Pointer, timeout_s: float) -> int:
         receipts, step = self._find(handle).receipts, out[0].step
-        if not receipts or not receipts[0].step <= step <= receipts[-1].step:
+        if (receipt := next((kept for kept in reversed(receipts) if kept.step == step), None)) is None:
             raise ValueError(f"step {step} is not among the latest {KEPT_RECEIPTS} that this bridge put")
-        receipt = receipts[step - receipts[0].step]
         receipt.wait(timeout_s)
         return _fill_receipt(out, receipt)
 

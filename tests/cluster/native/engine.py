@@ -1,7 +1,10 @@
 """Builds programs against PyPI's ADIOS2, and points them at Tailrace's engine."""
 
 import importlib.util
+import json
 import os
+import sys
+from contextlib import contextmanager
 from pathlib import Path
 
 from tests.cluster.native import HERE, run
@@ -32,3 +35,18 @@ def launch_command(program, folder, ranks, parameters):
     engine = f'<engine type="plugin">{lines}</engine>'
     (folder / "adios2.xml").write_text(f'<adios-config><io name="output">{engine}</io></adios-config>')
     return [BIN / "mpiexec", "-n", str(ranks), folder / program, folder / "adios2.xml"]
+
+
+def python_command(program, ranks, parameters):
+    """Runs a Python program on some ranks. Its first argument has the engine's parameters in JSON."""
+    texts = {key: str(value) for key, value in (PLUGIN | parameters).items()}
+    return [BIN / "mpiexec", "-n", str(ranks), sys.executable, *program, json.dumps(texts)]
+
+
+@contextmanager
+def submitted(client, recipe, name):
+    job = client.submit(recipe, name=name)
+    try:
+        yield job
+    finally:
+        job.cancel()

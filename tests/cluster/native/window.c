@@ -17,7 +17,9 @@ int main(int argc, char **argv) {
         if (step == 1 && tailrace_redistribute(bridge, &block, 1)) return 3;
         tailrace_wait_for_analysis(bridge, 60);
         tailrace_array array = {rank == 1 && step == 2 ? "misspelt" : "u", &u, NULL};
-        tailrace_put(bridge, step, &array, 1, TAILRACE_WAIT, NULL);
+        tailrace_receipt receipt;
+        if (tailrace_put(bridge, step, &array, 1, TAILRACE_WAIT, &receipt) == TAILRACE_ERROR) continue;
+        if (tailrace_wait_for_receipt(bridge, &receipt, 0) == TAILRACE_ERROR || receipt.step != step) return 4;
     }
     tailrace_close(bridge, TAILRACE_AUTO_TIMEOUT, NULL);
     return 0;

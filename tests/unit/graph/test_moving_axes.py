@@ -123,3 +123,16 @@ def test_a_moving_axis_follows_through_a_copy_of_the_coordinates_or_refuses_it()
 )
 def test_coordinates_move_however_they_are_asked_for(take):
     assert isinstance(take(arrays(("z",))["ez"]), VirtualArray)
+
+
+def test_steps_without_a_shift_have_not_moved(tmp_path):
+    given = [{}, {}, {"z": 10.0}, {}]
+    results = [
+        Result(step, float(step), "ok", 1.0, run="run", shift=shift) for step, shift in enumerate(given)
+    ]
+    results.append(Result(4, None, "skipped", None, run="run"))
+    for count in 1, 3, 5:
+        record(tmp_path, Job("run", {"peak": results[:count]}, {}))
+    (stored,) = read_datasets(tmp_path, gaps_as_nan=True).values()
+    for table in to_xarray(results, {"run": {}}), stored:
+        np.testing.assert_array_equal(table.z_shift, [0, 0, 10, 0, np.nan])

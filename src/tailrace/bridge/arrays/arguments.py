@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from tailrace.bridge.arrays.blocks import BlockKey, Listed, all_blocks, array_name
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays
-from tailrace.bridge.particles.cutting import Columns
+from tailrace.bridge.particles.cutting import Columns, TalliedColumns
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays import dlpack
@@ -176,7 +176,7 @@ def _checked_columns(name: str, dtypes: dict[str, np.dtype[Any]], given: Any) ->
     if len(set(map(len, columns.values()))) > 1:
         lengths = {column: len(values) for column, values in columns.items()}
         raise ValueError(f"the columns of {name!r} differ in length: {lengths}")
-    return columns
+    return TalliedColumns(columns, given.tally) if type(given) is TalliedColumns else columns
 
 
 def _covers(array: NDArray[Any], lent: NDArray[Any]) -> bool:

@@ -17,12 +17,21 @@ from numpy.typing import NDArray
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.protocol.arrays.particles import Filter, passing
+from tailrace.protocol.arrays.row_tallies import RowTally
 from tailrace.protocol.control.jobs import Part, Read
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
 Columns: TypeAlias = dict[str, NDArray[Any]]
+
+
+class TalliedColumns(Columns):
+    """Columns that the analyses must check against a global shape, if they have a tally."""
+
+    def __init__(self, columns: Mapping[str, NDArray[Any]], tally: RowTally | None) -> None:
+        super().__init__(columns)
+        self.tally = tally
 
 
 class _Column(NamedTuple):
@@ -44,6 +53,8 @@ class Copied(NamedTuple):
     """By the number of each other column: the limit that has kept it back."""
     nbytes: int
     distinct_bytes: int
+    tallies: dict[str, RowTally | None]
+    """By the name of the particles."""
 
 
 class ParticleCut:
@@ -89,8 +100,14 @@ class ParticleCut:
         _native.gather(buffer, whole, True)
         for (array, where), columns in filtered.items():
             _native.compress(buffer, columns, *rows.passing(array, where))
+        tallies = {name: held.tally for name, held in arrays.items() if type(held) is TalliedColumns}
         return Copied(
-            buffer, places, failures, rows.size_bytes(sent.values()), rows.distinct_bytes(sent.values())
+            buffer,
+            places,
+            failures,
+            rows.size_bytes(sent.values()),
+            rows.distinct_bytes(sent.values()),
+            tallies,
         )
 
     def tiles(self, copied: Copied, step: int, rank: int) -> list[tuple[TileCopy, memoryview]]:
@@ -99,7 +116,9 @@ class ParticleCut:
         for tile_number, (readers, reads), counts in self._tiles:
             parts, start, stop = [], None, 0
             for number, read in enumerate(reads, first):
-                part = Part(read.array, read.box, 0, "C", column=read.column)
+                part = Part(
+                    read.array, read.box, 0, "C", column=read.column, tally=copied.tallies.get(read.array)
+                )
                 if number not in copied.places:
                     parts.append(replace(part, failure=copied.failures[number]))
                     continue

@@ -10,18 +10,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.native.engine import messages as m
-from tailrace.native.engine import openpmd, plain
 from tailrace.native.engine.feed import Feed
+from tailrace.native.engine.series import Series
 from tailrace.native.engine.settings import Settings, read_settings
 from tailrace.native.engine.steps import Chunk, Output, Variable
 
-LEAST_DEFERRED_BYTES = 4 << 20
-"""A smaller block is copied at once, even if it is deferred. BP5 does so too, and programs rely on that."""
 ALIGNMENT_BYTES = 64
 
 
 class Staging:
-    """Memory for blocks that the program may overwrite before their step ends. Each step uses it again."""
+    """Memory for the blocks of a step, which each step uses again.
+
+    Even a deferred block is copied at once. The program may overwrite it after `PerformDataWrite`, and ADIOS2
+    does not tell a plugin of that call.
+    """
 
     def __init__(self) -> None:
         self._memory, self._used_bytes = np.empty(0, np.uint8), 0
@@ -45,10 +47,8 @@ class Engine:
     staging: Staging
     staged: list[tuple[m.Put, NDArray[Any]]] = field(default_factory=list)
     """This step's puts in the program's order, with their values."""
-    borrowed: list[int] = field(default_factory=list)
-    """The places in `staged` of the values that still lie in the program's memory."""
-    dropped_for: tuple[Feed, int] | None = None
-    """The run and step that did not need some of the values, which were therefore not kept."""
+    dropped_for: tuple[Feed, int | None] | None = None
+    """The run that did not need some of the values, which were therefore not kept, and its last iteration."""
     steps: int = 0
 
 
@@ -59,10 +59,8 @@ class Engines:
         self._report = report
         self._decoder = msgspec.json.Decoder(m.AnyCall)
         self._open: dict[int, Engine] = {}
-        self._feeds: dict[str, Feed] = {}
+        self._series: dict[str, Series] = {}
         """By the address of their cluster."""
-        self._next_numbers: dict[str, int] = {}
-        """By address: the step at which a run of this process has ended, and the next one begins."""
         self._spare: list[Staging] = []
         """The memory of closed engines. With a file for each step, the next engine takes it over."""
 
@@ -74,70 +72,51 @@ class Engines:
             self._open[call.engine] = Engine(read_settings(call.parameters), staging)
         if (engine := self._open.get(call.engine)) is None:
             return  # It has failed. A second error, from one of the program's destructors, would hide why.
+        if (series := self._series.get(engine.settings.address)) is None:
+            series = self._series[engine.settings.address] = Series(engine.settings, self._report)
         try:
             match call:
                 case m.Put() if call.type != m.TEXT and 0 not in call.count:
-                    self._put(engine, call)
-                case m.PerformPuts():
-                    self._copy_borrowed(engine)
+                    self._put(engine, series, call)
                 case m.EndStep():
-                    self._end_step(engine, call)
+                    self._end_step(engine, series, call)
                 case m.Close():
                     del self._open[call.engine]
                     if engine.steps > 1:
-                        self._end_run(engine.settings.address)
+                        series.end_run()
                     else:
                         self._spare.append(engine.staging)
         except BaseException as error:
             self._open.pop(call.engine, None)
-            self._end_run(engine.settings.address, str(error) or type(error).__name__)
+            series.end_run(str(error) or type(error).__name__)
             raise
 
     def close_all(self, failure: str) -> None:
-        for address in list(self._feeds):
-            self._end_run(address, failure)
+        for series in self._series.values():
+            series.end_run(failure)
 
-    def _put(self, engine: Engine, call: m.Put) -> None:
-        values, feed = call.view(), self._feeds.get(engine.settings.address)
+    def _put(self, engine: Engine, series: Series, call: m.Put) -> None:
+        values, feed = call.view(), series.feed
+        if feed:
+            feed.begin_output()
         # A single value may be the time. If several files are open, any of them may be the next step.
         if feed and values.size > 1 and len(self._open) == 1 and not feed.may_read(call.name):
-            engine.dropped_for = engine.dropped_for or (feed, feed.position)
+            engine.dropped_for = engine.dropped_for or (feed, feed.latest_iteration)
             values = np.broadcast_to(values.dtype.type(), values.shape)  # Only its shape will be looked at.
-        elif call.is_deferred and values.nbytes >= LEAST_DEFERRED_BYTES:
-            engine.borrowed.append(len(engine.staged))
         else:
             values = engine.staging.copy(values, call.order)
         engine.staged.append((call, values))
 
-    def _copy_borrowed(self, engine: Engine) -> None:
-        for place in engine.borrowed:
-            call, values = engine.staged[place]
-            engine.staged[place] = call, engine.staging.copy(values, call.order)
-        engine.borrowed.clear()
-
-    def _end_step(self, engine: Engine, call: m.EndStep) -> None:
+    def _end_step(self, engine: Engine, series: Series, call: m.EndStep) -> None:
         output = Output(_variables(call.variables, engine.staged), m.Attributes(call.attributes))
-        has_puts, engine.staged, engine.borrowed = bool(engine.staged), [], []
-        settings, address = engine.settings, engine.settings.address
-        read_step = openpmd.read_step if openpmd.is_openpmd(output) else plain.read_step
-        step, feed = read_step(output, settings), self._feeds.get(address)
-        dropped_for, engine.dropped_for = engine.dropped_for, None
-        if dropped_for and dropped_for != (feed, feed and feed.position):
+        dropped_for, engine.dropped_for, engine.staged = engine.dropped_for, None, []
+        if dropped_for and dropped_for != (series.feed, series.feed and series.feed.latest_iteration):
             raise ValueError("a step ended in the middle of an earlier one: close each file before the next")
-        # As it closes, openPMD may add a step that has only the attributes of the one before.
-        if step and not (feed and step.iteration == feed.iteration and not has_puts):
-            if feed is None:
-                number = self._next_numbers.get(address) or settings.first_number(step.iteration)
-                feed = self._feeds[address] = Feed(settings, step, number)
-            feed.put(step)
-            engine.steps += 1
+        series.settings = engine.settings
+        engine.steps += series.take(output, call.is_explicit)
+        if series.holds_values:
+            engine.staging = Staging()
         engine.staging.clear()
-
-    def _end_run(self, address: str, failure: str = "") -> None:
-        if feed := self._feeds.pop(address, None):
-            self._next_numbers[address] = feed.position
-            if undelivered := feed.bridge.close(failure=failure).undelivered:
-                self._report(f"steps {undelivered} were not delivered in time")
 
 
 def _variables(

@@ -1,27 +1,39 @@
 """Puts an engine's steps through a bridge. ADIOS2 has no declarations, so the first step stands for one."""
 
 import signal
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
-from tailrace.bridge import Bridge, Receipt
+from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
+from tailrace.native.engine.bridge import EngineBridge
+from tailrace.native.engine.iterations import steps_ahead
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.arrays.row_tallies import not_whole
 
 _FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
 
 
 class Feed:
-    def __init__(self, settings: Settings, first: Step, number: int) -> None:
-        self._settings = settings
-        self.position = number
-        """The number of the next step."""
-        self.iteration: int | None = None
-        """The program's own number for the latest step."""
-        self._receipt: Receipt | None = None
+    def __init__(
+        self, settings: Settings, first: Step, number: int, is_flowing: bool, report: Callable[[str], None]
+    ) -> None:
+        self.is_flowing = is_flowing
+        """Whether the latest step was not skipped, so that a cluster is worth waiting for."""
+        self.latest_iteration: int | None = None
+        """The program's own number for its latest output."""
+        self._settings, self._report = settings, report
+        self._regular_iteration = 0
+        """That of the latest output which was a step."""
+        self._extra: Step | None = None
+        """The latest output, if it is not regular. It becomes a step only if no other follows."""
+        self._dropped: set[str] = set()
+        """The arrays whose values the present output has not kept."""
         self._has_waited = False
+        self._has_waited_for_new_run = False
         self._arrays, self._species = first.arrays, set(first.particles)
         self._statics = {
             name: replace(field, chunks=[Chunk(start, values.copy("K")) for start, values in field.chunks])
@@ -39,7 +51,7 @@ class Feed:
         # As in tailrace_open, the bridge's threads start with the host's signals blocked.
         host_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         try:
-            self.bridge = Bridge(
+            self.bridge = EngineBridge(
                 settings.address,
                 arrays=self._declaration(first),
                 rank=settings.rank,
@@ -51,53 +63,104 @@ class Feed:
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
 
+    @property
+    def has_fields(self) -> bool:
+        """Whether this rank must put something on every step."""
+        return bool(self._boxes)
+
+    def begin_output(self) -> None:
+        """The program is writing another output, so the one before was not its last."""
+        if self._extra:
+            self._report(
+                f"the output at iteration {self._extra.iteration} is left out, since Interval is "
+                f"{self._settings.interval} and the last step was at iteration {self._regular_iteration}"
+            )
+            self._extra, self._dropped, self._has_waited = None, set(), False
+
     def may_read(self, variable: str) -> bool:
         """Whether the next step needs this ADIOS2 variable's values. A no holds until that step is put."""
         name = self._arrays.get(without_iteration(variable))
-        if name is None or self.iteration is None or self._settings.may_redistribute_next(self.iteration):
+        if name is None or self._settings.may_redistribute_next(self._regular_iteration):
             return True
-        if name not in self._boxes and name not in self._species:  # It is ignored, or static.
-            return False
-        self._wait_once(self._settings.step_wait)
-        return self.bridge.wants(name)
+        if is_wanted := name in self._boxes or name in self._species:  # Others are ignored, or static.
+            self._wait_once(self._settings.step_wait)
+            is_wanted = self.bridge.wants(name)
+        if not (is_wanted or name in self._statics):
+            self._dropped.add(name)
+        return is_wanted
 
-    def put(self, step: Step) -> None:
-        settings, bridge = self._settings, self.bridge
-        iteration = self.position if step.iteration is None else step.iteration
-        fields, wait_s = dict[str, Variable](), settings.step_wait
-        if self.iteration is None:
-            fields, wait_s = dict(self._statics), settings.first_wait
-        else:
-            settings.check_sequence(self.iteration, iteration)
-            if settings.may_redistribute(self.iteration, iteration):
-                self._redistribute(step)
-                fields |= self._statics
-                if self._is_flowing:  # The cluster needs a moment for the new blocks.
-                    wait_s = max(wait_s, settings.first_wait)
+    def put(self, step: Step, is_first: bool = False) -> None:
+        """Takes one output. `is_first` holds for all those that the run begins with at once."""
+        self.begin_output()
+        settings, latest, ahead = self._settings, self.latest_iteration, 1
+        iteration = self.bridge.position if step.iteration is None else step.iteration
+        if latest is None:
+            latest = self._regular_iteration = iteration
+        elif iteration <= latest:
+            raise ValueError(
+                f"iteration {iteration} comes after iteration {latest}: "
+                "give the engine one series, and close its iterations in order"
+            )
+        elif settings.interval:
+            ahead = steps_ahead(iteration, self._regular_iteration, latest, settings.interval)
+        self.latest_iteration = iteration
+        if not ahead:
+            self._extra = step
+            return
+        regular = self._regular_iteration
+        is_new_leg = self._go_to(step, iteration, ahead - 1)
+        # A code adds an output where it writes a checkpoint out of turn.
+        if latest != regular or settings.has_checkpoint(regular, iteration):
+            self.bridge.mark_step_before()
+        is_checkpoint = settings.has_checkpoint(iteration, iteration + (settings.interval or 1))
+        self._put(step, is_first or is_new_leg, is_checkpoint)
+
+    def put_last(self) -> None:
+        """Puts a last output that is not regular. A restart goes on from the step before, and replaces it."""
+        step, self._extra = self._extra, None
+        if step and step.iteration is not None:
+            self._go_to(step, step.iteration, 0)
+            self.bridge.mark_step_before()
+            self._put(step, is_patient=True, is_checkpoint=False)
+
+    def _go_to(self, step: Step, iteration: int, skipped_steps: int) -> bool:
+        """Brings the bridge to the output's step and blocks. Returns whether that has begun a new leg."""
+        may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
+        self._regular_iteration = iteration
+        if may_have_moved:
+            self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)
         self._check_declared(step)
-        self._wait_once(wait_s)
-        fields |= {name: step.fields[name] for name in self._boxes if bridge.wants(name)}
-        arrays = {name: _unlisted(field.values()) for name, field in fields.items()}
-        arrays |= {name: species.table() for name, species in step.particles.items() if bridge.wants(name)}
-        # The program never sees the receipt, so it would gain nothing by waiting for it.
-        self._receipt = bridge.put(
-            arrays,
-            step.time,
-            wait=False,
-            shift=self._shift(step),
-            checkpoint=settings.is_checkpoint(iteration),
-        )
-        self.position, self.iteration, self._has_waited = self.position + 1, iteration, False
+        if is_new_leg := may_have_moved or skipped_steps > 0:
+            self.bridge.redistribute_and_skip(self._declaration(step), skipped_steps)
+            self._has_waited = False
+        return is_new_leg
 
-    @property
-    def _is_flowing(self) -> bool:
-        return self._receipt is not None and self._receipt.status != "skipped"
+    def _put(self, step: Step, is_patient: bool, is_checkpoint: bool) -> None:
+        settings, bridge = self._settings, self.bridge
+        self._wait_once(max(settings.step_wait, settings.first_wait if is_patient and self.is_flowing else 0))
+        fields = {name: field for name, field in (step.fields | self._statics).items() if bridge.wants(name)}
+        arrays = {name: _unlisted(field.values()) for name, field in fields.items()}
+        arrays |= {
+            name: TalliedColumns(species.table(), species.tally)
+            for name, species in step.particles.items()
+            if bridge.wants(name)
+        }
+        if self._dropped.isdisjoint(arrays):
+            # The program never sees the receipt, so it would gain nothing by waiting for it.
+            receipt = bridge.put(arrays, step.time, False, shift=self._shift(step), checkpoint=is_checkpoint)
+            self.is_flowing = receipt.status != "skipped"
+        else:  # The output came after a pause, so its values were sorted out for another step.
+            bridge.give_up_step(is_checkpoint)
+        self._dropped, self._has_waited = set(), False
 
     def _wait_once(self, timeout_s: float) -> None:
         """A second wait in one step would take back the answers of `wants`, whose values are gone by then."""
+        if self._has_waited_for_new_run and self.bridge.has_lost_its_run:  # Some rank has gone for good.
+            timeout_s = 0
         # With no timeout this still raises if the ranks' blocks clash, which is one cause of skipped steps.
-        if not self._has_waited and (timeout_s or not self._is_flowing):
+        if not self._has_waited and (timeout_s or not self.is_flowing):
             self.bridge.wait_for_analysis(timeout_s)
+            self._has_waited_for_new_run = self.bridge.has_lost_its_run
         self._has_waited = True
 
     def _shift(self, step: Step) -> dict[str, float]:
@@ -109,10 +172,6 @@ class Feed:
                 )
             shift[axis] = distance_m
         return shift if self._settings.rank == 0 else {}
-
-    def _redistribute(self, step: Step) -> None:
-        self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)
-        self.bridge.redistribute(self._declaration(step))
 
     def _declaration(self, step: Step) -> dict[str, Any]:
         fields = {
@@ -147,6 +206,12 @@ class Feed:
         }
 
     def _check_declared(self, step: Step) -> None:
+        if missing := self._species - step.particles.keys():
+            raise ValueError(f"{min(missing)!r} is missing from this step: name it in Ignore")
+        for name, species in step.particles.items():
+            # Among several ranks, only the analyses that read the rows can add up their tallies.
+            if self._settings.ranks == 1 and species.tally and not species.tally.is_whole:
+                raise ValueError(not_whole(name))
         for name, form in _forms(step).items():
             if name not in self._forms:
                 raise ValueError(f"{name!r} was not in the first step: put it there, or name it in Ignore")

@@ -50,7 +50,6 @@ class Put(Call):
     order: Literal["C", "F"]
     address: int
     is_on_host: bool
-    is_deferred: bool
 
     def view(self) -> NDArray[Any]:
         """The program's own elements, read-only and not copied."""
@@ -63,10 +62,6 @@ class Put(Call):
         strides = tuple(accumulate(lengths, mul, initial=dtype.itemsize))[:-1][fastest_first]
         offset = sum(map(mul, self.memory_start, strides))
         return structs.Memory(dtype.str, count, strides, offset).at(self.address, self.name)
-
-
-class PerformPuts(Call):
-    """The program may now overwrite all that it has put."""
 
 
 class Attribute(Struct):
@@ -84,13 +79,15 @@ class Definition(Struct):
 class EndStep(Call):
     variables: dict[str, Definition]
     attributes: dict[str, Attribute]
+    is_explicit: bool
+    """Whether the program has begun or ended the step, and not only closed its file."""
 
 
 class Close(Call):
     pass
 
 
-AnyCall: TypeAlias = Open | Put | PerformPuts | EndStep | Close
+AnyCall: TypeAlias = Open | Put | EndStep | Close
 
 
 class Attributes(Mapping[str, Any]):

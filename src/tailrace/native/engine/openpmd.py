@@ -19,11 +19,17 @@ from tailrace.native.engine.steps import (
     Variable,
     count_rows,
     joined,
+    tally_rows,
     without_iteration,
 )
 
 _USUAL_PATH = re.compile(r"/data/(\d+/)?(fields|meshes|particles)/")
 _NUMBERED_TIME = re.compile(r"/data/(\d+)/time")
+_GROUP_TABLE = "__openPMD_groups"
+"""Under this path openPMD notes the latest step that had each group. A constant is a group too.
+
+Nothing else tells what a step has left out, since ADIOS2 keeps the variables and attributes of earlier ones.
+"""
 
 
 class _Component(NamedTuple):
@@ -122,13 +128,22 @@ def _components(output: Output, group: str, record_depth: int) -> dict[str, _Com
     constants = {path for path in values if f"{path}/shape" in attributes}
     components = {}
     for path in sorted(constants | output.variables.keys()):
-        if path.startswith(group):
-            name = path.removeprefix(group)
-            own, variable = attributes.under(path), output.variables.get(path)
-            record = attributes.under(group + "/".join(name.split("/")[:record_depth]))
-            stored = variable or Variable(GLOBAL_ARRAY, own["value"].dtype, tuple(own["shape"].tolist()), [])
-            components[name] = _Component(own, record, stored, is_constant=variable is None)
+        if not path.startswith(group):
+            continue
+        name, own, variable = path.removeprefix(group), attributes.under(path), output.variables.get(path)
+        if not (variable and variable.chunks) and _GROUP_TABLE + "/data" in attributes:
+            if path in constants and _is_in_step(path, attributes):
+                variable = None
+            elif variable is None or not _is_in_step(path.rpartition("/")[0], attributes):
+                continue
+        record = attributes.under(group + "/".join(name.split("/")[:record_depth]))
+        stored = variable or Variable(GLOBAL_ARRAY, own["value"].dtype, tuple(own["shape"].tolist()), [])
+        components[name] = _Component(own, record, stored, is_constant=variable is None)
     return components
+
+
+def _is_in_step(group: str, attributes: Attributes) -> bool:
+    return bool(attributes.first(_GROUP_TABLE + group) == attributes.first(_GROUP_TABLE + "/data"))
 
 
 def _mesh(component: _Component) -> Variable:
@@ -150,9 +165,8 @@ def _mesh(component: _Component) -> Variable:
 def _species(name: str, components: Mapping[str, _Component], settings: Settings) -> Species:
     rows = count_rows(name, {column: part.variable for column, part in components.items() if part.is_written})
     constant_rows = min(int(component.attributes.first("shape", 0)) for component in components.values())
-    if settings.rank == 0 and constant_rows and not rows:
-        if not all(component.is_constant for component in components.values()):
-            raise ValueError(f"all columns of {name!r} are constant on some steps only: name it in Ignore")
+    variables = [component.variable for component in components.values() if not component.is_constant]
+    if settings.rank == 0 and not variables:
         rows = constant_rows
     dtypes = {
         column: standard.column_dtype(record, component.variable.dtype, component.unit_si)
@@ -161,8 +175,7 @@ def _species(name: str, components: Mapping[str, _Component], settings: Settings
     }
     units = {column: unit for column in dtypes if (unit := components[column].units)}
     for column, component in components.items():
-        # ADIOS2 keeps the attributes of an earlier step, at which the species may have been empty.
-        if rows and not component.is_written and not component.attributes.first("shape"):
+        if rows and not (component.is_written or (component.is_constant and component.variable.shape[0])):
             raise ValueError(f"this rank has put {rows} rows of {name!r}, but not their column {column!r}")
 
     def load(column: str) -> NDArray[Any]:
@@ -183,4 +196,4 @@ def _species(name: str, components: Mapping[str, _Component], settings: Settings
                 columns[position] = columns[position] + load(path)
         return columns
 
-    return Species(Particles(dtypes, units), table)
+    return Species(Particles(dtypes, units), table, tally_rows(variables))

@@ -5,10 +5,21 @@ from dataclasses import replace
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, LOCAL_VALUE
 from tailrace.native.engine.settings import Settings, listed, matches
-from tailrace.native.engine.steps import Chunk, Output, Species, Step, Variable, count_rows, joined
+from tailrace.native.engine.steps import (
+    Chunk,
+    Output,
+    Species,
+    Step,
+    Variable,
+    count_rows,
+    joined,
+    tally_rows,
+)
 
 
 def read_step(output: Output, settings: Settings) -> Step:
+    if (settings.interval or 1) > 1:
+        raise ValueError("without openPMD each step is an iteration, so leave the parameter Interval out")
     step = Step(time=_time(output, settings) if settings.rank == 0 else None)
     step.arrays = {name: name for name in output.variables}
     for name in listed(settings.particles):
@@ -60,4 +71,8 @@ def _species(name: str, output: Output, settings: Settings) -> Species:
     count_rows(name, columns)
     dtypes = {column: variable.dtype for column, variable in columns.items()}
     units = {column: unit for column in columns if (unit := _units(f"{name}/{column}", output))}
-    return Species(Particles(dtypes, units), lambda: {column: joined(columns[column]) for column in columns})
+    return Species(
+        Particles(dtypes, units),
+        lambda: {column: joined(columns[column]) for column in columns},
+        tally_rows(columns.values()),
+    )

@@ -4,12 +4,12 @@ import difflib
 import re
 from collections.abc import Mapping
 from functools import cache
-from math import ceil
 from typing import Annotated
 
 import msgspec
 
 from tailrace.bridge.launch import process_in_launch
+from tailrace.native.engine.iterations import number_of
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 
 Count = Annotated[int, msgspec.Meta(ge=1)]
@@ -41,9 +41,10 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     put_timeout: float = PUT_TIMEOUT_S
     buffer_bytes: int | None = None
 
-    def is_checkpoint(self, iteration: int) -> bool:
-        since_first, interval = iteration - self.first_checkpoint, self.checkpoint_interval
-        return interval is not None and since_first >= 0 and since_first % interval == 0
+    def has_checkpoint(self, start: int, stop: int) -> bool:
+        """Whether the simulation writes a checkpoint at an iteration from `start` to just before `stop`."""
+        start, interval = max(start, self.first_checkpoint), self.checkpoint_interval
+        return interval is not None and start + (self.first_checkpoint - start) % interval < stop
 
     def window_starts_m(self) -> dict[str, float | None]:
         """For each axis of a moving window: the grid's offset at iteration 0, if that is given."""
@@ -67,30 +68,20 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
         """The same for an output whose iteration is not yet known."""
         if self.interval is None:
             return self.redistribute_interval is not None
-        return self.may_redistribute(previous, (ceil(previous / self.interval) + 1) * self.interval)
+        return self.may_redistribute(previous, previous + self.interval)
 
-    def first_number(self, iteration: int | None) -> int:
-        """The number of the step that a process begins with. After a restart it must fit the run before."""
+    def first_number(self, iteration: int | None, next_number: int | None) -> int:
+        """The step that a run begins with. `next_number` is where this process' last run has ended."""
+        if iteration is not None and self.interval and self.first_step is None:
+            return number_of(iteration, self.interval)
+        if next_number is not None:
+            return next_number
         if self.first_step is not None or not iteration:
             return self.first_step or 0
-        if self.interval is None:
-            raise ValueError(
-                f"the output begins at iteration {iteration}, so the engine cannot tell which step that is: "
-                "set the parameter Interval to the number of iterations between outputs, or give FirstStep"
-            )
-        return ceil(iteration / self.interval)
-
-    def check_sequence(self, previous: int, iteration: int) -> None:
-        if iteration <= previous:
-            raise ValueError(
-                f"iteration {iteration} comes after iteration {previous}: "
-                "give the engine one series, and close its iterations in order"
-            )
-        # Rounding up allows for the output that a code adds at its last iteration.
-        if self.interval and ceil(iteration / self.interval) != ceil(previous / self.interval) + 1:
-            raise ValueError(
-                f"the parameter Interval is {self.interval}, but iteration {iteration} follows {previous}"
-            )
+        raise ValueError(
+            f"the output begins at iteration {iteration}, so the engine cannot tell which step that is: "
+            "set the parameter Interval to the number of iterations between outputs, or give FirstStep"
+        )
 
 
 def read_settings(parameters: Mapping[str, str]) -> Settings:

@@ -1,7 +1,7 @@
 """One rank's step: as the program wrote it, and as Tailrace's arrays."""
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.datasets.openpmd_standard import Grid, in_si
-from tailrace.native.engine.messages import Attributes
+from tailrace.native.engine.messages import GLOBAL_ARRAY, Attributes
+from tailrace.protocol.arrays.row_tallies import RowTally, tally_of
 
 
 class Chunk(NamedTuple):
@@ -46,6 +47,8 @@ class Species(NamedTuple):
     declaration: Particles
     table: Callable[[], Mapping[str, NDArray[Any]]]
     """It joins this rank's chunks, so it is called only if a job wants them."""
+    tally: RowTally | None
+    """It is None if the columns have no global shape."""
 
 
 @dataclass
@@ -81,6 +84,13 @@ def count_rows(species: str, columns: Mapping[str, Variable]) -> int:
             f"a rank must put the same rows of each column of {species!r}, but put {spans}"[:1000]
         )
     return sum(stop - start for start, stop in first)
+
+
+def tally_rows(columns: Iterable[Variable]) -> RowTally | None:
+    """This rank's share in the global shape, for columns that have passed `count_rows`."""
+    if not (shaped := [column for column in columns if column.kind == GLOBAL_ARRAY]):
+        return None
+    return tally_of(_spans(shaped[0]), max(column.shape[0] for column in shaped))
 
 
 def _spans(column: Variable) -> list[tuple[int, int]]:

@@ -112,27 +112,25 @@ class Engine : public adios2::plugin::PluginEngineInterface {
         send("Open", {{"parameters", object(parameters)}});
     }
 
-    adios2::StepStatus BeginStep(adios2::StepMode, float) override { return adios2::StepStatus::OK; }
+    adios2::StepStatus BeginStep(adios2::StepMode, float) override {
+        has_begun_step = true;
+        return adios2::StepStatus::OK;
+    }
 
     size_t CurrentStep() const override { return steps; }
 
-    void PerformPuts() override { send("PerformPuts", {}); }
-
-    void EndStep() override {
-        is_step_open = false;
-        steps++;
-        send("EndStep", {{"variables", variables()}, {"attributes", attributes()}});
-    }
+    void EndStep() override { end_step(true); }
 
     void DoClose(int) override {
-        // A file of one step needs neither BeginStep nor EndStep, and counts even if this rank put nothing.
-        if (is_step_open || (steps == 0 && !m_IO.AvailableVariables(true).empty())) EndStep();
+        // A file of one step needs neither BeginStep nor EndStep, and this rank may put nothing into it.
+        if (has_begun_step || has_puts || (steps == 0 && !m_IO.AvailableVariables(true).empty()))
+            end_step(has_begun_step);
         send("Close", {});
     }
 
 #define PUT(T)                                                                                               \
-    void DoPutSync(adios2::Variable<T> variable, const T *data) override { put(variable, data, false); }     \
-    void DoPutDeferred(adios2::Variable<T> variable, const T *data) override { put(variable, data, true); }
+    void DoPutSync(adios2::Variable<T> variable, const T *data) override { put(variable, data); }            \
+    void DoPutDeferred(adios2::Variable<T> variable, const T *data) override { put(variable, data); }
     ADIOS2_FOREACH_STDTYPE_1ARG(PUT)
 
     /* ADIOS2 gives a plugin no way to point a span at memory. */
@@ -146,14 +144,22 @@ class Engine : public adios2::plugin::PluginEngineInterface {
   private:
     const std::string order;
     size_t steps = 0;
-    bool is_step_open = false;
+    bool has_begun_step = false, has_puts = false;
 
-    template <class T> void put(adios2::Variable<T> variable, const T *data, bool is_deferred) {
+    void end_step(bool is_explicit) {
+        has_begun_step = has_puts = false;
+        steps++;
+        send("EndStep", {{"variables", variables()},
+                         {"attributes", attributes()},
+                         {"is_explicit", is_explicit ? "true" : "false"}});
+    }
+
+    template <class T> void put(adios2::Variable<T> variable, const T *data) {
         // A variable has no getter for the selection that leaves out its ghost cells.
         const auto selection = adios2::core::InferSelection(core_of<adios2::core::VariableBase>(variable));
         const adios2::MemorySpace space = variable.GetMemorySpace();
         const bool is_on_host = space == adios2::MemorySpace::Host || space == adios2::MemorySpace::Detect;
-        is_step_open = true;
+        has_puts = true;
         send("Put", {{"name", json(variable.Name())},
                      {"type", json(variable.Type())},
                      {"kind", json(adios2::ToString(variable.ShapeID()))},
@@ -163,8 +169,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
                      {"memory_count", json(selection.GetMemoryCount())},
                      {"order", json(order)},
                      {"address", json(reinterpret_cast<uintptr_t>(data))},
-                     {"is_on_host", is_on_host ? "true" : "false"},
-                     {"is_deferred", is_deferred ? "true" : "false"}});
+                     {"is_on_host", is_on_host ? "true" : "false"}});
     }
 
     /* A rank without particles defines their columns, but puts none. */

@@ -17,6 +17,7 @@ from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.integers import Integers, pack_columns, unpack_columns
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.particles import ColumnRead
+from tailrace.protocol.arrays.row_tallies import RowTally
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.by_partition import (
@@ -408,3 +409,5 @@ class Part(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """How many values the column has on this step."""
     failure: str = ""
     """The limit that has kept the column's values on the rank, if one has."""
+    tally: RowTally | None = None
+    """The rank's share in the particles' global shape, if they have one."""

@@ -33,6 +33,7 @@ from tailrace.client.columns import (
     fields_of,
     fixed_attribute,
     row_labels,
+    shift_of,
 )
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Labels
@@ -301,9 +302,9 @@ class Archive:
         cells[SUPERSEDED] = {
             row: result.step >= self._stops.get(result.run, 0) for row, result in enumerate(results)
         }
+        for axis in sorted(set(self._shifts_variables()).union(*(result.shift for result in results))):
+            cells[self._shifts_variable(axis)] = dict(enumerate(shift_of(result, axis) for result in results))
         for row, result in enumerate(results):
-            for axis, distance in result.shift.items():
-                cells.setdefault(self._shifts_variable(axis), {})[row] = distance
             remarks = [result.reason]
             if result.status == "ok" and self.last_definition() != definition:
                 if self._definition and definition:
@@ -331,7 +332,8 @@ class Archive:
             name = shifts.column_name(axis)
             while name in self._arrays or name in self._axes.known:
                 name += "_"
-            self._add_rows(name, np.dtype(np.float64), (), [], {SHIFT: axis})
+            # The window had not moved in the rows that are already there.
+            self._add_rows(name, np.dtype(np.float64), (), [], {SHIFT: axis}, fill_value=0.0)
         return name
 
     def _cells_of_value(self, value: Any, labels: Mapping[str, Labels]) -> dict[str, NDArray[Any]]:
@@ -415,6 +417,7 @@ class Archive:
         shape: tuple[int, ...],
         dims: list[str],
         attributes: dict[str, Any],
+        **given: Any,
     ) -> None:
         cell = [max(1, size) for size in shape]
         row_bytes = prod(cell) * dtype.itemsize
@@ -423,7 +426,7 @@ class Archive:
             layout = {"chunks": (1,)}
         elif row_bytes > SHARDED_ROW_BYTES and dtype != TEXT and all(shape):
             layout = shards.layout(cell)
-        options = {"shape": (self.rows, *shape), "dtype": dtype, "fill_value": missing(dtype)}
+        options = {"shape": (self.rows, *shape), "dtype": dtype, "fill_value": missing(dtype)} | given
         self._add_array(name, [ROW, *dims], attributes, **options, **layout)
 
     def _add_array(self, name: str, dims: list[str], attributes: dict[str, Any], **options: Any) -> None:

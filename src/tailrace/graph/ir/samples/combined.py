@@ -6,7 +6,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.executor.kernels.samples.rows import padded_column
+from tailrace.executor.kernels.samples import tallies
+from tailrace.executor.kernels.samples.rows import RowPass, padded_column
 from tailrace.executor.kernels.samples.statistics import Statistic, start_on_chunks
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Selection
@@ -73,9 +74,13 @@ class Combined(Derived):
         # A constant or the time is known everywhere, and so gives the task no place.
         homes = graph.homes.where_pinned(chunks[0])
         homes[homes == ANYWHERE] = NOWHERE
-        partials = graph.add(CALL, (self._start,), [*chunks, *shared], nbytes, homes)
-        merged = graph.narrow(self._merge, Groups.of_all(partials), nbytes)
-        return graph.add(CALL, (self._conclude,), [*parameters, merged], answer_bytes or nbytes)
+        start, merge, conclude = self._start, self._merge, self._conclude
+        if isinstance(start, RowPass):
+            start, merge = partial(tallies.start, start), partial(tallies.merge, merge)
+            conclude = partial(tallies.conclude, conclude)
+        partials = graph.add(CALL, (start,), [*chunks, *shared], nbytes, homes)
+        merged = graph.narrow(merge, Groups.of_all(partials), nbytes)
+        return graph.add(CALL, (conclude,), [*parameters, merged], answer_bytes or nbytes)
 
 
 class Item(Derived):

@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-from contextlib import contextmanager
 from itertools import islice
 
 import numpy as np
@@ -13,17 +12,10 @@ import xarray as xr
 
 import tailrace
 from tests.cluster import commands
-from tests.cluster.native import BARE, need_to_link, run, running
-from tests.cluster.native.engine import PLUGIN, launch_command, plugin_variable
+from tests.cluster.native import run, running
+from tests.cluster.native.engine import PLUGIN, launch_command, submitted
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S
-
-
-@pytest.fixture(scope="module")
-def environment(tmp_path_factory):
-    need_to_link("c++")
-    home = str(tmp_path_factory.mktemp("home"))  # ADIOS2 crashes without one.
-    return BARE | plugin_variable() | {"HOME": home, "OPENBLAS_NUM_THREADS": "1"}
 
 
 @pytest.fixture(scope="module")
@@ -36,15 +28,6 @@ def launch(environment, cluster, tmp_path_factory):
         run(*launch_command(program, folder, ranks, parameters), *arguments, env=environment, cwd=folder)
 
     return launch
-
-
-@contextmanager
-def submitted(client, recipe, name):
-    job = client.submit(recipe, name=name)
-    try:
-        yield job
-    finally:
-        job.cancel()
 
 
 def plain_recipe(arrays):
@@ -182,7 +165,6 @@ def test_blocks_move_between_ranks_at_the_given_interval(launch, client, tmp_pat
     ("series", "parameters", "words"),
     [
         ({"steps": range(3, 6)}, {}, "begins at iteration 30"),
-        ({}, {"Interval": 5}, "Interval is 5, but iteration 10 follows 0"),
         ({"speed": 1e13}, {}, "changed their spacing"),
         ({"edges": lambda step: [1 + step]}, {}, "set RedistributeInterval"),
         ({"encoding": "group_based"}, {}, "in a step of its own"),
@@ -193,6 +175,30 @@ def test_a_series_that_cannot_be_carried_is_refused(series, parameters, words, l
     files = write_series(tmp_path / "data.bp5", **series)
     with pytest.raises(AssertionError, match=words):
         launch("copier", files, 1, address=tmp_path / "none.json", FirstWait=0, StepWait=0, **parameters)
+
+
+def store_constant(component, length):
+    component.reset_dataset(openpmd_api.Dataset(np.dtype(float), [length]))
+    component.make_constant(3.0)
+
+
+@pytest.mark.parametrize("missing", ["applied", "e", "ions"])
+def test_what_an_iteration_leaves_out_is_not_taken_from_the_one_before(missing, launch, tmp_path):
+    options = json.dumps({"iteration_encoding": "variable_based"})
+    series = openpmd_api.Series(str(tmp_path / "data.bp5"), openpmd_api.Access.create, options)
+    for number, left_out in enumerate([None, None, missing]):
+        iteration = series.write_iterations()[number]
+        store(iteration.meshes["rho"], np.ones(8), [4])
+        if left_out != "applied":
+            store_constant(iteration.meshes["applied"], 8)
+        if left_out != "e":
+            store(iteration.particles["e"]["position"]["z"], np.ones(6), [3])
+        if left_out != "ions":
+            store_constant(iteration.particles["ions"]["position"]["z"], 6)
+        iteration.close()
+    series.close()
+    with pytest.raises(AssertionError, match=f"'{missing}' (is missing|have changed)"):
+        launch("copier", [tmp_path / "data.bp5"], address=tmp_path / "none.json", FirstWait=0, StepWait=0)
 
 
 SCRIPT = """
@@ -226,6 +232,7 @@ def fail(environment, parameters, statement="pass"):
         ({"Address": ""}, "", "needs the parameter Address"),
         ({"Intervall": "10"}, "", "did you mean Interval?"),
         ({"FirstWait": "soon"}, "", "FirstWait"),
+        ({"Interval": "10"}, "", "leave the parameter Interval out"),
         ({"Time": "t"}, "", "no such single value"),
         ({"Particles": "ions"}, "", "no variable begins with 'ions/'"),
         ({}, "stream.write('local', np.ones(3), [], [], [3])", "'local' has no global shape"),

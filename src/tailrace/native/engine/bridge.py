@@ -1,0 +1,48 @@
+"""What the engine needs of a bridge, beyond what a simulation does."""
+
+from typing import Any
+
+from tailrace.bridge import Bridge
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
+
+
+class EngineBridge(Bridge):
+    @property
+    def position(self) -> int:
+        """The number of the next step."""
+        return self._machine.position
+
+    @property
+    def has_lost_its_run(self) -> bool:
+        """Whether its run has ended without it, and the ranks have formed no other."""
+        return self._machine.session is None and bool(self._machine.join.cohort)
+
+    def mark_step_before(self) -> None:
+        """Says that the simulation can restart at the next step. The next put tells the cluster."""
+        machine, step = self._machine, self.position - 1
+        if step not in machine.checkpoints:
+            machine.checkpoints = (*machine.checkpoints[-1:], step)
+
+    def redistribute_and_skip(self, arrays: dict[str, Any], steps: int) -> None:
+        """A redistribution voids the ranks' votes, so steps that pass right after it are never admitted."""
+        with self._step_lock, self._lock:
+            self.redistribute(arrays)
+            for _ in range(steps):
+                self.give_up_step()
+
+    def give_up_step(self, checkpoint: bool = False) -> None:
+        self._give_up_step(checkpoint)
+
+    def wait_for_other_ranks(self) -> None:
+        """Waits until the steps that this rank has put are committed, which takes the slower ranks too."""
+
+        def is_committed() -> bool:
+            session = self._machine.session
+            if session is None or session.links.lost or session.schedule.aborted:
+                return True
+            schedule = session.schedule
+            unsettled = {*schedule.uncommitted, *(offer.step for offer in schedule.offers)}
+            return all(step >= self.position for step in unsettled.difference(schedule.stalled))
+
+        self._shell.wait(is_committed, TIMEOUTS.abandon * TICK_S)

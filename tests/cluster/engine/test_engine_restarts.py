@@ -1,0 +1,64 @@
+"""However a code with openPMD stops and restarts, its states hold each regular output once."""
+
+import json
+from itertools import islice
+
+import pytest
+
+import tailrace
+from tests.cluster.native import HERE, run
+from tests.cluster.native.engine import python_command, submitted
+from tests.cluster.playing import published
+from tests.system import PATIENCE_S
+
+
+@pytest.fixture
+def write(environment, cluster):
+    def write(iterations, **parameters):
+        parameters |= {"Address": cluster.address, "Interval": 10}
+        command = python_command([HERE / "adios2_outputs.py"], 2, parameters)
+        run(*command, json.dumps(iterations), env=environment)
+
+    return write
+
+
+def recipe(arrays):
+    return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, arrays["rho"].mean(axis=1))}
+
+
+STORIES = {
+    "a stop between outputs": (50, [[0, 10, 20, 25], [30, 40]], range(0, 41, 10)),
+    "two stops between the same outputs": (50, [[0, 10, 20, 25], [27], [30, 40]], range(0, 41, 10)),
+    "a checkpoint between outputs": (25, [[0, 10, 20, 30, 40], [30, 40]], range(0, 41, 10)),
+    "a checkpoint out of turn": (100, [[0, 10, 20, 23, 30, 40], [30, 40]], range(0, 41, 10)),
+    "the checkpoint before the last": (20, [[0, 10, 20, 30, 40, 50], [30, 40]], range(0, 41, 10)),
+    "outputs that begin late": (100, [[35, 45, 55, 60], [65, 75]], range(35, 76, 10)),
+    "a single late output": (100, [[35, 40], [45]], [35, 45]),
+    "an irregular output that is repeated": (50, [[0, 10, 20, 25], [25, 30, 40]], range(0, 41, 10)),
+    "a pause in the outputs": (70, [[10, 20, 60, 70, 80], [80, 90]], [10, 20, 60, 70, 80, 90]),
+    "a checkpoint in a pause": (45, [[10, 20, 60, 70], [60, 70, 80]], [10, 20, 60, 70, 80]),
+    "a last output after a pause": (50, [[40, 50, 100]], [40, 50, 100]),
+    "a last output that is irregular": (50, [[0, 10, 14, 17]], [0, 10, 17]),
+}
+"""The interval of the checkpoints, the iterations of each run, and those that must count in the end."""
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_each_regular_output_counts_once(story, write, client):
+    checkpoint_interval, runs, counted = STORIES[story]
+    with submitted(client, recipe, story.replace(" ", "-")) as job:
+        for iterations in runs:
+            write(iterations, CheckpointInterval=checkpoint_interval)
+            results = [result for result in published(job.latest())["sum"] if result.status != "skipped"]
+    assert results[-1].value == sum(counted)
+    assert {result.status for result in results} == {"ok"}
+    assert not any("left out" in result.reason for result in results)
+
+
+def test_an_output_after_a_pause_never_arrives_without_its_values(write, client):
+    """No job reads the pause's first step, but one reads the step that the output turns out to be."""
+    with submitted(client, lambda arrays: {"rho": arrays["rho"][::2].mean(axis=1)}, "pause") as job:
+        write([0, 40, 50, 60])
+        results = list(islice(job.results("rho", timeout=PATIENCE_S), 4))
+    good = {result.step: result.value for result in results if result.status == "ok"}
+    assert good == {step: 10 * step for step in {0, 6, *good}}

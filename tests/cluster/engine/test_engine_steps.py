@@ -1,0 +1,156 @@
+"""What the ADIOS2 engine takes for a step, and what it does about one that is incomplete."""
+
+import subprocess
+
+import pytest
+
+from tests.cluster.native.engine import python_command, submitted
+from tests.cluster.playing import published, values
+from tests.system import PATIENCE_S
+
+HEAD = """
+import json, os, sys, time, adios2, numpy as np
+from adios2.bindings import Mode
+rank, adios = int(os.environ["PMI_RANK"]), adios2.Adios()
+io = adios.declare_io("output")
+io.set_engine("plugin")
+io.set_parameters(json.loads(sys.argv[1]))
+"""
+
+
+@pytest.fixture
+def launch(environment, cluster, tmp_path):
+    def launch(program, ranks=1, **parameters):
+        command = python_command(["-c", HEAD + program], ranks, {"Address": cluster.address} | parameters)
+        options = {"env": environment, "cwd": tmp_path, "timeout": 4 * PATIENCE_S}
+        return subprocess.run(command, capture_output=True, text=True, **options)
+
+    return launch
+
+
+def peaks(arrays):
+    return {"peak": arrays["u"].max(axis=1)}
+
+
+def counts(arrays):
+    return {"all": arrays["e"].count(), "some": arrays["e"][arrays["e"]["x"] > 3].count()}
+
+
+def test_a_large_buffer_may_be_reused_after_perform_data_write(launch, client):
+    program = """
+scratch = np.zeros(1 << 20)
+with io.open("unused", Mode.Write) as engine:
+    for name, scratch[:] in ("u", 1), ("v", 500):
+        engine.put(io.define_variable(name, scratch, [1 << 20], [0], [1 << 20]), scratch, Mode.Deferred)
+        engine.perform_data_write()
+"""
+    with submitted(client, peaks, "reused") as job:
+        launch(program).check_returncode()
+        assert values(published(job.latest())["peak"]) == [1]
+
+
+ROWS = """
+column = io.define_variable("e/x", np.ones(1), [6], [0], [0])
+with io.open("unused", Mode.Write) as engine:
+    for total, *spans in {}:
+        engine.begin_step()
+        if spans[rank]:  # The other ranks keep an outdated shape.
+            start, stop = spans[rank]
+            column.set_shape([total])
+            column.set_selection([[start], [stop - start]])
+            engine.put(column, np.arange(start, stop, 1.0), Mode.Sync)
+        engine.end_step()
+"""
+
+
+def test_rows_that_do_not_make_up_the_global_shape_fail_their_step(launch, client):
+    steps = [
+        (6, (0, 2), (2, 6)),
+        (6, None, None),
+        (6, (0, 6), (0, 6)),
+        (6, (0, 3), (2, 5)),
+        (6, (0, 3), None),
+        (9, None, (0, 9)),
+        (0, (0, 0), None),
+    ]
+    with submitted(client, counts, "rows") as job:
+        launch(ROWS.format(steps), 2, Particles="e").check_returncode()
+        found = published(job.latest())
+    assert [result.value for result in found["all"]] == [6, None, None, None, None, 9, 0]
+    assert [result.value for result in found["some"]] == [2, None, None, None, None, 5, 0]
+    assert all("rows of 'e'" in result.reason for result in found["all"][1:5])
+
+
+def test_an_only_rank_that_leaves_out_its_particles_is_told(launch, tmp_path):
+    steps, parameters = [(6, (0, 6)), (6, None)], {"FirstWait": 0, "StepWait": 0, "Particles": "e"}
+    assert "rows of 'e'" in launch(ROWS.format(steps), Address=tmp_path / "none.json", **parameters).stderr
+
+
+@pytest.mark.parametrize("begin", ["engine.begin_step()", "pass"])
+def test_an_empty_file_is_no_step(begin, launch, client):
+    program = f"""
+u = io.define_variable("u", np.ones(2), [4], [2 * rank], [2])
+for step in range(3):
+    if step != 1:
+        io.open("unused", Mode.Write).close()
+    with io.open("unused", Mode.Append) as engine:
+        {begin}
+        engine.put(u, np.full(2, float(step)), Mode.Sync)
+"""
+    with submitted(client, peaks, f"empty-{len(begin)}") as job:
+        launch(program, 2).check_returncode()
+        assert values(published(job.latest())["peak"]) == [0, 1, 2]
+
+
+TIMED = """
+def timed_step(stream, length=2):
+    began = time.monotonic()
+    stream.begin_step()
+    stream.write("u", np.ones(length), [4], [2 * rank], [length])
+    stream.end_step()
+    return time.monotonic() - began
+"""
+
+
+def test_without_a_cluster_only_the_first_file_waits(launch, tmp_path):
+    program = """
+for file in range(4):
+    with adios2.Stream(io, f"unused{file}", "w") as stream:
+        print(timed_step(stream) + timed_step(stream))
+"""
+    done = launch(TIMED + program, Address=tmp_path / "none.json", FirstWait=2, StepWait=0)
+    first_s, *later_s = map(float, done.stdout.split())
+    assert min(later_s) < 2 <= first_s
+
+
+def test_a_rank_that_raises_costs_a_slower_one_no_earlier_step(launch, client):
+    program = """
+with adios2.Stream(io, "unused", "w") as stream:
+    timed_step(stream)
+    while rank == 1 and not os.path.exists("raising"):
+        time.sleep(0.01)
+    time.sleep(rank)  # Time for the failure to arrive, if it were sent at once.
+    timed_step(stream)
+    open("raising", "w").close()
+    timed_step(stream, 1)
+"""
+    with submitted(client, peaks, "slower") as job:
+        assert "blocks of 'u' have changed" in launch(TIMED + program, 2).stderr
+        assert values(published(job.latest())["peak"]) == [1, 1]
+
+
+def test_the_other_ranks_stop_waiting_for_one_that_has_raised(launch, client):
+    program = """
+with adios2.Stream(io, "unused", "w") as stream:
+    timed_step(stream)
+    if rank == 1:
+        try:
+            timed_step(stream, 1)
+        except RuntimeError:
+            sys.exit()
+    while timed_step(stream) < 2:
+        pass
+    print(min(timed_step(stream) for _ in range(4)))
+"""
+    with submitted(client, peaks, "alone"):
+        assert float(launch(TIMED + program, 2, StepWait=2).stdout) < 2

@@ -1,0 +1,34 @@
+"""A program for `mpiexec` that makes openPMD's calls for a series with a file for each iteration.
+
+Its arguments are the engine's parameters and the iterations, in JSON. Each rank has two cells of the mesh
+`rho`, which hold the iteration's number. That is also the time.
+"""
+
+import json
+import os
+import sys
+
+import adios2
+import numpy as np
+
+MESH = {"gridGlobalOffset": [0], "gridSpacing": [1], "gridUnitSI": [1], "unitDimension": [0] * 7}
+
+
+def write(adios, parameters, iteration):
+    rank, ranks = int(os.environ["PMI_RANK"]), int(os.environ["PMI_SIZE"])
+    io, mesh = adios.declare_io(str(iteration)), f"/data/{iteration}/meshes/rho"
+    io.set_engine("plugin")
+    io.set_parameters(parameters)
+    io.define_attribute("/openPMD", "1.1.0")
+    io.define_attribute(f"/data/{iteration}/time", np.array([iteration], float))
+    io.define_attribute(f"{mesh}/axisLabels", "z")
+    for name, numbers in MESH.items():
+        io.define_attribute(f"{mesh}/{name}", np.array(numbers, float))
+    with adios2.Stream(io, "unused", "w") as stream:
+        stream.write(mesh, np.full(2, float(iteration)), [2 * ranks], [2 * rank], [2])
+
+
+if __name__ == "__main__":
+    adios = adios2.Adios()
+    for iteration in json.loads(sys.argv[2]):
+        write(adios, json.loads(sys.argv[1]), iteration)
