@@ -3,13 +3,14 @@
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from msgspec.structs import replace
 
 import tailrace
 from tailrace.net import contact
+from tailrace.scheduler.leadership.folder import LogFolder
 from tests.cluster.commands import Command, one_rank
 from tests.promises.harness.processes import paused
 from tests.system import PATIENCE_S, eventually
@@ -43,6 +44,18 @@ class Cluster(ExitStack):
         ]
         return len(pids) == 2 and pids
 
+    @contextmanager
+    def without_its_file(self, scheduler, has_successor):
+        """Ends the scheduler, and removes the file. The stand-ins sleep, or one would put it back."""
+        stand_ins, before = eventually(self.stand_ins), contact.read(self.path)
+        if has_successor:
+            stop(scheduler)
+            eventually(lambda: contact.read(self.path) != before, "a stand-in to lead")
+        with paused(stand_ins):
+            stop(scheduler)
+            os.remove(self.path)
+            yield
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -70,16 +83,15 @@ def test_everybody_leaves_a_paused_scheduler_for_its_successor_and_it_gives_way_
         assert old.line(f"{contact.read(cluster.path).address} has taken over")
 
 
-def test_without_its_contact_file_the_cluster_starts_empty_and_a_client_follows_it(cluster):
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_without_its_contact_file_the_cluster_starts_empty_and_a_client_follows_it(cluster, has_successor):
     first, client = cluster.start_with_a_recipe()
     stop(first)
     second = cluster.start_scheduler()  # The next cluster's epochs will be lower than this one's.
     assert eventually(lambda: client.status().epoch >= contact.read(cluster.path).epoch)
     assert [job.name for job in client.status().jobs] == ["recipe"]
     token = contact.read(cluster.path).token
-    with paused(eventually(cluster.stand_ins)):  # One that led would put the file back.
-        stop(second)
-        os.remove(cluster.path)
+    with cluster.without_its_file(second, has_successor):
         cluster.start_scheduler(TAILRACE_TOKEN=token)
     eventually(lambda: not (status := client.status()).jobs and len(status.workers) == 2)
     with one_rank(cluster.path) as put:
@@ -157,12 +169,11 @@ def test_the_jobs_outlive_a_contact_file_that_names_no_cluster(cluster):
     assert await_workers_jobs(client, cluster.path) == ["recipe"]
 
 
-def test_workers_bring_no_jobs_to_an_empty_cluster_at_the_same_address(cluster):
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_workers_bring_no_jobs_to_an_empty_cluster_at_the_same_address(cluster, has_successor):
     first, _ = cluster.start_with_a_recipe()
     before = contact.read(cluster.path)
-    with paused(eventually(cluster.stand_ins)):
-        stop(first)
-        os.remove(cluster.path)
+    with cluster.without_its_file(first, has_successor):
         cluster.start_scheduler("--port", before.port, TAILRACE_TOKEN=before.token)
     cluster.workers.line("starts again, empty")
     with tailrace.Client(cluster.path) as client:
@@ -242,7 +253,8 @@ def test_paused_workers_bring_no_jobs_to_an_empty_cluster_whose_scheduler_has_re
     assert await_workers_jobs(client, cluster.path) == []
 
 
-def test_workers_that_were_given_an_address_bring_no_jobs_to_an_empty_cluster(cluster):
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_workers_that_were_given_an_address_bring_no_jobs_to_an_empty_cluster(cluster, has_successor):
     first = cluster.start_scheduler()
     before = contact.read(cluster.path)
     token = {"TAILRACE_TOKEN": before.token}
@@ -250,9 +262,7 @@ def test_workers_that_were_given_an_address_bring_no_jobs_to_an_empty_cluster(cl
     with tailrace.Client(cluster.path) as client:
         eventually(lambda: len(client.status().workers) == 2)
         client.submit(lambda arrays: {"all": arrays["phi"]}, name="recipe")
-    with paused(eventually(cluster.stand_ins)):
-        stop(first)
-        os.remove(cluster.path)
+    with cluster.without_its_file(first, has_successor):
         cluster.start_scheduler("--port", before.port, **token)
     with tailrace.Client(cluster.path) as client:
         assert await_workers_jobs(client, cluster.path) == []
@@ -264,3 +274,36 @@ def test_a_scheduler_refuses_beside_a_living_one_whose_contact_file_has_just_bee
     second = cluster.enter_context(Command("scheduler", "--contact-file", cluster.path))
     assert second.line("still running") and second.wait() == 1
     assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
+def test_a_scheduler_that_starts_from_an_earlier_clusters_backup_empties_no_worker(cluster, tmp_path):
+    stop(cluster.start_scheduler())
+    earlier, log = contact.read(cluster.path), contact.log_folder(cluster.path)
+    log.rename(backup := tmp_path / "backup")
+    os.remove(cluster.path)
+    scheduler, client = cluster.start_with_a_recipe()
+    epoch = client.status().epoch
+    with paused(eventually(cluster.stand_ins)):  # They would put the files right.
+        stop(scheduler)
+        shutil.rmtree(log)
+        backup.rename(log)
+        contact.write(cluster.path, earlier)
+        cluster.start_scheduler()
+        with tailrace.Client(cluster.path) as later:
+            assert await_workers_jobs(later, cluster.path) == ["recipe"]
+            assert eventually(lambda: later.status().epoch > epoch)
+
+
+@pytest.mark.parametrize("keeps_address", [False, True])
+def test_a_removed_contact_file_leaves_one_cluster_while_the_stand_ins_are_awake(cluster, keeps_address):
+    """A stand-in may put the file back before the new scheduler starts. Only then do the jobs stay."""
+    first, _ = cluster.start_with_a_recipe()
+    before = contact.read(cluster.path)
+    stop(first)
+    os.remove(cluster.path)
+    second = cluster.start_scheduler("--port", before.port * keeps_address, TAILRACE_TOKEN=before.token)
+    eventually(lambda: contact.read(cluster.path).address == LogFolder(cluster.path).read().leader.address)
+    is_same = contact.read(cluster.path).cluster == before.cluster
+    with tailrace.Client(cluster.path) as client:
+        assert await_workers_jobs(client, cluster.path) == ["recipe"] * is_same
+    assert second.process.poll() is None and not LogFolder(cluster.path).read().leader.is_stand_in

@@ -57,6 +57,7 @@ def serve(
                 contact.join(hosts.advertised(host, socket.gethostname()), reserved.getsockname()[1]),
                 None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
                 round(rank_timeout_s / TICK_S),
+                contact_file=paths.text_of(path),
             )
             claim = await loops.in_daemon_thread(partial(succession.claim, path, earlier, leader))
             latest = await _lead(claim, host, path, token, stop, is_first=True)

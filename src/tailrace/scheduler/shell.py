@@ -163,8 +163,13 @@ class SchedulerShell(_LogShell[Scheduler]):
         self.stop()
 
     async def _keep_contact_file(self) -> None:
+        """A missing folder is made again only at the second look, since it may just be being exchanged."""
+        is_missing = False
         while self._timer:
-            await loops.in_daemon_thread(partial(succession.mend, self._own, self.machine.log.latest))
+            was_missing = is_missing
+            is_missing = await loops.in_daemon_thread(partial(succession.lacks_folder, self._own))
+            if was_missing or not is_missing:
+                await loops.in_daemon_thread(partial(succession.mend, self._own, self.machine.log.latest))
             await asyncio.sleep(WATCH_S)
 
     async def _publish_workers(self) -> None:

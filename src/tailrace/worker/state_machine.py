@@ -54,6 +54,7 @@ _FROM_OTHERS = (
     | m.Poll
     | m.Take
     | m.Leading
+    | m.CouldLead
     | campaign_messages.AskState
     | campaign_messages.GiveState
 )
@@ -425,8 +426,8 @@ class Store(Machine):
                 self.send(link, message, payload)
             case m.Leading():
                 self.stand_in.hear(link, message)
-            case m.Beat():
-                self.stand_in.hear_beat(link)
+            case m.CouldLead():
+                self.stand_in.hear_beat(link, message)
             case m.Join():
                 self._lobby.receive(link, message)
             case m.Attach():

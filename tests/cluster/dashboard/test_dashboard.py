@@ -22,8 +22,10 @@ from prometheus_client.parser import text_string_to_metric_families
 import tailrace
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import link, viewing_token
+from tailrace.net import contact
 from tests.cluster.browser import card, drag, hover, open_page, point, save, saved_table
 from tests.cluster.commands import Command, one_rank, run, without_scheduler
+from tests.promises.harness.processes import paused
 from tests.system import eventually
 
 DASH = "\N{EN DASH}"
@@ -438,10 +440,14 @@ def test_a_dashboard_that_follows_the_contact_file_to_a_new_token_refuses_the_ol
 
     old = live.cluster.token
     assert opens(old) and opens(viewing_token(old))
-    new = old[::-1]
-    live.cluster.scheduler.kill()
-    options = "--contact-file", live.cluster.address, "--host", "127.0.0.1"
-    with Command("scheduler", *options, env={"TAILRACE_TOKEN": new}):
+    with ExitStack() as stack:
+        # The old cluster would put the file back. It sleeps until the new one leads, and closes no link.
+        with paused([pid for part in (*live.cluster.workers, live.cluster.scheduler) for pid in part.pids]):
+            Path(live.cluster.address).unlink()
+            options = "--contact-file", live.cluster.address, "--host", "127.0.0.1"
+            stack.enter_context(Command("scheduler", *options))
+            eventually(Path(live.cluster.address).exists)
+            new = contact.read(live.cluster.address).token
         eventually(lambda: opens(viewing_token(new)))
         assert opens(new) and not opens(old) and not opens(viewing_token(old))
 

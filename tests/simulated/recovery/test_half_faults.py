@@ -41,6 +41,15 @@ def test_stand_ins_count_only_while_they_can_write_the_log():
     assert story.world.run(10, lambda: able)
 
 
+def test_stand_ins_that_read_only_a_copy_of_the_log_do_not_count(monkeypatch):
+    story = Story(workers=3, has_stand_ins=True)
+    able = story.scheduler.membership.able_stand_ins
+    assert story.world.run(10, lambda: able)
+    monkeypatch.setattr(story.world.folder, "catch_up", lambda known: known)
+    story.cluster.add_worker()
+    assert story.world.run(10, lambda: not able)
+
+
 def test_a_steering_value_is_not_confirmed_while_only_the_root_has_it():
     story = Story(workers=3)
     world, placement, workers = story.world, story.scheduler.placement, story.cluster.workers

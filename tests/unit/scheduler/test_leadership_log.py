@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net import contact
@@ -194,3 +195,42 @@ def test_a_failed_write_of_the_contact_file_leaves_no_draft(contact_file):
     with pytest.raises(ClusterError, match="cannot be written"), no_room_for_files():
         contact.write(contact_file, "content")
     assert list(contact_file.parent.iterdir()) == [contact_file]
+
+
+def test_the_log_of_a_later_cluster_in_another_folder_deposes_nobody(contact_file, tmp_path):
+    folder, trial = LogFolder(contact_file), tmp_path / "trial.json"
+    own = succession.claim(contact_file, None, replace(leader("living"), contact_file=str(contact_file)))
+    succession.claim(trial, None, replace(leader("trial"), contact_file=str(trial)))
+    grow(LogFolder(trial), 3)
+    shutil.copytree(LogFolder(trial).path, folder.path, dirs_exist_ok=True)
+    assert folder.catch_up(own) == own
+    succession.mend(contact_of(own, contact_file), own)
+    assert folder.read().leader == folder.append(own, own.next()).leader == own.leader
+
+
+def test_a_leader_puts_back_a_removed_folder(folder, contact_file):
+    own = folder.read()
+    shutil.rmtree(contact_file.parent)
+    succession.mend(contact_of(own, contact_file), own)
+    assert Operation(own, None, tries_write=True).run(folder) == own == folder.read()
+    assert contact.read(contact_file) == contact_of(own, contact_file)
+
+
+@pytest.mark.parametrize("size_bytes", [0, 10])
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_the_log_goes_on_behind_files_that_were_cut_short(folder, contact_file, size_bytes, has_leader):
+    own = grow(folder, 3)
+    for path in (contact_file, *folder.path.iterdir()):
+        os.truncate(path, size_bytes)
+    if has_leader:
+        succession.mend(contact_of(own, contact_file), own)
+        assert (folder.read().epoch, contact.read(contact_file)) == (own.epoch, contact_of(own, contact_file))
+    successor = succession.claim(contact_file, None, leader("successor"))
+    assert folder.append(own, own.next()) == successor
+
+
+def test_a_second_mount_of_the_folder_is_no_copy(folder, contact_file, tmp_path_factory, monkeypatch):
+    earlier = contact_of(folder.read(), contact_file)
+    (mount := tmp_path_factory.mktemp("second") / "mount").symlink_to(contact_file.parent)
+    monkeypatch.setattr(os.path, "samestat", lambda *_: False)  # It has another device number.
+    assert succession.claim(mount / contact_file.name, earlier, leader("second")).cluster == earlier.cluster

@@ -38,6 +38,8 @@ class Leader(Struct, frozen=True):
     rank_timeout_ticks: int
     is_stand_in: bool = False
     """Whether a worker keeps it. It has the options of the scheduler that it replaced."""
+    contact_file: str = ""
+    """The path that it was given, which tells its entries from those of a log that was copied over them."""
 
 
 class Roster(Struct, frozen=True, dict=True):
@@ -101,7 +103,12 @@ class Entry(Struct, frozen=True):
 
     def follows(self, known: "Entry") -> bool:
         """Whether this is news to a reader of the known entry. A stale read or an old copy is none."""
-        return self.epoch > known.epoch
+        return self.epoch > known.epoch and not self.is_unrelated_to(known)
+
+    def is_unrelated_to(self, other: "Entry") -> bool:
+        """Whether this comes from another cluster's own log, so that it cannot be the other's successor."""
+        files = {self.leader.contact_file, other.leader.contact_file} - {""}
+        return self.cluster != other.cluster and len(files) > 1
 
     def in_force(self, installed: Mapping[str, int]) -> Roster:
         """The epoch that the next must build on. `installed` is as in `Roster.never_began`."""

@@ -6,7 +6,7 @@ No name is ever removed, or a scheduler that wakes from a pause could take it ag
 by empty ones. No file is changed in place, since a backup may share it by a hard link.
 
 A restored backup may leave older entries at the end of the log. Their epochs show that they are older, and
-the log goes on behind them.
+the log goes on behind them. So it does behind another cluster's entries and truncated files.
 
 Every call here may block for as long as the file system stalls.
 """
@@ -35,12 +35,20 @@ class LogFolder:
 
     def read(self, *expected: int) -> Entry | None:
         """Returns the latest entry, if there is one. `expected` has numbers that a stale listing may lack."""
+        return self._read_end(*expected)[1]
+
+    def _read_end(self, *expected: int) -> tuple[int, Entry | None]:
+        """Returns the number of the last file, and its entry unless the file has been cut short."""
         try:
-            numbers = sorted({*expected, *self.list_numbers()}, reverse=True)
-            content = next((found for found in map(self.read_file, numbers) if found is not None), None)
-            return None if content is None else msgspec.json.decode(content, type=Entry)
-        except (OSError, msgspec.DecodeError) as error:
+            for number in sorted({*expected, *self.list_numbers()}, reverse=True):
+                if (content := self.read_file(number)) is None:
+                    continue
+                if (entry := _decode(content)) is None and self.read_file(number + 1) is not None:
+                    raise self._lagging()  # It is an old file, which a later append has emptied.
+                return number, entry
+        except (OSError, msgspec.ValidationError) as error:
             raise ClusterError(f"the log {self.path} cannot be read: {error}") from None
+        return 0, None
 
     def catch_up(self, known: Entry) -> Entry:
         """Returns the latest entry, which is the known one unless another follows it."""
@@ -53,17 +61,17 @@ class LogFolder:
         Only that result tells who has won. NFS repeats a `link` whose answer was lost, and then reports that
         the name exists. For the same reason, a caller may repeat an append that has raised ClusterError.
         """
-        if known and (found := self.read(known.number, known.number + 1)):
-            if found.follows(known):
-                return found
-            entry = replace(entry, number=max(entry.number, found.number + 1))
+        last_number, found = self._read_end(*((known.number, known.number + 1) if known else ()))
+        if found and (known is None or found.follows(known)):
+            return found
+        entry = replace(entry, number=max(entry.number, last_number + 1))
         try:
             self.link_file(entry.number, msgspec.json.encode(entry))
         except FileExistsError:
             winner = self.read(entry.number)
             if winner and winner.number >= entry.number and (known is None or winner.follows(known)):
                 return winner
-            raise ClusterError(f"the file system does not yet show the end of the log {self.path}") from None
+            raise self._lagging() from None
         except OSError as error:
             raise self._unwritable(error) from None
         self.empty_file(entry.number - KEPT_ENTRIES)
@@ -72,7 +80,9 @@ class LogFolder:
     def restore(self, entry: Entry) -> Entry:
         """Puts the leader's latest entry back if the log has lost it. Returns the latest entry afterwards."""
         found = self.read(entry.number, entry.number + 1)
-        return self.append(found, entry) if found is None or entry.follows(found) else found
+        if found is None or entry.follows(found) or entry.is_unrelated_to(found):
+            return self.append(found, entry)
+        return found
 
     def check_writable(self) -> None:
         """Raises ClusterError if the file system says that it is read-only or full. It writes nothing."""
@@ -92,6 +102,9 @@ class LogFolder:
                 os.pwrite(draft.fileno(), b"1", TRIAL_OFFSET)
         except OSError as error:
             raise self._unwritable(error) from None
+
+    def _lagging(self) -> ClusterError:
+        return ClusterError(f"the file system does not yet show the end of the log {self.path}")
 
     def _unwritable(self, error: OSError) -> ClusterError:
         return ClusterError(f"the log {self.path} cannot be written: {error.strerror}")
@@ -121,6 +134,15 @@ class LogFolder:
             if (old := self.path / str(number)).exists():
                 (empty := self.path / f"draft-empty-{number}").touch(0o600)
                 empty.replace(old)
+
+
+def _decode(content: bytes) -> Entry | None:
+    """Returns None for a file that has been cut short. A whole one that is no entry raises an error."""
+    try:
+        whole = msgspec.json.decode(content, type=msgspec.Raw)
+    except msgspec.DecodeError:
+        return None
+    return msgspec.json.decode(whole, type=Entry)
 
 
 def _os_error(code: int) -> OSError:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Beat, Probe, Vacancy, WorkerStats
+from tailrace.protocol.wire.messages import CouldLead, Probe, Vacancy, WorkerStats
 from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import is_majority, lacks_half
@@ -158,7 +158,7 @@ class WorkersStandIn(StandIn):
     def watch(self, heard: Set[Link]) -> None:
         could_lead = self._can_write and not self.log.is_stalled
         if could_lead and self.ticks % TIMEOUTS.beat == 0:  # Its worker counts on it while these come.
-            self.send(self._worker_link, Beat())
+            self.send(self._worker_link, CouldLead(self.log.latest.roster.epoch))
         if self.ticks - self._told_at > TIMEOUTS.beat:
             self._vacancy = None
         super().watch(heard)

@@ -9,6 +9,7 @@ import logging
 import os
 import secrets
 import socket
+import tempfile
 import time
 from contextlib import closing, suppress
 from pathlib import Path
@@ -63,7 +64,16 @@ def is_copy(contact_file: Path, earlier: Contact) -> bool:
     folder, original = LogFolder(contact_file), _original_log(earlier)
     if original is None or (latest := folder.read()) is None:
         return False
-    return latest.cluster == earlier.cluster and not original.samefile(folder.path)
+    return latest.cluster == earlier.cluster and not _is_same_folder(folder.path, original)
+
+
+def _is_same_folder(own: Path, other: Path) -> bool:
+    """Two mounts of one folder may have different device numbers, so this looks for a mark of its own."""
+    try:
+        with tempfile.NamedTemporaryFile(dir=own, prefix="draft-") as mark:
+            return storage.exists(other / Path(mark.name).name)
+    except OSError as error:
+        raise ClusterError(f"the log {own} cannot be written: {error.strerror}") from None
 
 
 def _original_log(earlier: Contact) -> Path | None:
@@ -129,6 +139,10 @@ def claim(contact_file: Path, earlier: Contact | None, leader: Leader) -> Entry:
     return latest
 
 
+def lacks_folder(own: Contact) -> bool:
+    return not os.path.isdir(paths.path_of(own.path).parent)
+
+
 def mend(own: Contact, entry: Entry) -> None:
     """Puts the log's latest entry and the contact file back, as long as the entry's leader still leads.
 
@@ -136,8 +150,7 @@ def mend(own: Contact, entry: Entry) -> None:
     """
     path = paths.path_of(own.path)
     with suppress(ClusterError, OSError):  # The next call tries again.
-        if not storage.exists(path.parent):  # Whoever has moved it away may be about to put another there.
-            return
+        path.parent.mkdir(parents=True, exist_ok=True)
         is_wrong = read_earlier(path) != own
         if LogFolder(path).restore(entry).leader == entry.leader and is_wrong:
             contact.write(path, own, is_update=True)

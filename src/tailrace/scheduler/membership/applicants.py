@@ -35,6 +35,7 @@ def refusal_of(register: Register, entry: Entry, placement: Placement) -> Wait |
     """Keeps out a worker of another cluster, unless its jobs are welcome because there are no others.
 
     That is so for one that was given `tcp://`, if its scheduler has started again without any of its files.
+    A later cluster's worker is never dismissed, since this scheduler has then started from an old backup.
     """
     if register.cluster in ("", entry.cluster):
         return None
@@ -44,4 +45,6 @@ def refusal_of(register: Register, entry: Entry, placement: Placement) -> Wait |
         return None
     if register.cluster_in_file not in ("", entry.cluster):
         return Wait("the scheduler at this address is not the one that wrote the contact file")
+    if register.epoch > entry.epoch:
+        return Wait("the contact file is an earlier cluster's") if placement.revision else None
     return Dismissed() if entry.has_ended_another or register.cluster_in_file or placement.revision else None

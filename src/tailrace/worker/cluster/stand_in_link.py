@@ -3,7 +3,7 @@
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import STAND_IN, Ending, Link, Machine
 from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
-from tailrace.protocol.wire.messages import Leading, Vacancy
+from tailrace.protocol.wire.messages import CouldLead, Leading, Vacancy
 
 
 class StandInLink:
@@ -31,8 +31,8 @@ class StandInLink:
         is_recent = self._machine.ticks - self._able_at < TIMEOUTS.failover
         return self._link is not None and self._link == self._able_link and is_recent
 
-    def hear_beat(self, link: Link) -> None:
-        if link == self._link:
+    def hear_beat(self, link: Link, beat: CouldLead) -> None:
+        if link == self._link and beat.epoch >= self._placement.epoch:
             self._able_link, self._able_at = link, self._machine.ticks
 
     def hear(self, link: Link, leading: Leading) -> None:

@@ -15,6 +15,13 @@ class Leading(Message):
     contact_file: str
 
 
+class CouldLead(Message):
+    """A stand-in's heartbeat to its worker, for as long as it can write the leadership log."""
+
+    epoch: int
+    """The latest in that log. A mere copy of the log stays behind the worker's."""
+
+
 class Vacancy(Message):
     """The heartbeats have stopped. The worker repeats this for as long as it hears none."""
 
@@ -26,4 +33,4 @@ class Vacancy(Message):
     """That of the worker's placement."""
 
 
-AboutStandIns: TypeAlias = Leading | Vacancy
+AboutStandIns: TypeAlias = Leading | CouldLead | Vacancy
