@@ -1,6 +1,6 @@
 # 3223: A float64 factor hides a float32 product from a sum
 
-State: partly fixed. Harm: wrong. Found by the record tester. It is in 0.6.0 too. What remains is bug 4207.
+State: fixed. Harm: wrong. Found by the record tester. It is in 0.6.0 too. The rest of it was [4207](4207-restart-fills-a-lag-from-its-twin.md).
 
 ## How it showed
 
@@ -22,4 +22,4 @@ A field hides products whenever its argument has one, whatever its own type.
 ## Cost
 
 These expressions now take the same paths as those in float32 alone. So a field that is both summed and used otherwise is computed twice, and an extreme checks each element's range. That was not timed.
-A saved lag of such a field has the same name as that of its twin. If an analysis keeps both, a restart fills both from one, and they differ by float32's rounding.
+A saved lag of such a field had the same name as that of its twin, so a restart filled both from one. This entry had said that they differ only by float32's rounding, which was wrong: one of them may have overflowed.

@@ -1,17 +1,25 @@
-# 4207: Restart fills a lag from its twin
+# 4207: A restart fills a lag from its twin
 
-State: open. Harm: wrong. Found by the tester `leads`, a model.
+State: fixed. Harm: wrong. Found by the tester `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A window of `n * n * volume`, with float32 densities of 3e19, was both compared and summed, and fed a time average. After a restart or a `redistribute` the average went from 2.7e39 to `ok` infinity, for good.
 
-Worse than admitted (bugs/3223 says "float32's rounding"). After a plain restart from a checkpoint, or a `redistribute`, a time average goes from 2.7e39 to `ok` inf for good, with no `reason`. Its input is a window of `n * n * volume`, with float32 densities of 3e19, which is both compared and summed. The window and its float64 twin are saved under one name, so both are filled from the float32 one, which has overflowed (campaign/earlier_lags.py:69, :87). With the two factors in the other order it is right.
+## Cause
+
+Such a window is carried twice: as written, and as a twin that multiplies in float64. A saved lag's name tells them apart by their types. Since [3223](3223-a-float64-factor-hides-a-product.md) both can be float64, so both were filled from whichever came first.
+
+The test of 3223 had that very case, but its product was `2 * x`, which is exact in float32.
 
 ## Fix
 
-None has landed.
+Such a twin's name ends in "widened". Where a state of format 4 has two chunks of one name and place, they get the two names in the order in which the analysis makes them.
 
 ## Test
 
-`tests/known/cases/leads/restart_fills_a_lag_from_its_twin.py`, as an expected failure.
+`test_a_window_is_not_filled_from_its_twin_that_has_overflowed` in `tests/unit/campaign/test_earlier_lags.py`, for both orders and both formats.
+
+## Cost
+
+In format 4 the two still cannot be told apart if they hold different slices that overlap, or if an edit under a `version` changes their order for the first restart after the upgrade.

@@ -1,23 +1,31 @@
-# 5001: Lag takes the new static array
+# 5001: A lag takes the new static array
 
-State: open. Harm: wrong. Found by the tester `core`, a model.
+State: fixed. Harm: wrong. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A mesh code renumbered its cells at a `redistribute`, or at a restart, and put the static `volume` again. `derivative(density * volume).sum()` of a constant mass was then `ok` 84 for 0, and a scan of it stayed wrong for good. `(u * w).sum().lag(1)` was right and `(u * w).lag(1)` wrong.
 
-No fault. If a static array has other values after a `redistribute` or a restart (a mesh code renumbers its cells as it rebalances, and puts `volume` again as the manual says), `derivative(density * volume).sum()` of a constant mass is `ok` 84 for 0, with no `reason`, and a scan of it stays wrong for good.
+## Cause
 
-**How it shows.** Every time, for dicts and recipes, at a redistribution and (argument `restart`) at `first_step=N`. With w going from 1 to 100, `(u*w).lag(1)` is 300 where the job itself published `u*w` = 3 one step before. `(u*w).sum().lag(1)` and `(u*w).window(2).max()` give the true old value, so the answer depends on the spelling. Nothing refuses the changed values, and simulations.md's list of what may not change does not name them. The control keeps the values. From LEADS.md (clients).
+A lag passes through elementwise maths to the arrays, and was dropped at a static one. But an array is static only within one run or leg.
 
-**Cause.** A lag over an expression is computed again from the earlier step's raw pieces (graph/ir/history.py:3-6, :199). Only those cross into the next leg or run as state; the static operand has no past and is taken from the new leg. No digest of static data is compared (scheduler/redistribution.py:21 checks declarations only).
-
-Script: `5001_lag_takes_the_new_static_array.py [restart|control]`, with `core2_harness.py`.
+A dict's window of a float32 product had the same mistake in another place. It carried the changing operand alone, and multiplied by the static one afterwards.
 
 ## Fix
 
-None has landed.
+A view of the simulation's static array, or of something computed from one, keeps its lag. If the analysis' lags go with a checkpoint, it is carried beside them. All steps of one job share one copy, so a large one is sent to the second worker once. The window carries the product.
+
+Formats 1 to 4 lack these slots. Their lags go on with the present values, as before.
 
 ## Test
 
-`tests/known/cases/core/lag_takes_the_new_static_array.py`, as an expected failure.
+`tests/unit/campaign/test_changed_static_arrays.py` compares lags with the values that were published, for products, stencils, functions, static indices and groups.
+
+## Cost
+
+The memory plan counts the static operand once for each step of the lag, which a restart can need. It is carried even if the changing operand is too large to go on. An object that a function makes of a static array is made once more for the lagged step. None of this was timed.
+
+## What did not work
+
+Two fixes were rejected on paper. Refusing the changed array would break what the manual asks of a mesh code. Comparing digests and warming up again would leave out steps that can be had.

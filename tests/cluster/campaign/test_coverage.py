@@ -89,3 +89,27 @@ def test_format_1_gives_the_same_first_step_each_time_that_it_is_resumed(cluster
     for _ in range(2):
         (result,) = saved_states.simulate(cluster.address, job, [saved_states.RESTART], [0, 24])["average"]
         assert result.since == 2
+
+
+CONDITIONS = {
+    "plain": lambda u: u > 2,
+    "of a lag": lambda u: u.lag(1) > 1,
+    "of a scan": lambda u: count(u) > 3,
+}
+
+
+@pytest.mark.parametrize("name", CONDITIONS)
+def test_a_condition_that_stays_true_captures_once_through_restarts(cluster, client, tmp_path, name):
+    def captured(job, steps):
+        results = results_of(cluster, job, steps)
+        job.save(tmp_path)
+        return [result.step for result in results if result.value is not None]
+
+    def analysis(u):
+        return tailrace.capture(u, when=CONDITIONS[name](u))
+
+    job = submit(client, analysis)
+    assert [captured(job, steps) for steps in (range(4), range(4, 6))] == [[3], []]
+    job.cancel()
+    job = submit(client, analysis, resume=tmp_path)
+    assert [captured(job, steps) for steps in (range(6, 8), range(2, 6))] == [[], [3]]

@@ -12,7 +12,7 @@ from tailrace.campaign.rechunk import WITHOUT_LAGS, Rechunk
 from tailrace.executor import packing
 from tailrace.graph import compile_job
 from tailrace.graph.ir import expressions, history
-from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.jobs import StateSlots, Steps
 from tests.unit import harness
 from tests.unit.campaign.chain import Chain
 from tests.unit.campaign.test_partial_states import assert_goes_on
@@ -28,10 +28,13 @@ def total(x):
     return scan(lambda old, new: (old + new,) * 2, 0.0, x)
 
 
-def run(monkeypatch, analysis, splits, steps, seed=None, is_dict=False):
+def run(monkeypatch, analysis, splits, steps, seed=None, is_dict=False, static=()):
     """The results of a recipe's job, its map, and its last state in the stored form, by partition."""
     arrays = {"a": DATA, "b": DATA[::-1], "flat": DATA.reshape(STEPS, -1)}
-    sim = harness.Simulation(arrays, {"a": splits, "b": splits, "flat": splits[:1]}, times=TIMES)
+    arrays |= static
+    sim = harness.Simulation(
+        arrays, dict.fromkeys(arrays, splits) | {"flat": splits[:1]}, times=TIMES, static=static
+    )
     analyses = {"x": analysis({name: sim[name] for name in arrays})}
     (spec,) = compile_job("", analyses, None, is_recipe=not is_dict, is_dict=is_dict).analyses
     finish = harness._Run.finish
@@ -51,14 +54,14 @@ def run(monkeypatch, analysis, splits, steps, seed=None, is_dict=False):
     return results, spec.states, stored
 
 
-def resumed(monkeypatch, old_map, stored, analysis, is_unchanged, is_dict=False):
+def resumed(monkeypatch, old_map, stored, analysis, is_unchanged, is_dict=False, static=()):
     def seed(spec):
         rechunk = Rechunk(old_map, spec.states, spec.state_bytes, True, is_unchanged)
         for partition, numbers in rechunk.needs.items():
             rechunk.take(partition, {n: value for n, value in stored[partition].items() if n in numbers})
         return rechunk.states()
 
-    return run(monkeypatch, analysis, (3, 2), range(RESTART, STEPS), seed, is_dict)[0]
+    return run(monkeypatch, analysis, (3, 2), range(RESTART, STEPS), seed, is_dict, static)[0]
 
 
 def restarted(monkeypatch, before, after, splits=(2,)):
@@ -308,3 +311,32 @@ def test_a_dicts_window_of_products_goes_on_without_growing(monkeypatch, reducti
     held_bytes = sum(stored[slot.partition][slot.number]["values"].nbytes for slot in states.history)
     step_bytes = {1: DATA[0].size * 4, 2: DATA.shape[2] * 8, 3: 8}[len(axes)]
     assert held_bytes <= 2 * 4 * (step_bytes + 1)
+
+
+@pytest.mark.parametrize("is_format_4", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_window_is_not_filled_from_its_twin_that_has_overflowed(monkeypatch, order, is_format_4):
+    def analysis(x):
+        density = (3e19 * x["a"]).astype("f4")
+        window = (density * density * np.full(DATA.shape[2], 1e-39)).window(3)
+        first, second = [np.isinf(window).mean((1, 2, 3)), window.mean((1, 2, 3))][::order]
+        return total(first * second)
+
+    _, states, stored = run(monkeypatch, analysis, (2,), range(RESTART))
+    if is_format_4:
+        slots = (harness.replace(slot, array=slot.array.removesuffix(" widened")) for slot in states.history)
+        states = harness.replace(states, history=StateSlots.of(slots))
+    assert_as_if_never_stopped(monkeypatch, resumed(monkeypatch, states, stored, analysis, True), analysis)
+
+
+def test_two_lags_that_are_both_edited_never_exchange_their_pasts(tmp_path):
+    def net(heating, losses, combine, u):
+        gain, loss = (change(u.map(f).sum(SPACE)) for f in (heating, losses))
+        return scan(lambda old, new: (old + new,) * 2, 0.0, combine(gain, loss), version=1)
+
+    chain = Chain(tmp_path)
+    chain.run(partial(net, lambda u: 1000 * u, lambda u: 2 * u, lambda a, b: a - b), (2,))
+    first, second, _ = chain.run(
+        partial(net, lambda u: u * 1e3, lambda u: u * 2.0, lambda a, b: -b + a), (2,)
+    )
+    assert (first.status, first.reason, second.status) == ("warmup", WITHOUT_LAGS, "ok")

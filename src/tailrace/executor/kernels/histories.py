@@ -9,6 +9,7 @@ once and not on each step. That keeps a step's cost independent of how full the 
 """
 
 from collections.abc import Sequence
+from copy import copy
 from math import nan
 from typing import Any, NamedTuple, TypeAlias
 
@@ -109,6 +110,28 @@ def look_back(lag: int, stride: int, past: LagState | None, steps: tuple[int, ..
 def remember(length: int, stride: int, past: LagState | None, steps: tuple[int, ...], value: Any) -> LagState:
     newest = value[None] if type(value) is np.ndarray and value.ndim else (value,)
     return LagState(steps[0], _appended(_earlier(stride, past, steps), newest, length))
+
+
+def remember_static(
+    length: int, stride: int, past: LagState | None, steps: tuple[int, ...], value: Any
+) -> LagState:
+    """As `remember`, for a value that is the same throughout a job. All of the job's steps share one copy."""
+    newest = _frozen(copy(value)) if past is None or past.is_resumed else past.segments[-1][-1]
+    return LagState(steps[0], _appended(_earlier(stride, past, steps), (newest,), length))
+
+
+def earlier_or_present(earlier: Any, present: Any) -> Any:
+    """It is a copy, since the next task may write to it."""
+    return copy(present if earlier is ABSENT else earlier)
+
+
+def remember_flag(steps: tuple[int, ...], flag: Any) -> LagState:
+    """Keeps a condition's latest value, however many steps without one follow it."""
+    return LagState(steps[0], ((np.bool_(flag),),))
+
+
+def has_turned_true(past: LagState | None, flag: Any) -> np.bool_:
+    return np.bool_(flag and not (past and past.segments[-1][-1]))
 
 
 def _times(segments: Sequence[Segment]) -> list[float]:

@@ -76,7 +76,8 @@ def compile_job(
     expressions = [x for reaction in reactions.values() for x in reaction.expressions]
     with fallbacks.settled(expressions):
         layouts = {x.layout.name: x.layout for x in sources_behind(expressions)}
-        goes_on = is_recipe or is_dict
+        if goes_on := is_recipe or is_dict:
+            reactions = {label: _with_carried_trigger(reaction) for label, reaction in reactions.items()}
         resumed = {n for n, x in reactions.items() if goes_on and resumable.has_past_to_keep(x.expressions)}
         pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
         specs = [
@@ -85,6 +86,15 @@ def compile_job(
         ]
     order = list(analyses) if len(specs) < len(analyses) else []
     return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
+
+
+def _with_carried_trigger(reaction: Reaction) -> Reaction:
+    """A coordinator knows only its own run's steps, so it would capture again at each restart."""
+    if not reaction.capturing:
+        return reaction
+    return replace(
+        reaction, array=reaction.array.altered(step=history.Onset(reaction.array.expression).view())
+    )
 
 
 @without_collecting()
@@ -142,7 +152,7 @@ def _compile(
         [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
         shards=shard_plan,
-        states=resumable.with_history(states, graph, is_needed, expressions) if is_resumable else states,
+        states=resumable.with_history(states, graph, is_needed, expressions),
         renewed_bytes=renewed_bytes,
         result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
         concurrent=max(

@@ -26,7 +26,7 @@ def substitutes(graph: Graph, expressions: Sequence[Expression]) -> dict[Field, 
         if isinstance(field, Reduction):
             smaller = _reduced_first(graph, field)
         elif isinstance(field, Window) and _is_free_twin(graph, field):
-            smaller = _of_operands(field)
+            smaller = _of_operands(graph, field)
         else:
             continue
         if smaller and smaller.edges == field.edges:
@@ -58,7 +58,9 @@ def _reduced_first(graph: Graph, reduction: Reduction) -> Field | None:
     return reduction.over(partials.select((view.ranges[0], *partials.ranges[1:])))
 
 
-def _of_operands(twin: Window) -> Field | None:
+def _of_operands(graph: Graph, twin: Window) -> Field | None:
+    if graph.is_resumable and any(view.field.is_put_again for view in twin.arguments[0].views):
+        return None  # The steps of the leg before would meet the next leg's static arrays.
     operands: list[Expression] = []
     values = _over_steps(twin, twin.arguments[0], operands, {})
     is_smaller = sum(x.nbytes for x in operands) < twin.arguments[0].nbytes

@@ -18,7 +18,7 @@ from tailrace.graph.blockwise.scans import scans_behind
 from tailrace.graph.compile.states import describe, longest_looks_back
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
-from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
+from tailrace.graph.ir.history import Onset, Window, lagged_views, longest_leased_lag
 from tailrace.graph.ir.moving_windows import Distance
 from tailrace.graph.ir.subexpressions import fields_behind, inputs_of
 from tailrace.graph.rules.extremes import Rounded
@@ -26,7 +26,15 @@ from tailrace.graph.templates.indices import IndexList
 from tailrace.graph.templates.tasks import Graph, Slots
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.integers import Integers
-from tailrace.protocol.control.jobs import IN_RANGE, NO_ROLE, StateMap, StateSlot, StateSlots
+from tailrace.protocol.control.jobs import (
+    IN_RANGE,
+    NO_ROLE,
+    OPTIONAL,
+    WIDENED,
+    StateMap,
+    StateSlot,
+    StateSlots,
+)
 
 MOST_BYTES = 64 << 20
 """An analysis whose lags and windows hold more than this, and feed no scan, warms up again in each run."""
@@ -88,24 +96,29 @@ def with_history(
     """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
     states = replace(states, lags_feed_scans=bool(graph.scanned_lags))
     pasts = [slots for slots in graph.slots if slots.kind != "value"]
+    triggers = [slots for slots in pasts if isinstance(slots.field, Onset)]
+    if not (graph.is_resumable or triggers):
+        return states
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
     with_past = {_original(graph, slots.field) for slots in pasts}
     feeds, is_scanned = _behind_scans(graph, pasts)
-    fields = [field for field in behind if field in with_past]
+    # The optional ones come last, so that the others have the numbers that earlier formats gave them.
+    fields = sorted((field for field in behind if field in with_past), key=_is_optional)
     needed = graph.having(is_scanned if states.lags_feed_scans else is_needed, PIECE, TIMESTAMP)
     size_bytes = sum(graph.homes.nbytes[slots.recalls].sum() for slots in pasts)
     if (
-        any(template.details[-1] for template in needed)
+        not graph.is_resumable
+        or any(template.details[-1] for template in needed)
         or (size_bytes > MOST_BYTES and not states.lags_feed_scans)
         or len(fields) < len(with_past)
     ):
-        return states
+        pasts, fields = triggers, [slots.field for slots in triggers]
     numbers = {field: n for n, field in enumerate(fields)}
     roles = _roles(fields, {_original(graph, slots.field) for slots in pasts if feeds[slots.recalls].any()})
     history = []
     for slots in pasts:
         kind, field, original = slots.kind, slots.field, _original(graph, slots.field)
-        name = f"{kind} 0 of {numbers[original]} {_kind(field)}{IN_RANGE * field.rounds_as_original}"
+        name = f"{kind} 0 of {numbers[original]} {_kind(field)}{_mark_of_twin(field)}"
         role = f"{kind} of {roles[original]}" if original in roles else NO_ROLE
         figures = slots.numbers, graph.homes.partitions[slots.recalls], slots.lengths, feeds[slots.recalls]
         for region, (number, partition, length, fed) in zip(
@@ -125,13 +138,23 @@ def _original(graph: Graph, field: Field) -> Field:
     return original
 
 
+def _mark_of_twin(field: Field) -> str:
+    if field.rounds_as_original:
+        return IN_RANGE
+    return WIDENED if field.original and field.original.dtype == field.dtype else ""
+
+
+def _is_optional(field: Field) -> bool:
+    return field.static or isinstance(field, Onset)
+
+
 def _kind(field: Field) -> str:
     """Tailrace 0.5.0 saved the input of a `Drawn` field, and a window's results in the place of an operand.
 
     Those must not pass for these fields' values.
     """
     is_operand = isinstance(field, Window) and field.holds_operand
-    mark = " drawn" * isinstance(field, Drawn) + " operand" * is_operand
+    mark = " drawn" * isinstance(field, Drawn) + " operand" * is_operand + OPTIONAL * _is_optional(field)
     return describe([edges[-1] for edges in field.edges], field.dtype) + mark
 
 
@@ -159,7 +182,8 @@ def _outlines(fields: Sequence[Field]) -> dict[Field, str]:
         parts: list[object] = [field.saved_name, field.identity if isinstance(field, Source) else ""]
         for x in field.arguments if isinstance(field, Derived) else ():
             steps = in_order(x) if isinstance(x, Elementwise) else []
-            parts += [(found[view.field], view.ranges, view.lag) for view in x.views]
+            views = dict.fromkeys((view.field, view.ranges, view.axes, view.lag) for view in x.views)
+            parts += [(found[viewed], ranges, lag) for viewed, ranges, _, lag in views]
             parts += [getattr(step.function, "__name__", "") for step in steps]
             parts += [n for step in steps for n in step.operands if isinstance(n, Number)]
         parts += [getattr(part, "ufunc", type(part).__name__) for part in field.form or ()]

@@ -133,6 +133,7 @@ class Field(ABC):
     keeps_own_past = False
     """Whether `build` answers a lag from state of its own, rather than from earlier pieces."""
     static = False
+    reads_simulation = False
     weak = False
     """Whether it adopts the precision of the array that it meets, as a Python number does."""
     opaque = False
@@ -174,6 +175,11 @@ class Field(ABC):
         return type(self).__name__
 
     @property
+    def is_put_again(self) -> bool:
+        """Whether it is static only within one run or leg, since the simulation may then put other values."""
+        return self.static and self.reads_simulation
+
+    @property
     def is_staggered(self) -> bool:
         """Whether it takes any regions, because its grid does not follow the ranks' blocks."""
         return self.blocks is not None
@@ -205,6 +211,15 @@ class Field(ABC):
 
         return graph.once((self, lag, "remembered"), regions, look_back)
 
+    def as_it_was(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        """For a field that `is_put_again`: as `remembered`, with the present values for unknown ones."""
+
+        def choose(wanted: Regions) -> Tasks:
+            inputs = [self.remembered(graph, wanted, lag), self.chunks(graph, wanted, 0)]
+            return graph.add(ALWAYS, (histories.earlier_or_present,), inputs, self.nbytes(wanted))
+
+        return graph.once((self, lag, "as it was"), regions, choose)
+
     def to_carry(self, graph: Graph, regions: Regions) -> Tasks:
         """The tasks for the values that a lag keeps as state."""
         return self.chunks(graph, regions, 0)
@@ -218,7 +233,8 @@ class Field(ABC):
         def recall(wanted: Regions) -> Tasks:
             values, nbytes = self.to_carry(graph, wanted), self.nbytes(wanted) * length
             slots = graph.carry("lag", self, wanted, lambda: updates, nbytes=nbytes, length=length)
-            details = (self.remember, Varying(range(FOREVER), slots.lengths), graph.stride)
+            remember = histories.remember_static if self.static else self.remember
+            details = (remember, Varying(range(FOREVER), slots.lengths), graph.stride)
             inputs = [slots.recalls, graph.step_numbers(1), values]
             updates: Tasks = graph.add(
                 ALWAYS, details, inputs, nbytes, graph.homes.where_pinned(slots.recalls)
@@ -376,7 +392,12 @@ class Expression(Leaf, ABC):
         )
 
     def lagged(self, lag: int) -> "Expression":
-        return self.rewrite(lambda view: view if view.field.static else replace(view, lag=view.lag + lag), {})
+        def earlier(view: Selection) -> Selection:
+            if view.field.is_put_again:
+                return replace(view, static_lag=max(0, view.static_lag + lag))
+            return view if view.field.static else replace(view, lag=view.lag + lag)
+
+        return self.rewrite(earlier, {})
 
 
 @dataclass(unsafe_hash=True)
@@ -389,6 +410,8 @@ class Selection(Expression):
     axes: tuple[int | None, ...]
     """The field's axis behind each of the view's."""
     lag: int
+    static_lag: int = 0
+    """The lag of a field that `is_put_again`. It counts only where it reaches into the run or leg before."""
 
     def __post_init__(self) -> None:
         self.shape = tuple(1 if axis is None else len(self.ranges[axis]) for axis in self.axes)
@@ -435,8 +458,14 @@ class Selection(Expression):
 
     def chunks(self, graph: Graph, parts: Regions, lag: int) -> Tasks:
         """Returns the tasks for `parts`, which are regions of the field within its `chunk_edges`."""
-        lag = 0 if self.field.static else self.lag + lag
+        lag += self.lag + self.static_lag
         field: Field = graph.substitutes.get(self.field, self.field)
+        if self.field.static:
+            if not (lag and graph.is_resumable and field.is_put_again):
+                return field.chunks(graph, parts, 0)
+            if field.opaque and field.replayable:
+                return field.chunks(graph, parts, lag)
+            return field.as_it_was(graph, parts, lag)
         if lag and self.is_carried(graph, lag):
             return field.remembered(graph, parts, lag)
         return field.chunks(graph, parts, lag)

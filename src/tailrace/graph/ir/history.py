@@ -65,6 +65,26 @@ class Ticks(Derived):
         return graph.add(CALL, (histories.tick,), gates(graph, self.warmup), self.dtype.itemsize, COORDINATOR)
 
 
+class Onset(Derived):
+    """Whether a condition has turned true. It carries the latest value, which so goes with a checkpoint."""
+
+    edges = ()
+    dtype = np.dtype(bool)
+    replayable = False
+
+    def __init__(self, condition: Expression) -> None:
+        super().__init__([condition])
+        self.static = False
+
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        flag, nbytes = compute(graph, self.arguments[0], regions, 0), self.nbytes(regions)
+        before = graph.carry("lag", self, regions, lambda: after, nbytes=nbytes, length=1).recalls
+        after: Tasks = graph.add(
+            CALL, (histories.remember_flag,), [graph.step_numbers(0), flag], nbytes, COORDINATOR
+        )
+        return graph.add(CALL, (histories.has_turned_true,), [before, flag], nbytes, COORDINATOR)
+
+
 class Window(Passing):
     """The last `n` values of an expression, on a new first axis. Its gate is the same window of ticks."""
 

@@ -60,7 +60,8 @@ class CommonSubexpressions:
         parts: Iterable[Any]
         match value:
             case Selection():
-                return self.first.get(value.field, value.field), value.ranges, value.axes, value.lag
+                lag = value.lag + value.static_lag
+                return self.first.get(value.field, value.field), value.ranges, value.axes, lag
             case Elementwise():
                 return self.operation(value)
             case np.generic():

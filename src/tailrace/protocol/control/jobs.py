@@ -177,6 +177,10 @@ NO_ROLE = "none"
 """The role of a lag or a window that can be recognised only in the very same analysis."""
 IN_RANGE = " in range"
 """Ends the name of a lag or a window whose float64 values are rounded as float32 wherever they fit it."""
+WIDENED = " widened"
+"""Ends the name of a float64 twin whose original has the same type, and would else have the same name."""
+OPTIONAL = " optional"
+"""In the name of a lag that an analysis can do without. States of formats 1 to 4 have none."""
 
 
 class StateSlot(Struct, frozen=True, array_like=True, gc=False):
