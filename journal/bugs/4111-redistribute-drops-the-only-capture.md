@@ -1,17 +1,25 @@
 # 4111: Redistribute drops the only capture
 
-State: open. Harm: lost. Found by the tester `record`, a model.
+State: fixed. Harm: lost. Found by the tester `record`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
 No fault. With 25% more memory than `tailrace plan` asks for, a redistribution destroys the only capture of a running recipe. No later capture displaced it, and no result lists it in `dropped`. Reading it raises `CaptureLost: its job was over and a new job needed the memory`. The old leg's job counts as finished, so its captures give way to the empty quota of the same job's next leg (scheduler/jobs/submission.py:175).
 
+## Cause
+
+An earlier leg's program counted as a finished job, whose captures give way to any job that needs the room.
+
 ## Fix
 
-None has landed.
+A leg is no restart ([rule 4](../one-record-for-each-job.md)). If the next quota does not fit beside them, the oldest captures become its *tenants* (`scheduler/jobs/tenants.py`): they lie in the room for its first capture, and that capture drops them and lists them in `dropped`. The captures of a job that goes on no longer give way to a new job. They still go, last of all and without being listed, if a job that has run before could otherwise not run at all, as after a very uneven redistribution.
 
 ## Test
 
-`tests/known/cases/record/redistribute_drops_the_only_capture.py`, as an expected failure.
+`test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_room` in `tests/simulated/jobs/test_borders.py`.
+
+## Cost
+
+A job with room for only one capture waits in each leg, for up to 30 s, until its last program is over and recorded. The captures of many legs can make the cluster refuse a new job.

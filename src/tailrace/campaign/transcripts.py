@@ -4,8 +4,11 @@ A virtual array has its run's blocks built in, so after a redistribution it must
 simply be run again, but the analyst who submitted a dict may be gone. So a client notes each public call on
 its arrays, with a copy of the other arguments as they are on that line. A job takes the calls behind it along
 as its *transcript*, which then serves as its recipe.
+
+A `map` or a `scan` calls the analyst's function again when it is replayed. `meanings` checks that.
 """
 
+import dataclasses
 import pickle
 import zlib
 from collections.abc import Callable, Iterable, Mapping
@@ -16,19 +19,21 @@ from importlib import import_module
 from inspect import BoundArguments
 from itertools import count
 from operator import attrgetter
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, NoReturn, TypeAlias
 from weakref import finalize
 
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.executor import nested
+from tailrace.campaign import meanings
+from tailrace.executor import failures, nested
 from tailrace.executor.copies.taking import Copy
 from tailrace.graph import Analysis, VirtualArray, compile_job
-from tailrace.graph.api.reactions import as_reaction
+from tailrace.graph.api.reactions import as_reaction, streaming
 from tailrace.graph.api.sources import sources
-from tailrace.graph.ir.fields import Source
+from tailrace.graph.ir.fields import TIME, Source
 from tailrace.graph.ir.moving_windows import sources_behind
+from tailrace.graph.rules.timeline import Timeline
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state import public_calls
 from tailrace.protocol.wire.documents import Run
@@ -37,9 +42,25 @@ MOST_BYTES = 1 << 20
 """The largest transcript, once it is compressed. Unlike a large program, it goes to every worker."""
 MOST_ARGUMENT_BYTES = 8 << 20
 """A call with larger arguments is not noted, since copying and compressing them would slow every submit."""
+CHANGED = (
+    "the function of its {} was called again for the ranks' new blocks, and has built something else than at "
+    "first. Read files and the environment, and draw random numbers, outside that function"
+)
 
-_Origin: TypeAlias = "str | tuple[_Call, int]"
-"""The name of one of the simulation's arrays, or a call and the place of one of its results."""
+_Origin: TypeAlias = "_Array | tuple[_Call, int]"
+"""One of the simulation's arrays, or a call and the place of one of its results."""
+_Key: TypeAlias = str | tuple[int, int]
+"""The same within a transcript, which has the array's name or the call's number."""
+
+
+class _ChangedError(Exception):
+    """A call has another meaning than it had at first."""
+
+
+@dataclass(frozen=True, eq=False)
+class _Array:
+    name: str
+    run: Run
 
 
 @dataclass(frozen=True, eq=False)
@@ -50,7 +71,20 @@ class _Call:
     """Its positional and its keyword arguments, with a hole for each virtual array."""
     inputs: list[_Origin]
     """What fills those holes."""
+    meaning: str = ""
+    """A digest of what the analyst's function has built, if the call has run one."""
     number: int = field(default_factory=count().__next__)
+
+
+class _Line(NamedTuple):
+    """A `_Call` in a transcript."""
+
+    number: int
+    module: str
+    function: str
+    arguments: Any
+    inputs: list[_Key]
+    meaning: str
 
 
 _origins: dict[int, _Origin] = {}
@@ -62,7 +96,7 @@ def noted_arrays(run: Run, fixed_axes: set[str] | None = None) -> dict[str, Virt
     public_calls.observe_by_default(_note_call)
     arrays = sources(run.id, run.layouts, fixed_axes)
     for name, array in arrays.items():
-        _note_origin(array, name)
+        _note_origin(array, _Array(name, run))
     return arrays
 
 
@@ -76,16 +110,15 @@ def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
     if not all(id(analysis) in _origins for analysis in analyses.values()):
         return b""
     results = {name: _origins[id(analysis)] for name, analysis in analyses.items()}
-    calls, unvisited = set[_Call](), list(results.values())
-    while unvisited:
-        if not isinstance(origin := unvisited.pop(), str) and (call := origin[0]) not in calls:
-            calls.add(call)
-            unvisited += call.inputs
     lines = [
-        (call.number, call.module, call.function, call.arguments, [*map(_key, call.inputs)])
-        for call in sorted(calls, key=attrgetter("number"))
+        _Line(
+            call.number, call.module, call.function, call.arguments, [*map(_key, call.inputs)], call.meaning
+        )
+        for call in sorted(_behind(results.values())[0], key=attrgetter("number"))
     ]
-    keys = {name: _key(origin) for name, origin in results.items()}
+    keys = {
+        name: (_key(origin), as_reaction(analyses[name]).array.timeline) for name, origin in results.items()
+    }
     # Taking `x.coords` is no call, but it decides whether a step with a shift fails.
     fixed = {(read.layout.name, axis) for read in _sources(analyses.values()) for axis in read.fixed_axes}
     pickled = pickle.dumps((lines, keys, sorted(fixed)))
@@ -93,29 +126,105 @@ def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
     return packed if len(packed) <= MOST_BYTES else b""
 
 
-def replay(transcript: bytes, arrays: Mapping[str, VirtualArray]) -> dict[str, Any]:
-    """Makes the transcript's calls on these arrays, and returns the analyses."""
+def rebuilt(analyses: Mapping[str, Analysis], run: Run) -> dict[str, Any]:
+    """A client's analyses on the blocks of a later leg. Raises ValueError if one cannot be built again."""
+    if not (transcript := transcript_of(analyses)):
+        raise ValueError("their code and constants are too large, or cannot be copied")
+    first_leg, *others = _behind(_origins[id(analysis)] for analysis in analyses.values())[1].values()
+    assert not others, "arrays of different legs cannot be compiled together"
+    return replay(transcript, first_leg, noted_arrays(run), is_strict=True)
+
+
+def replay(
+    transcript: bytes, first_leg: Run, arrays: Mapping[str, VirtualArray], *, is_strict: bool = False
+) -> dict[str, Any]:
+    """Makes the calls on these arrays that were made on those of `first_leg`, and returns the analyses.
+
+    One that cannot be built as it was fails on each step, and says why. If it is a stream, or with
+    `is_strict`, this raises ValueError.
+    """
     lines, results, fixed = pickle.loads(zlib.decompress(transcript))
-    made: dict[Any, Any] = dict(arrays)
-    for number, module, name, opened, inputs in lines:
-        found = attrgetter(name)(import_module(module))
-        function: Any = found.fget if isinstance(found, property) else found
-        arguments, keywords = nested.fill(opened.value(0), *(made[key] for key in inputs))
-        with opened.entered():
-            returned = public_calls.flattened(function(*arguments, **keywords))
-        made |= {(number, place): result for place, result in enumerate(returned)}
-    analyses = {name: made[key] for name, key in results.items()}
+    faults: dict[int, str] = {}
+    if any(line.meaning for line in lines):
+        with public_calls.observed_by(None):
+            _make_calls(lines, sources(first_leg.id, first_leg.layouts), faults, checks_meanings=True)
+        lines = pickle.loads(zlib.decompress(transcript))[0]  # A function may have changed its variables.
+    made, analyses = _make_calls(lines, arrays, faults, checks_meanings=False), {}
+    leg = next(iter(arrays.values())).timeline.run
+    for name, (key, timeline) in results.items():
+        if key in made:
+            analyses[name] = made[key]
+        elif is_strict or lines[-1].function == streaming.__name__:
+            raise ValueError(faults[key[0]])
+        else:
+            analyses[name] = _failing(dataclasses.replace(timeline, run=leg), faults[key[0]])
     for read in _sources(analyses.values()):
         read.fixed_axes.update(axis for array, axis in fixed if array == read.layout.name)
     return analyses
+
+
+def _make_calls(
+    lines: list[_Line], arrays: Mapping[str, VirtualArray], faults: dict[int, str], *, checks_meanings: bool
+) -> dict[_Key, Any]:
+    """Passes over the calls that have `faults`, by number, and adds those that turn out to."""
+    made: dict[_Key, Any] = dict(arrays.items())
+    for line in lines:
+        causes = [line.number, *(key[0] for key in line.inputs if not isinstance(key, str))]
+        if fault := next(filter(None, map(faults.get, causes)), ""):
+            faults[line.number] = fault
+            continue
+        try:
+            returned = _make_call(line, [made[key] for key in line.inputs], checks_meanings)
+        except _ChangedError:
+            faults[line.number] = CHANGED.format(line.function.rpartition(".")[2])
+        except Exception as error:  # It runs the analyst's code.
+            faults[line.number] = (
+                f"building it again for the ranks' new blocks raised {failures.explain(error)}"
+            )
+        else:
+            made |= {(line.number, place): x for place, x in enumerate(public_calls.flattened(returned))}
+    return made
+
+
+def _make_call(line: _Line, inputs: list[VirtualArray], checks_meaning: bool) -> Any:
+    found = attrgetter(line.function)(import_module(line.module))
+    function: Any = found.fget if isinstance(found, property) else found
+    arguments, keywords = nested.fill(line.arguments.value(0), *inputs)
+    with line.arguments.entered():
+        if not (checks_meaning and line.meaning):
+            return function(*arguments, **keywords)
+        returned, meaning = meanings.call_and_digest(partial(function, *arguments, **keywords), inputs)
+    if meaning != line.meaning:
+        raise _ChangedError
+    return returned
+
+
+def _failing(timeline: Timeline, reason: str) -> VirtualArray:
+    return VirtualArray(TIME.view(), timeline).apply(partial(_fail, reason), shape=(), dtype=bool)
+
+
+def _fail(reason: str, _time: float) -> NoReturn:
+    raise ValueError(reason)
+
+
+def _behind(origins: Iterable[_Origin]) -> tuple[set[_Call], dict[str, Run]]:
+    """The calls that have led to them, and by id the legs whose arrays those began with."""
+    calls, legs, unvisited = set[_Call](), {}, list(origins)
+    while unvisited:
+        if isinstance(origin := unvisited.pop(), _Array):
+            legs[origin.run.id] = origin.run
+        elif (call := origin[0]) not in calls:
+            calls.add(call)
+            unvisited += call.inputs
+    return calls, legs
 
 
 def _sources(analyses: Iterable[Analysis]) -> list[Source]:
     return sources_behind(x for analysis in analyses for x in as_reaction(analysis).expressions)
 
 
-def _key(origin: _Origin) -> str | tuple[int, int]:
-    return origin if isinstance(origin, str) else (origin[0].number, origin[1])
+def _key(origin: _Origin) -> _Key:
+    return origin.name if isinstance(origin, _Array) else (origin[0].number, origin[1])
 
 
 def _note_call(name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
@@ -123,7 +232,12 @@ def _note_call(name: str, arguments: BoundArguments, call: Callable[[], Any]) ->
     noted = None
     with suppress(Exception):  # Copying runs the analyst's code. The call itself says what it cannot take.
         noted = _copy_of(call)
-    result = call()
+    if noted and name in meanings.CALLING_AT_ONCE:
+        inputs = nested.split((call.args, call.keywords), VirtualArray)[1]
+        result, meaning = meanings.call_and_digest(call, inputs)
+        noted = dataclasses.replace(noted, meaning=meaning)
+    else:
+        result = call()
     for place, analysis in enumerate(public_calls.flattened(result)):
         if noted and isinstance(analysis, Analysis):
             _note_origin(analysis, (noted, place))

@@ -284,13 +284,14 @@ class Client:
             loops.call(self._directory.describe_once())
         if not legs.is_other_leg(present := self._directory.placement.run, leg):
             return None
-        arrays = transcripts.noted_arrays(loops.call(self._directory.run(present)))
-        if not (transcript := transcripts.transcript_of(analyses)):
+        run = loops.call(self._directory.run(present))
+        try:
+            return transcripts.rebuilt(analyses, run)
+        except ValueError as error:
             raise JobRefused(
                 "the ranks have redistributed their blocks, and these arrays cannot be built again for the "
-                "new ones: get them again with client.array()"
-            )
-        return transcripts.replay(transcript, arrays)
+                f"new ones, since {error}. Get them again with client.array()"
+            ) from None
 
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
         return open_job(self._directory, loops.call(submission.start(self._directory, request, spec)))

@@ -337,3 +337,30 @@ def test_a_stream_goes_on_while_the_scheduler_names_no_open_run(client, rank, po
         rank.put()
         rank.bridge.close()
         assert steps.result() == [0, 1]
+
+
+def test_an_analysis_that_would_change_its_meaning_fails_alone(client, rank, tmp_path, monkeypatch):
+    monkeypatch.setenv("PROBE_GAIN", "100")
+    np.save(path := tmp_path / "weights.npy", np.full(LENGTH, 100.0))
+    u = client.array("u")
+    changing = {
+        "environment": u.map(lambda step: step * float(os.environ.get("PROBE_GAIN", "1"))),
+        "missing": u.map(lambda step: step * float(os.environ["PROBE_GAIN"])),
+        "file": tailrace.scan(lambda total, step: (total + step * np.load(path),) * 2, 0.0, u),
+        "random": u.map(lambda step: step @ np.random.default_rng().random(LENGTH)) + 1,
+    }
+    seeded = u.map(lambda step: step[0] + 0 * np.random.default_rng(1).random())
+    job = client.submit(changing | {"x": running_sum(seeded)})
+    rank.put(2)
+    np.save(path, np.ones(LENGTH))
+    for _ in range(2):
+        rank.redistribute()
+        rank.put()
+    with pytest.raises(tailrace.JobRefused, match="has built something else"):
+        client.submit({"file": changing["file"]})
+    rank.bridge.close()
+    assert [result.value for result in job.results("x", timeout=30)] == [0, 1, 3, 6]
+    for name in changing:
+        results = list(job.results(name, timeout=30))
+        assert [result.status for result in results] == ["ok", "ok", "failed", "failed"]
+        assert ("PROBE_GAIN" if name == "missing" else "has built something else") in results[-1].reason

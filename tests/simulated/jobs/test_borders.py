@@ -2,10 +2,12 @@
 
 import pytest
 
+import tailrace
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
 from tests.simulated.campaign import LENGTH, Asker
+from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
 
 
@@ -73,3 +75,29 @@ def test_a_recording_that_moves_to_a_new_directory_at_the_start_of_a_leg_keeps_i
     put(story, 40)
     assert story.finish(story.run) == ["ok"] * 43
     assert story.placement.campaigns[-1].spans[-1].first < 43
+
+
+def watching(arrays):
+    x = arrays["x"]
+    return {"event": tailrace.capture(x, when=x.time % 50 == 2, after=30)}
+
+
+def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_room():
+    def captures():
+        run_state = story.cluster.scheduler.machine.registry.admission.run_state
+        watermarks = map(run_state.watermark_of, story.placement.pipelines().values())
+        indices = filter(None, (watermark.capture_index for watermark in watermarks))
+        return [(event.step, len(event.steps), event.dropped) for index in indices for event in index.events]
+
+    with data_room(55 * 8 * LENGTH):
+        story = Borders(0)
+        story.submit(watching)
+        story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, LENGTH])
+        for steps in 40, 5, 5:
+            put(story, steps)
+            open_next_leg(story)
+        put(story, 1)
+        assert captures() == [(2, 31, ())]
+        put(story, 40)
+        assert captures() == [(52, 31, (2,))]
+        assert not any(span.why_skipped for span in story.placement.campaigns[0].spans)

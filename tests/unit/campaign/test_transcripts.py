@@ -1,9 +1,12 @@
 """A dict's calls mean the same when the cluster makes them again on other blocks."""
 
+import copy
 import pickle
 
+import dask.array as da
 import numpy as np
 import pytest
+from dask import delayed
 from msgspec.structs import replace
 
 from tailrace.campaign import submitted, transcripts
@@ -23,9 +26,9 @@ def square_grid(splits):
 
 
 def in_next_leg(analysis):
-    phi = transcripts.noted_arrays(square_grid((2,)))["phi"]
+    phi = transcripts.noted_arrays(first_leg := square_grid((2,)))["phi"]
     transcript, sim = transcripts.transcript_of({"x": analysis(phi)}), square_grid((3, 2))
-    return sim, transcripts.replay(transcript, {"phi": sim["phi"]})["x"]
+    return sim, transcripts.replay(transcript, first_leg, {"phi": sim["phi"]})["x"]
 
 
 @pytest.mark.parametrize(
@@ -51,3 +54,32 @@ def test_so_do_those_that_a_recipe_takes_from_outside():
 def test_coordinates_that_were_taken_as_fixed_still_fail_a_shifted_step():
     sim, replayed = in_next_leg(lambda phi: phi * phi.coords["r"])
     assert sim.compile(replayed).fixed_axes == ("r",)
+
+
+class Model:
+    def __init__(self):
+        self.calls, self.weights, self.names = 0, np.arange(6.0), {"a", "b", "c"}
+
+    def __call__(self, step):
+        self.calls += 1
+        return step.map_blocks(self.scale, dtype=float) @ self.weights
+
+    def scale(self, block):
+        return self.calls * block
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        Model(),
+        lambda step: da.fft.fft(step.rechunk(-1)).real,
+        lambda step: step.map_overlap(np.flipud, depth=0) * 0 + step.std(),
+        lambda step: da.from_delayed(delayed(np.linalg.norm)(step), (), float),
+        lambda step: da.histogram(step, bins=4, range=(0, 1))[0],
+        lambda step: step + da.random.default_rng(1).random(6, chunks=-1),
+        lambda step: step[[0, 3, 2]].cumsum(axis=0),
+    ],
+)
+def test_a_function_that_builds_the_same_tasks_again_goes_on(function):
+    sim, replayed = in_next_leg(lambda phi: phi.map(copy.deepcopy(function)))
+    np.testing.assert_allclose(sim.values(replayed), sim.values(sim["phi"].map(copy.deepcopy(function))))

@@ -63,7 +63,7 @@ def _fit(placement: Placement, stages: Sequence[Demand], versions: Sequence[int]
             for claim in stage.claims
         ]
         *_, (job, claims) = stage.by_job().items()
-        _, budget = quotas.grant(claims, stage.run, partial(_plan_with, placement, stage, job))
+        _, budget = quotas.grant(claims, stage.run, partial(_plan_with, placement, stage, job), {})
         if budget.shortfall or not budget.reservations:
             return False
         captures = budget.reservations.demand.kept_by_jobs

@@ -93,13 +93,20 @@ class ChainResults(Results):
             program = self._opened.get(legs.whole_run(run)) or self._job.program_with(self._analysis, run)
             while program:
                 try:
-                    return program.labels(self._analysis)
+                    return program.labels(self._analysis) or self._first_labels()
                 except ClusterError:
                     self._job.refresh()
                     if self._job.program(program.id):
                         raise
                 program = self._job.program_with(self._analysis, run)
         return {}  # The labels have gone with the run's programs, and another run's may not be true.
+
+    def _first_labels(self) -> dict[str, Labels]:
+        """A dict's analysis that could not be built again has labels only in its earlier programs."""
+        for program in self._job.known_runs() if self._job.known_chain().is_dict else ():
+            with suppress(ClusterError):  # The cluster may just have forgotten it.
+                return program.labels(self._analysis)
+        return {}
 
     def _up_to_latest_run(self, wait: bool) -> Iterator[Result]:
         """Yields the unread results up to the latest run. It raises a refusal only if no program follows."""

@@ -552,7 +552,9 @@ class Placement(Struct, frozen=True):
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
-        return (named - {""}) | {campaign.document for campaign in self.campaigns if campaign.is_living}
+        for campaign in (campaign for campaign in self.campaigns if campaign.is_living):
+            named.update([campaign.document, campaign.first_run] if campaign.is_dict else [campaign.document])
+        return named - {""}
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""

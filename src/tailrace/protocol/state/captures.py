@@ -64,6 +64,10 @@ class Room(Struct, frozen=True, array_like=True):
     """The size of the run that its partitions belong to."""
     events: int = MAX_EVENTS
     """How many captures it may hold."""
+    is_tight: bool = False
+    """Whether the quota is that of a single capture, so that the next leg's may not fit beside it."""
+    tenants: tuple[tuple[int, int], ...] = ()
+    """Its captures of earlier legs that lie in this room until it makes one: each one's pipeline and step."""
 
 
 class Event(Struct, frozen=True, array_like=True):
@@ -104,6 +108,11 @@ class CaptureIndex(Struct, frozen=True, array_like=True):
         if is_true and (shards.spans or not self.was_true):
             events.append(Event(step, recent, shards.after))
         return CaptureIndex(recent[max(0, len(recent) - shards.before) :], is_true, tuple(events))
+
+    def displacing(self, room: Room) -> "CaptureIndex":
+        """Notes in a program's first event, which must be its only one, that the tenants have to go."""
+        dropped = tuple(step for _, step in room.tenants)
+        return replace(self, events=tuple(replace(event, dropped=dropped) for event in self.events))
 
     def within(self, quota: int, most: int = MAX_EVENTS) -> "CaptureIndex":
         """Drops the oldest events until the newest has room for all of its steps, and notes that in it.

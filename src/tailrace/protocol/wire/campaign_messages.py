@@ -121,6 +121,8 @@ class Compile(Message):
     """The campaign's runs, of which `earlier` has the states."""
     goes_on: bool = False
     """As `Campaign.goes_on_in`."""
+    first_run: str = ""
+    """For a dict: the leg whose blocks it was written for."""
 
 
 class Fragment(Message):

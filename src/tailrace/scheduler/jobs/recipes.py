@@ -25,7 +25,15 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import dicts, replacements, restore_sources, spans, submission, validation
+from tailrace.scheduler.jobs import (
+    dicts,
+    replacements,
+    restore_sources,
+    spans,
+    submission,
+    tenants,
+    validation,
+)
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.pins import Pins
@@ -214,6 +222,7 @@ class Campaigns:
             return
         run = registry.run.id
         dicts.finish_recipes(registry, run)
+        tenants.evict(registry)
         is_early = any(
             self._is_catching_up(campaign)
             for campaign in self._table.campaigns.values()
@@ -247,6 +256,7 @@ class Campaigns:
             campaign = self._table.campaigns.get(offer.compiled.campaign)
             if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
                 is_behind = self._is_catching_up(campaign) or dicts.is_unread(registry, campaign)
+                is_behind |= self._may_wait(ticks) and tenants.are_unsettled(registry, campaign.id, run)
                 if (
                     self._histories.first_step() is None
                     or is_behind

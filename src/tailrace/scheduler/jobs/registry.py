@@ -24,7 +24,7 @@ from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.jobs import drain, resumption
 from tailrace.scheduler.jobs.table import JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
-from tailrace.scheduler.placement.demand import Claim, Demand
+from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
 from tailrace.scheduler.placement.loads import NOW
 
 RETAINED_JOBS = 32
@@ -437,6 +437,10 @@ class JobRegistry:
         placement = replace(placement, revision=self.table.revision, jobs=jobs, campaigns=campaigns)
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement
+
+    def held_by(self, tenants: quotas.Tenants) -> Bytes:
+        assert self.run
+        return self._quotas.held_by(tenants, self.jobs.values(), self.run)
 
     def idle_recipes(self) -> list[JobEntry]:
         """The latest job of each active recipe that has none running. It may be a replaced recipe's."""

@@ -13,11 +13,12 @@ from tailrace.protocol.control.placement import (
     Placement,
     Reserved,
 )
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Room
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import validation
+from tailrace.scheduler.jobs import tenants, validation
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
@@ -96,7 +97,7 @@ def _plan(
         Claim(pipeline, request.priority, analysis, request.job, spec.name)
         for pipeline, analysis in enumerate(spec.analyses, request.job)
     ]
-    rooms, plan, emptied = _make_room(registry, claims, placement)
+    rooms, plan, emptied = _make_room(registry, claims, placement, campaign)
     demand = registry.demand(claims)
     is_light = demand.is_light(request.job)
     if plan.shortfall and not (plan.runs and _may_overdraw(registry, claims, placement, campaign)):
@@ -149,7 +150,7 @@ def _keeps_more_checkpoints(registry: JobRegistry, claims: Sequence[Claim]) -> b
 
 
 def _make_room(
-    registry: JobRegistry, claims: Sequence[Claim], placement: Placement
+    registry: JobRegistry, claims: Sequence[Claim], placement: Placement, campaign: int
 ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
     """The new pipelines' room for captures, the budget, and the jobs whose captures have to go.
 
@@ -161,18 +162,32 @@ def _make_room(
     if not (is_peek and registry.admission.run_state.cursors):
         placement = assignment.arrange(placement, placement.members, demand, registry.barred)
 
+    lodged: dict[int, tuple[quotas.Tenants, Bytes]] = {}
+
     def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], memory_plan.Budget]:
         beside = registry.demand(claims, jobs)
 
         def plan_with(more: Bytes) -> memory_plan.Budget:
             return memory_plan.plan(placement, beside.keeping([(claims[0].job, more)]))
 
-        return quotas.grant(claims, run, plan_with)
+        return quotas.grant(claims, run, plan_with, lodged)
 
     granted, emptied = grant(registry.jobs.values()), {}
     unrecorded = registry.table.unrecorded_jobs()
     dispensable = [job for job in registry.jobs.values() if job.id not in unrecorded]
+    own = [job for job in dispensable if job.is_over and job.campaign == campaign > 0]
+    own = [job for job in own if legs.is_same_run(job.run, run.id)]
+    if own and granted[1].shortfall:
+        lodged |= {n: (found, registry.held_by(found)) for n, found in tenants.chosen(claims, own).items()}
+        granted = grant(registry.jobs.values())
+    # A job that goes on in this run is not over to its analyst, so its captures go last.
+    living = {c.id for c in registry.table.campaigns.values() if c.is_living}
+    going_on = {job.id for job in dispensable if job.campaign in living and legs.is_same_run(job.run, run.id)}
+    dispensable.sort(key=lambda job: job.id in going_on)
     for job in [] if is_peek else quotas.emptied(dispensable):
+        # They give way only to a job that has run before, and could otherwise not run at all.
+        if job.id in going_on and (granted[1].runs or not registry.has_predecessor(claims[0].job, campaign)):
+            break
         if granted[1].shortfall and not grant(registry.unfinished())[1].shortfall:
             emptied[job.id] = job
             granted = grant({**registry.jobs, **emptied}.values())

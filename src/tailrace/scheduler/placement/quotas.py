@@ -4,7 +4,8 @@ A job is taken on only if one whole capture fits. Its quota is larger if the wor
 A job that is over keeps its captures until a new job cannot do without their room.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from typing import TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -37,6 +38,9 @@ SMALL_SHARDS = 4096
 STREAMED_STEPS = 2
 """A stream of large steps has one ready while another is read. Later ones wait as any job's steps do."""
 
+Tenants: TypeAlias = tuple[tuple[int, int], ...]
+"""As `Room.tenants`."""
+
 
 class Quotas:
     def __init__(self) -> None:
@@ -47,7 +51,7 @@ class Quotas:
         self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]
     ) -> list[tuple[int, Bytes]]:
         """The running jobs' quotas, and what the other jobs have captured: job ids, and bytes by rank."""
-        known, kept = self._shards, []
+        known, kept, jobs = self._shards, [], list(jobs)
         for forgotten in [pipeline for pipeline, (document, _) in known.items() if document not in packed]:
             del known[forgotten]
         for job in jobs:
@@ -56,24 +60,50 @@ class Quotas:
                 known |= {
                     job.id + n: (job.outline, analysis.shards) for n, analysis in enumerate(spec.analyses)
                 }
+        for job in jobs:
             for pipeline in job.pipelines:
-                if pipeline.room and (shards := known[pipeline.id][1]):
-                    steps = _captured_steps(pipeline) if job.is_over else _most_steps(shards, pipeline.room)
-                    kept.append((job.id, steps * _by_rank(shards, pipeline.room, run)))
+                if (room := pipeline.room) is None or (shards := known[pipeline.id][1]) is None:
+                    continue
+                if job.is_over:
+                    kept.append((job.id, _captured_steps(pipeline) * _by_rank(shards, room, run)))
+                else:
+                    kept.append(
+                        (job.id, _quota_bytes(shards, room, run, self.held_by(room.tenants, jobs, run)))
+                    )
         return kept
+
+    def held_by(self, tenants: Tenants, jobs: Iterable[JobEntry], run: Run) -> Bytes:
+        """What dropping these captures would free, by rank. `reserved` must have seen their jobs."""
+        freed = np.zeros(run.size)
+        for job in jobs if tenants else ():
+            for pipeline, after in zip(job.pipelines, without_captures(job, tenants).pipelines, strict=True):
+                if pipeline.room and (shards := self._shards[pipeline.id][1]):
+                    steps = _captured_steps(pipeline) - _captured_steps(after)
+                    freed += steps * _by_rank(shards, pipeline.room, run)
+        return freed
 
 
 def grant(
-    claims: Sequence[Claim], run: Run, plan_with: Callable[[Bytes], Budget]
+    claims: Sequence[Claim],
+    run: Run,
+    plan_with: Callable[[Bytes], Budget],
+    tenants: Mapping[int, tuple[Tenants, Bytes]],
 ) -> tuple[dict[int, Room], Budget]:
-    """The room of each new pipeline that captures, and the budget that is left beside more bytes by rank."""
+    """The room of each new pipeline that captures, and the budget that is left beside more bytes by rank.
+
+    `tenants` has those of some pipelines, with the bytes that they hold.
+    """
     wanted = {pipeline: spec.shards for pipeline, _, spec, *_ in claims if spec.shards}
     limits = {pipeline: _most_captures(spec) for pipeline, _, spec, *_ in claims if spec.shards}
 
     def attempt(captures: int) -> tuple[dict[int, Room], Budget]:
         rooms = {n: _room(shards, min(captures, limits[n]), run) for n, shards in wanted.items()}
-        sizes = (_most_steps(wanted[n], room) * _by_rank(wanted[n], room, run) for n, room in rooms.items())
-        return rooms, plan_with(sum(sizes, np.zeros(run.size)))
+        total = np.zeros(run.size)
+        for pipeline, room in rooms.items():
+            own, held = tenants.get(pipeline, ((), np.zeros(run.size)))
+            rooms[pipeline] = replace(room, tenants=own)
+            total += _quota_bytes(wanted[pipeline], room, run, held)
+        return rooms, plan_with(total)
 
     granted = attempt(1)
     least, captures = granted[1], 2
@@ -105,6 +135,24 @@ def emptied(jobs: Iterable[JobEntry]) -> Iterator[JobEntry]:
             )
 
 
+def without_captures(job: JobEntry, captures: Collection[tuple[int, int]]) -> JobEntry:
+    """A job that is over, without some captures. Each is given by its pipeline and its step."""
+
+    def thinned(pipeline: Pipeline) -> Pipeline:
+        if (index := pipeline.resume.capture_index) is None:
+            return pipeline
+        events = tuple(event for event in index.events if (pipeline.id, event.step) not in captures)
+        return replace(pipeline, resume=replace(pipeline.resume, capture_index=replace(index, events=events)))
+
+    return replace(job, pipelines=[*map(thinned, job.pipelines)])
+
+
+def _quota_bytes(shards: ShardPlan, room: Room, run: Run, tenant_bytes: Bytes) -> Bytes:
+    """What a running pipeline reserves, by rank. Its tenants' own jobs are charged for their part of it."""
+    step_bytes = _by_rank(shards, room, run)
+    return _most_steps(shards, room) * step_bytes - np.minimum(tenant_bytes, room.quota * step_bytes)
+
+
 def _most_captures(spec: AnalysisSpec) -> int:
     """A power of two. Only a recipe's analysis has a definition, and may have a recorder."""
     assert spec.shards
@@ -118,7 +166,9 @@ def _most_captures(spec: AnalysisSpec) -> int:
 
 def _room(shards: ShardPlan, captures: int, run: Run) -> Room:
     at_once = min(AMPLE_CREDITS, max(1, RUN_AHEAD_BYTES // sum(shards.size_bytes.values())))
-    return Room(min(MAX_STEPS, captures * shards.length), at_once, run.size, max(MAX_EVENTS, captures))
+    return Room(
+        min(MAX_STEPS, captures * shards.length), at_once, run.size, max(MAX_EVENTS, captures), captures == 1
+    )
 
 
 def _most_steps(shards: ShardPlan, room: Room) -> int:

@@ -321,6 +321,7 @@ class HelperManager:
                 campaign.is_dict,
                 campaign.history.segments,
                 goes_on=campaign.goes_on_in(placement.run),
+                first_run=campaign.first_run,
             )
             yield (campaign.document, placement.run), order
 

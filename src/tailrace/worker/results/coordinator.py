@@ -304,7 +304,10 @@ class Coordinator:
         if not (self._shards and room and ended.numbers):
             return capture_index, ended.reason
         is_true = any(ended.numbers.data) if ended.status == "ok" else None
-        capture_index = (capture_index or CaptureIndex()).advanced(ended.step, is_true, self._shards)
+        before = capture_index or CaptureIndex()
+        capture_index = before.advanced(ended.step, is_true, self._shards)
+        if not before.events:
+            capture_index = capture_index.displacing(room)
         capture_index = capture_index.within(room.quota, room.events)
         # A stream drops only what has been read, which needs no explanation.
         event = None if self._pipeline.readers else capture_index.event_at(ended.step)
