@@ -1,17 +1,25 @@
 # 4139: Skipped steps after the last redistribution vanish
 
-State: open. Harm: promise. Found by the tester `clients`, a model.
+State: fixed. Harm: promise. Found by the tester `clients`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
 Steps that are skipped between a `redistribute` and a quick `close` get no result: 4 results for 7 steps, all `ok`, and `closed`. The end marker has the leg's end, not the rank's position (bridge/run/run_session.py:132).
 
+## Cause
+
+To its old leg a rank has stopped where it redistributed, since it had voted for the later steps. A closing rank asked for no next leg, so nothing had those steps.
+
 ## Fix
 
-None has landed.
+A rank that has put steps since it redistributed puts off its close until the next leg has formed, and closes there. Those steps are then that leg's, and `skipped`. They still get no result if the leg does not form within 5 s or half of `close`'s timeout, or if the simulation has failed.
 
 ## Test
 
-`tests/known/cases/clients/skipped_steps_after_the_last_redistribution_vanish.py`, as an expected failure.
+`test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skipped` in `tests/simulated/jobs/test_borders.py`.
+
+## Cost
+
+Such a `close` takes as much longer as the leg needs to form, and 5 s at most.

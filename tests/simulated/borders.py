@@ -46,7 +46,8 @@ class Borders(Redistributions):
 
     def _play(self):
         world, rng = self.world, self.rng
-        self.submit(alert, "alert", rng.choice([0, 1, 1]))
+        self.submit(alert, "alert", priority := rng.choice([0, 1, 1]))
+        self.submit(alert, "twin", priority, compile_s=rng.choice([0, 1]))
         self.submit(sums, compile_s=rng.choice([0, 0.5, 2]))
         run = MovingRun(world, "run", 0, rng.choice([0.1, 0.4]))
         self._put(run, rng.randint(1, 8), waits=True)
@@ -63,6 +64,12 @@ class Borders(Redistributions):
             assert world.run(300, lambda: self._is_fault_over and self.cluster.is_repaired()), "no repair"
         self._put(run, 2, waits=True)
         self.finish(run)
+        taken, by_twin = (
+            [step for step, got, _ in self._followed(name, "peak") if got and got.status == "ok"]
+            for name in ("alert", "twin")
+        )
+        assert taken == by_twin, f"jobs of one priority differ in the steps {set(taken) ^ set(by_twin)}"
+        assert self.waited_for <= set(taken), self.waited_for - set(taken)
 
     def _maybe_replace(self, run):
         if self.rng.random() < 0.35:
@@ -75,6 +82,9 @@ class Borders(Redistributions):
         run.end(killed=False)
         assert self.world.run(300, lambda: self._run_state.has_ended and not self._unfinished()), "no end"
         assert not self._run_state.schedule.aborted
+        self.final = (
+            self.placement
+        )  # A stand-in that takes over while the results are read has none at first.
         self.note(self.world.now, [(campaign.id, campaign.spans) for campaign in self.placement.campaigns])
         assert [step for step, *_ in self._followed("alert", "peak")] == [*range(run.position)]
         statuses = {name: self._check_line(run, name) for name in STRIDES}
@@ -94,16 +104,17 @@ class Borders(Redistributions):
 
     def _followed(self, job_name, name):
         """Each step that the jobs of that name owe, with its result and `since`. A gap has neither."""
-        rows = []
-        for campaign in (campaign for campaign in self.placement.campaigns if campaign.name == job_name):
+        rows, placement = [], self.final
+        for campaign in (campaign for campaign in placement.campaigns if campaign.name == job_name):
             for span in chains.of_campaign(campaign).spans:
                 assert span.is_closed, span
                 if span.why_skipped:
                     asked = (step for step in range(span.first, span.end) if step % STRIDES.get(name, 1) == 0)
                     rows += [(step, None, None) for step in asked]
                     continue
-                reader = HeadReader(self.world, self.placement.job(span.job).by_name()[name].id, name)
-                self.world.start(f"reader{reader.pipeline}", reader)
+                assert (program := placement.job(span.job)), (campaign.id, span)
+                reader = HeadReader(self.world, program.by_name()[name].id, name)
+                self.world.start(f"reader{next(self._ids)}", reader)
                 assert self.world.run(60, partial(getattr, reader, "done"))
                 rows += [(got.step, got, reader.since.get(got.step)) for got in reader.reading.results]
         return sorted(rows, key=lambda row: row[0])

@@ -64,6 +64,8 @@ class Rank(Machine):
         Those bring the run back if they return first. So the rank keeps its steps, and copies those that it
         has voted for. That takes no further memory, since a run without a job needs no buffers.
         """
+        self._earlier_links: list[Link] = []
+        """The control links of earlier legs. They show that it lives, until it has a new primary."""
         self.closing: Closing | None = None
         self.stall_s = self.intake_s = 0.0
         self._commit_wait_ticks = 0
@@ -323,6 +325,8 @@ class Rank(Machine):
     def closed(self, link: Link, ending: Ending) -> None:
         if self.lookup.owns(link):
             self.lookup.closed(link)
+        elif link in self._earlier_links:
+            self._earlier_links.remove(link)
         elif self.session:
             self.session.links.closed(link, ending)
 
@@ -341,7 +345,8 @@ class Rank(Machine):
                 self._start_over()
         links = self.session.links if self.session else None
         is_lost = links is None or links.lost
-        wants_next_leg = self.session and self.session.is_leg_over and not (is_lost or self.closing)
+        wants_next_leg = self.session and self.session.is_leg_over and not is_lost
+        wants_next_leg = wants_next_leg and self._phase is m.RankPhase.PUTTING
         leg_end = self.session.leg_end if self.session and wants_next_leg else None
         if leg_end != self.join.leg_end:
             self.join = replace(self.join, leg_end=leg_end)
@@ -397,8 +402,20 @@ class Rank(Machine):
         self.intake_s = max(intake_s, self.intake_s) if self.closing else intake_s
 
     @property
+    def _closes_in_next_leg(self) -> bool:
+        """Whether it puts off its close for a moment, since only the next leg can report its last steps."""
+        closing, session = self.closing, self.session
+        if closing is None or closing.failure or self.waiting.fatal:
+            return False
+        if session is None or session.leg_end in (None, self.position) or session.sent_end_marker:
+            return False
+        return (self.ticks - closing.began_at) * TICK_S < min(
+            TIMEOUTS.install * TICK_S, closing.timeout_s / 2
+        )
+
+    @property
     def _phase(self) -> m.RankPhase:
-        if self.closing is None:
+        if self.closing is None or self._closes_in_next_leg:
             return m.RankPhase.PUTTING
         overdue = self.ticks - self.closing.began_at >= TIMEOUTS.failover
         return m.RankPhase.OVERDUE if overdue else m.RankPhase.CLOSING
@@ -433,6 +450,8 @@ class Rank(Machine):
                 if message.revision:  # A cluster that has had a job keeps its own run.
                     self._forget_parked()
                 session.assign(message)
+                while self._earlier_links:  # Its worker hangs up, since a close from here would mean death.
+                    self.send(self._earlier_links.pop(), m.Detach(0))
                 self._note_intake(message.intake_s)
                 if self.join.leg_end is None:
                     self.lookup.succeeded()
@@ -477,7 +496,10 @@ class Rank(Machine):
 
     def _leave_run(self, *, may_return: bool) -> None:
         if session := self.session:
-            session.links.hang_up()
+            if session.leg_end is None:
+                session.links.hang_up()
+            else:
+                self._earlier_links += session.links.pass_on()
             is_done = session.sent_end_marker and session.leg_end is None  # Or the next leg needs a marker.
             if may_return and self.parked is None and not is_done:
                 self.parked = session

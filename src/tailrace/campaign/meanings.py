@@ -11,6 +11,7 @@ from typing import Any
 
 from tailrace.campaign.identity.digests import Digests, digest
 from tailrace.executor import nested
+from tailrace.executor.copies import singletons
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph import VirtualArray
@@ -45,7 +46,8 @@ class _TaskDigests(Digests):
                 )
             case CodeType():
                 return "code", value.co_qualname
-        return super().parts(value)
+        # Each process has its own environment and global generators, which tasks may use as they run.
+        return ("named", name) if (name := singletons.name_of(value)) else super().parts(value)
 
 
 def _variables(function: FunctionType) -> list[Any]:

@@ -1,5 +1,6 @@
 """What analysts do at the border between two legs of a run: submit, replace, cancel, peek and steer."""
 
+import gc
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.client.directory import Directory
+from tailrace.client.run_job import RunJob
 from tests.system import eventually
 
 LENGTH = 8
@@ -212,6 +214,9 @@ def test_a_reader_follows_a_dict_through_more_legs_than_the_cluster_keeps(client
         rank.redistribute()
     rank.bridge.close()
     assert job.labels("x") and eventually(lambda: job.ending) == "closed"
+    gc.collect()
+    held = [item for item in gc.get_objects() if type(item) is RunJob and item.name == job.name]
+    assert len(held) < 40
     late = job.results("x", timeout=60)
     with pytest.raises(tailrace.ResultsMissed) as missed:
         next(late)

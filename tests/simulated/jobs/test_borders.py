@@ -3,6 +3,7 @@
 import pytest
 
 import tailrace
+from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
@@ -43,7 +44,7 @@ def test_a_recipe_that_is_replaced_before_it_has_started_in_a_leg_serves_until_t
     put(story, 3, waits=False)
     story.submit(sums, compile_s=6)
     put(story, 100, waits=False)
-    assert set(story.finish(story.run)[40:]) == {"ok"}
+    assert set(story.finish(story.run)[50:]) == {"ok"}
     assert story.placement.campaigns[-1].spans[-1].job
 
 
@@ -101,3 +102,62 @@ def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_roo
         put(story, 40)
         assert captures() == [(52, 31, (2,))]
         assert not any(span.why_skipped for span in story.placement.campaigns[0].spans)
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_an_analysis_that_hangs_is_not_started_again_in_each_leg(is_alone):
+    story = Borders(0)
+    if not is_alone:
+        story.submit(sums)
+    hanging = story.submit(alert, "hanging")
+    story.run = MovingRun(story.world, "run", 0, 0.4, edges=[0, 6, LENGTH])
+    for _ in range(12):
+        story.world.run(30, lambda: all(node.machine.is_ready for node in story.run.nodes))
+        story.world.hung.update(job.id for job in story.placement.jobs if job.campaign == hanging)
+        put(story, 2, waits=not is_alone)
+        open_next_leg(story)
+    story.world.run(5)
+    draining = [job for job in story.placement.running() if job.run != story.placement.run]
+    assert len(draining) == 2
+    if not is_alone:
+        healthy = [job for job in story.placement.jobs if job.name == "edge" and job.is_over]
+        assert [result.status for result in story.results("total", healthy)] == ["ok"] * 24
+
+
+def stall_as_the_next_leg_opens(story):
+    """Rank 1 has asked for that leg, and its thread does not run to hear the answer. Returns its lobby."""
+    run, world = story.run, story.world
+    run.redistribute([0, 6, LENGTH], ranks=[1])
+    world.run(2)
+    (lobby,) = (node for node in story.cluster.live_workers() if node.machine._lobby.links)
+    run.nodes[1].paused, leg = True, story.placement.run
+    run.redistribute([0, 6, LENGTH], ranks=[0])
+    assert world.run(30, lambda: story.placement.run != leg)
+    world.run(1)
+    return lobby
+
+
+def test_a_rank_that_is_killed_on_its_way_to_the_next_leg_aborts_the_run(story):
+    stall_as_the_next_leg_opens(story)
+    story.world.kill(story.run.nodes[1])
+    assert story.world.run(60, lambda: story._run_state.schedule.aborted)
+    assert endings.ending_of(story._run_state.schedule.aborted) == "aborted"
+
+
+def test_a_rank_that_stalls_there_outlives_its_lobby_although_another_simulation_waits(story):
+    lobby = stall_as_the_next_leg_opens(story)
+    rival = MovingRun(story.world, "rival", 0, 0.1, edges=[0, LENGTH])
+    story.world.kill(lobby)
+    story.world.run(40)
+    story.world.kill(rival.nodes[0])
+    story.world.resume(story.run.nodes[1])
+    assert not story._run_state.schedule.aborted
+    put(story, 2)
+    assert story.finish(story.run) == ["ok"] * 5
+
+
+def test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skipped(story):
+    story.run.redistribute()
+    story.run.period_s = 0.001
+    put(story, 3, waits=False)
+    assert story.finish(story.run) == ["ok"] * 3 + ["skipped"] * 3

@@ -192,3 +192,20 @@ def test_a_standby_of_many_workers_takes_none_of_their_room_and_keeps_to_its_own
         assert story.finish() == []
     assert statuses(story.reader) == {"ok"}
     assert max(most_bytes) <= memory.particle_room(MACHINE_BYTES)
+
+
+def test_the_backlog_of_a_lower_priority_does_not_hold_up_a_redistribution(no_floods):
+    story = Story(period_s=0.5)
+    slow = story.submit(200, "total", priority=-1)
+    story.world.pipeline_task_s[200] = 2.0
+    assert story.world.run(20, lambda: waiting_tiles(story) > 5)
+    ranks = [node.machine for node in story.simulation.nodes]
+    assert story.world.run(20, lambda: len({rank.position for rank in ranks}) == 1)
+    for rank in ranks:
+        rank.redistribute(rank.blocks, rank.join.declared, rank.statics)
+    assert story.world.run(3, lambda: story.scheduler.registry.run.earlier_legs)
+    story.world.pipeline_task_s.clear()
+    assert story.world.run(30, lambda: slow.done and story.reader.done)
+    assert statuses(story.reader) == {"ok"}
+    reasons = [got.reason for got in slow.reading.results if got.status in ("failed", "lost")]
+    assert reasons and all("a higher priority could not wait" in reason for reason in reasons)

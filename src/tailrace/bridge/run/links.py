@@ -278,6 +278,11 @@ class Links:
         for link in self._control_links:
             self._machine.hangup(link)
 
+    def pass_on(self) -> list[Link]:
+        """As `hang_up`, but it returns the control links in place of closing them."""
+        self._drop_bulk()
+        return [*self._control_links]
+
     def _blame_primary(self) -> None:
         """The standby has answered. If that took long, the silence so far may have been the rank's own."""
         if self._open_complaints * TIMEOUTS.beat > TIMEOUTS.uneasy:

@@ -130,6 +130,8 @@ class RunSession:
         is_ending = solver.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
         leaving = is_ending or self.leg_end is not None
         if self.leg_end is not None:
+            if solver.position > self.leg_end and not is_ending:
+                self._give_way()
             solver = solver._replace(position=self.leg_end)
         if buffers.clauses and self.is_leg_over:
             self.assign(self.assignment)
@@ -191,6 +193,16 @@ class RunSession:
             self._send_end_marker(solver)
         for copy in self._end_marker():
             self.links.tell_holders(copy)
+
+    def _give_way(self) -> None:
+        """Gives up the particles that wait for a lower priority's room, which hold up the next leg."""
+        outbox = self._outbox
+        for step in outbox.waiting_below(max(outbox.priorities.values(), default=0)):
+            outbox.give_up(
+                step,
+                f"rank {self._rank} has redistributed, and a higher priority could not wait until there was "
+                "room for these particles. Call wait_for_analysis after redistribute.",
+            )
 
     def _end_marker(self) -> list[m.Copy]:
         """The end marker, until two workers are known to hold it."""

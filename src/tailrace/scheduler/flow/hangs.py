@@ -3,8 +3,9 @@
 from collections.abc import Collection, Sequence, Set
 
 from tailrace.protocol.control.jobs import MOST_STEPS
-from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control.placement import JobEntry, Live, Pipeline
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state import legs
 
 
 def hung(run_state: RunState, jobs: Sequence[JobEntry], stuck: Set[int]) -> set[int]:
@@ -16,7 +17,23 @@ def hung(run_state: RunState, jobs: Sequence[JobEntry], stuck: Set[int]) -> set[
     pipelines = [pipeline for job in jobs for pipeline in job.pipelines]
     if found & (waiting := held_up(run_state)):  # Replacements wait for those, and maybe for each other.
         found |= waiting & {pipeline.id for pipeline in pipelines if pipeline.past and pipeline.past.awaits}
+    found |= successors(jobs, found - held_up(run_state))
     return found | {pipeline.id for pipeline in pipelines if pipeline.lender in found}
+
+
+def successors(jobs: Sequence[JobEntry], hanging: Set[int]) -> set[int]:
+    """The present leg's pipelines without state whose analyses hang in an earlier leg.
+
+    Each would hang too, and hold an executor and its steps. One with a state waits for that instead.
+    """
+
+    def analysis(job: JobEntry, pipeline: Pipeline) -> tuple[int, str, str]:
+        return job.campaign, legs.whole_run(job.run), pipeline.name
+
+    own = [(job, pipeline) for job in jobs if job.campaign for pipeline in job.pipelines]
+    hung = {analysis(job, pipeline) for job, pipeline in own if pipeline.draining and pipeline.id in hanging}
+    present = ((job, pipeline) for job, pipeline in own if isinstance(pipeline.phase, Live))
+    return {pipeline.id for job, pipeline in present if analysis(job, pipeline) in hung and not pipeline.past}
 
 
 def held_up(run_state: RunState) -> set[int]:

@@ -398,13 +398,18 @@ class Campaigns:
                     self._withdraw(self._registry.jobs[attempt.job])
 
     def _is_catching_up(self, campaign: Campaign) -> bool:
-        """Whether its job of an earlier run is still making a state that its next job may need."""
-        admission = self._registry.admission
+        """Whether its job of an earlier run is still making a state that its next job may need.
+
+        Any analysis counts that has been at work through a whole leg, or each leg would add to its backlog.
+        """
+        registry, run = self._registry, self._registry.run
+        served = [span.job for span in campaign.earlier_legs(run.id) if span.job] if run else []
+        older = (n for job in filter(None, map(registry.jobs.get, served[:-1])) for n in job.pipelines)
         return any(
             pipeline.draining
             and self._histories.watermark(pipeline).step < pipeline.draining.end
-            and pipeline.id not in admission.hung
-            for _, pipeline in self._histories.live_pipelines(campaign)
+            and pipeline.id not in registry.admission.hung
+            for pipeline in [*older, *(pipeline for _, pipeline in self._histories.live_pipelines(campaign))]
         )
 
     def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:

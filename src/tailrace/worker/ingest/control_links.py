@@ -7,6 +7,7 @@ complaints about the old one, so that the scheduler hears one message and not on
 
 from collections import Counter, defaultdict
 
+from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import Ending, Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -19,7 +20,7 @@ class ControlLinks:
         self.attached: dict[Link, m.Attach] = {}
         self._machine, self._peers, self._view = machine, peers, view
         self._latest: dict[tuple[str, int], Link] = {}
-        """By run and rank, the rank's latest control link."""
+        """By whole run and rank, the latest control link. A rank keeps a leg's until it has the next's."""
         self._closed: set[tuple[str, int]] = set()
         self._closed_in_silence: set[tuple[str, int]] = set()
         """Those of `_closed` whose machines had stopped answering before."""
@@ -40,8 +41,12 @@ class ControlLinks:
         """Whether a rank has shown that there is an epoch which this worker lacks."""
         return self._moved.get(self._view.placement.run, 0) > self._view.epoch
 
+    @property
+    def _run(self) -> str:
+        return legs.whole_run(self._view.placement.run)
+
     def of(self, rank: int) -> Link | None:
-        return self._latest.get((self._view.placement.run, rank))
+        return self._latest.get((self._run, rank))
 
     def reaches(self, rank: int) -> bool:
         """Whether the rank has a control link here, on which its machine answers."""
@@ -53,10 +58,10 @@ class ControlLinks:
 
     def was_closed(self, rank: int) -> bool:
         """Whether the rank's machine closed its latest control link."""
-        return (self._view.placement.run, rank) in self._closed
+        return (self._run, rank) in self._closed
 
     def was_closed_in_silence(self, rank: int) -> bool:
-        return (self._view.placement.run, rank) in self._closed_in_silence
+        return (self._run, rank) in self._closed_in_silence
 
     def ping(self) -> None:
         """Pings every rank that has a control link here, or dials one before the next epoch."""
@@ -65,22 +70,22 @@ class ControlLinks:
             self._machine.send(link, m.Ping())
 
     def closed_ranks(self) -> frozenset[int]:
-        return frozenset(rank for run, rank in self._closed if run == self._view.placement.run)
+        return frozenset(rank for run, rank in self._closed if run == self._run)
 
     def inherit_closed(self, view: View, ranks: frozenset[int]) -> None:
         """Takes over what other workers have seen of the ranks whose primary this one now is."""
-        own = {(view.placement.run, rank) for rank in ranks.intersection(view.ranks)}
+        own = {(legs.whole_run(view.placement.run), rank) for rank in ranks.intersection(view.ranks)}
         self._closed |= own - self._latest.keys()
 
     def install(self, view: View) -> None:
         self._moved = {run: epoch for run, epoch in self._moved.items() if run == view.placement.run}
         self._view, self._told, self._changed, self._is_pinging = view, {}, True, False
-        self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}
+        self._closed = {(run, rank) for run, rank in self._closed if run == self._run}
         self._closed_in_silence &= self._closed
 
     def attach(self, link: Link, attach: m.Attach) -> Link:
         """Returns the rank's latest control link, which may be another if two dials overtook each other."""
-        self.attached[link], who = attach, (attach.run, attach.rank)
+        self.attached[link], who = attach, (legs.whole_run(attach.run), attach.rank)
         if who in self._latest:
             older, link = sorted((self._latest[who], link))
             self.detach(older)
@@ -102,7 +107,7 @@ class ControlLinks:
     def closed(self, link: Link, ending: Ending) -> None:
         attach, was_unanswered = self.attached.pop(link), link in self._unanswered
         self._unanswered.discard(link)
-        if self._latest.get(who := (attach.run, attach.rank)) == link:
+        if self._latest.get(who := (legs.whole_run(attach.run), attach.rank)) == link:
             del self._latest[who]
             self._changed = True
             if ending is Ending.CLOSED:
@@ -118,7 +123,7 @@ class ControlLinks:
 
         Their primary has heard them since, so the cause was a connection reset.
         """
-        self._closed -= {(self._view.placement.run, rank) for rank in ranks}
+        self._closed -= {(self._run, rank) for rank in ranks}
         self._closed_in_silence &= self._closed
         self._changed = True
 
@@ -191,7 +196,7 @@ class ControlLinks:
         if not self._changed:
             return
         self._changed, view = False, self._view
-        run, primaries = view.placement.run, view.placement.primaries
+        run, primaries = self._run, view.placement.primaries
         seen: dict[int, tuple[set[int], ...]] = defaultdict(lambda: (set(), set(), set()))
         unanswered = {who for who, link in self._latest.items() if link in self._unanswered}
         for side, found in enumerate((self._latest, self._closed, unanswered | self._closed_in_silence)):

@@ -139,9 +139,9 @@ class Ranks:
                     is_envoy = stale and self._control_links.is_envoy(attach.rank, message)
                     self._machine.send(link, m.Beat(is_envoy))
             case m.EndMarkerCopy() if session is None and self._control_links.of(attach.rank) == link:
-                if _is_well_formed(attach.rank, message) and attach.rank < len(
-                    self._view.placement.primaries
-                ):
+                placement = self._view.placement
+                is_own = attach.run == placement.run and attach.rank < len(placement.primaries)
+                if is_own and _is_well_formed(attach.rank, message):
                     self._replicas.add(message, b"", shared=True)
             case _ if session is None:
                 pass
