@@ -1,17 +1,31 @@
 # 4129: Uneven redistribution stops a job
 
-State: open. Harm: stops. Found by the tester `leads`, a model.
+State: fixed. Harm: stops. Found by the tester `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
 No fault. With a tenth more memory than planned, a redistribution that gives one rank nearly everything ends a job's results, its alert's too: none for 15 of 20 steps. `wait_for_analysis` holds the rank for its whole timeout and only says False, and `job.ending` is `closed`. A reader does get `JobRefused` with the figures. The whole job is refused for the leg, since its time average no longer fits (scheduler/placement/memory_plan.py:81).
 
+## Cause
+
+The scheduler took a job on whole or not at all, also when it was already running.
+
 ## Fix
 
-None has landed.
+A running job that does not fit a leg goes on without its largest analyses (`scheduler/jobs/leaving_out.py`). Those keep pipelines that read nothing and are suspended, so each of their steps is `skipped` with the figures. Their states and lags go on in the next leg that has room.
+
+The job is still refused whole for that leg while a lost worker has not been replaced, since only a whole job is tried again when one joins. So it is if none of its analyses fits. Its readers then get `JobRefused` once, and `skipped` for each step.
 
 ## Test
 
-`tests/known/cases/leads/uneven_redistribution_stops_a_job.py`, as an expected failure.
+`test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing` in `tests/simulated/jobs/test_borders.py`. It plants the plan's refusal. The tester's case, which has real memory limits, passed once.
+
+## Cost
+
+An analysis that is left out stays so until the next redistribution or a replacement, even if workers are added.
+
+## What did not work
+
+We first thought of compiling the job again without the analysis. We did not build that: the recorder, the dashboard and each reader would have had to learn that an analysis can be absent from one leg.

@@ -1,17 +1,25 @@
 # 4534
 
-State: open. Harm: promise. Found by a model that tested or read `b4ebbfcf`.
+State: partly fixed. Harm: promise. Found by a model that tested or read `b4ebbfcf`.
 
-## How it showed, and its likely cause
+## How it showed
 
 This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
 
 Jobs of one priority skip different steps after a redistribution, and in the tester `record`'s soaks even after `wait_for_analysis` (scheduler/flow/leases.py:96). guarantees.md also excuses an analysis that "waits for its data", which DESIGN.md does not.
 
+## Cause
+
+Each job was offered steps as soon as it had started in the new leg. See [3423](3423-equals-go-on-at-different-steps.md).
+
 ## Fix
 
-None has landed.
+That of 3423: jobs of one priority start together. Two exceptions remain, and the manual states both. A job that needs over 30 s to start is not waited for. After more than one fault, an analysis may skip steps while it waits for its data. We did not reproduce the soak's difference after `wait_for_analysis`.
 
 ## Test
 
-None yet.
+`tests.simulated.borders` demands that two jobs of one priority get the same steps, and every step that was waited for. Its seeds 2 to 41 passed.
+
+## Cost
+
+See 3423.

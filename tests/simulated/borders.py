@@ -65,7 +65,7 @@ class Borders(Redistributions):
         self._put(run, 2, waits=True)
         self.finish(run)
         taken, by_twin = (
-            [step for step, got, _ in self._followed(name, "peak") if got and got.status == "ok"]
+            [step for step, got, _ in self.followed(name, "peak") if got and got.status == "ok"]
             for name in ("alert", "twin")
         )
         assert taken == by_twin, f"jobs of one priority differ in the steps {set(taken) ^ set(by_twin)}"
@@ -86,12 +86,12 @@ class Borders(Redistributions):
             self.placement
         )  # A stand-in that takes over while the results are read has none at first.
         self.note(self.world.now, [(campaign.id, campaign.spans) for campaign in self.placement.campaigns])
-        assert [step for step, *_ in self._followed("alert", "peak")] == [*range(run.position)]
+        assert [step for step, *_ in self.followed("alert", "peak")] == [*range(run.position)]
         statuses = {name: self._check_line(run, name) for name in STRIDES}
         return statuses["total"]
 
     def _check_line(self, run, name):
-        rows, taken = self._followed("edge", name), {}
+        rows, taken = self.followed("edge", name), {}
         steps = [step for step, *_ in rows]
         assert steps == [*range(0, run.position, STRIDES[name])], (name, steps)
         for step, got, since in rows:
@@ -102,7 +102,7 @@ class Borders(Redistributions):
                 assert since == min(taken), (name, got, since)
         return [got.status if got else "skipped" for _, got, _ in rows]
 
-    def _followed(self, job_name, name):
+    def followed(self, job_name, name):
         """Each step that the jobs of that name owe, with its result and `since`. A gap has neither."""
         rows, placement = [], self.final
         for campaign in (campaign for campaign in placement.campaigns if campaign.name == job_name):
@@ -112,7 +112,7 @@ class Borders(Redistributions):
                     asked = (step for step in range(span.first, span.end) if step % STRIDES.get(name, 1) == 0)
                     rows += [(step, None, None) for step in asked]
                     continue
-                assert (program := placement.job(span.job)), (campaign.id, span)
+                program = placement.job(span.job)
                 reader = HeadReader(self.world, program.by_name()[name].id, name)
                 self.world.start(f"reader{next(self._ids)}", reader)
                 assert self.world.run(60, partial(getattr, reader, "done"))

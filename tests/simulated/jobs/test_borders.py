@@ -6,6 +6,7 @@ import tailrace
 from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
+from tailrace.scheduler.jobs import submission
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
 from tests.simulated.campaign import LENGTH, Asker
 from tests.simulated.jobs.test_neighbours import data_room
@@ -161,3 +162,19 @@ def test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skippe
     story.run.period_s = 0.001
     put(story, 3, waits=False)
     assert story.finish(story.run) == ["ok"] * 3 + ["skipped"] * 3
+
+
+def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(story, monkeypatch):
+    def plan_without_room(registry, request, spec, *others):
+        is_large = any(analysis.name == "lagged" and analysis.state_bytes for analysis in spec.analyses)
+        return "there is no room" if is_large else plan(registry, request, spec, *others)
+
+    plan = submission._plan
+    put(story, 6)
+    for leg_plan in plan_without_room, plan_without_room, plan:
+        monkeypatch.setattr(submission, "_plan", leg_plan)
+        open_next_leg(story)
+        put(story, 3)
+    assert story.finish(story.run) == ["ok"] * 18
+    left_out = [step for step, got, _ in story.followed("edge", "lagged") if "there is no room" in got.reason]
+    assert left_out == [*range(9, 15)]

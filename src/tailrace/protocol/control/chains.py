@@ -54,15 +54,18 @@ def of_one_program(run: str, job_id: int) -> Chain:
 
 
 def over_gaps(states: Iterable[Snapshot], spans: Sequence[Span]) -> list[Snapshot]:
-    """Carries each last state of a leg over the following legs in which its job had no program.
+    """Carries each last state of a leg over the following legs in which its analysis had no program.
 
     Their steps are `skipped`, and a skipped step leaves a state as it is, with its lags and windows.
     """
-    gaps = sorted((span for span in spans if span.is_closed and not span.job), key=lambda span: span.first)
+    gaps = sorted(
+        (span for span in spans if span.is_closed and (span.left_out or not span.job)),
+        key=lambda span: span.first,
+    )
     carried = []
     for state in states:
         later = state
-        for gap in gaps:
+        for gap in (gap for gap in gaps if not gap.job or state.analysis in gap.left_out):
             if gap.first <= later.step < gap.end and legs.is_same_run(later.run, gap.run):
                 later = replace(later, run=gap.run, step=gap.end, is_checkpoint=False)
         # A leg may end at a checkpoint, whose state must still serve a restart from there.

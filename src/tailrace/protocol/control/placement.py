@@ -196,6 +196,8 @@ class Pipeline(Struct, frozen=True):
     """As in its `AnalysisSpec`."""
     readers: int = 0
     """If it is a stream: how many readers share each step."""
+    left_out: str = ""
+    """Why it gets no step in this leg, although its job does. See `scheduler/jobs/leaving_out.py`."""
 
     @property
     def span(self) -> int:
@@ -333,6 +335,8 @@ class Span(Struct, frozen=True, array_like=True):
     """Why it has no program, if the job was refused."""
     ending: str | None = None
     """If the run or the job has ended with it: the reason, as in `endings`."""
+    left_out: tuple[str, ...] = ()
+    """The names of its program's pipelines that skip all of its steps."""
 
     @property
     def is_closed(self) -> bool:

@@ -96,7 +96,11 @@ def start_job(
         missed = [Skip(due, first, skips.UNREADY)] if due < first else []
         leased = sorted(step for step in joined if step >= first and step in pipeline.steps)
         cursors[pipeline.id] = Cursor(
-            due, Watermark(due, pipeline.resume.state_version), leased, skips=missed
+            due,
+            Watermark(due, pipeline.resume.state_version),
+            leased,
+            skips=missed,
+            suspended=bool(pipeline.left_out),
         )
     return replace(run_state, cursors=cursors)
 
@@ -140,7 +144,7 @@ def renew(
             # A failover starts a hung task afresh, so only a commit shows that the hang is over.
             is_waiting = watermark.step == cursor.watermark.step and bool(cursor.uncommitted())
             is_stuck = pipeline.id in progress.pipelines.stuck
-            is_suspended = cursor.suspended and (is_waiting or is_stuck)
+            is_suspended = cursor.suspended and (is_waiting or is_stuck or bool(pipeline.left_out))
             missed = [skip for skip in cursor.skips if skip.stop > watermark.step]
             if cursor.suspended and not (is_suspended or cursor.is_draining):
                 reason = cursor.skips[-1].reason if cursor.skips else ""

@@ -35,7 +35,7 @@ NO_MEMORY = "overload: the workers' memory is taken up by other steps"
 
 def why_suspended(pipeline: Pipeline, cursor: Cursor) -> str:
     if not cursor.is_held_up:
-        return SUSPENDED
+        return pipeline.left_out or SUSPENDED
     return UNREAD if pipeline.readers else UNRECORDED
 
 

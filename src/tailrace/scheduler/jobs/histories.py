@@ -168,10 +168,11 @@ class Histories:
         # While it is not known which run the latest follows, any of the states may be the right ones.
         for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
+            idle = {pipeline.name for pipeline in job.pipelines if pipeline.left_out}
             worthy = [
                 s for n, past in pasts.items() for s in side_states.worth_keeping(whole, n, past.checkpoints)
             ]
-            kept = [state for state in dict.fromkeys(kept) if state in worthy]
+            kept = [state for state in dict.fromkeys(kept) if state in worthy or state.analysis in idle]
         return History(whole.segments, kept)
 
     def take_final_states(self) -> None:

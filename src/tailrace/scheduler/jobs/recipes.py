@@ -27,6 +27,7 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import (
     dicts,
+    leaving_out,
     replacements,
     restore_sources,
     spans,
@@ -448,6 +449,12 @@ class Campaigns:
             else:
                 request = Submit(job_id, campaign.priority, replace=True)
                 error = submission.take_on(registry, request, spec, offer.packed, placement, campaign.id)
+                # A job that is refused whole is tried again when a lost worker returns, which a part is not.
+                if error and campaign.goes_on_in(run.id) and not placement.departed:
+                    is_taken = leaving_out.take_on_the_rest(
+                        registry, request, spec, placement, campaign.id, error
+                    )
+                    error = "" if is_taken else error
         segments = lineage.recent(history.segments, campaign.runs_in_use())
         if not error:
             segments = [

@@ -46,6 +46,9 @@ def _present(
         span,
         job=program.id if program else 0,
         refusal=attempt.error if attempt else "",
+        left_out=tuple(pipeline.name for pipeline in program.pipelines if pipeline.left_out)
+        if program
+        else (),
     )
     is_retired = not (campaign.is_living or campaign.state == "finished")
     if span.is_closed and is_retired:
