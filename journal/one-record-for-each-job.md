@@ -16,7 +16,7 @@ A model that wrote none of the code reasoned about three designs. We built the s
 
 ## The rules
 
-1. **One record.** `Campaign.spans` has a span for each leg: its steps, its program or none, a refusal and an ending. `scheduler/jobs/spans.py` alone writes it.
+1. **One record.** `Campaign.spans` has a span for each leg: its steps, its program or none, a refusal and an ending. `scheduler/jobs/borders/spans.py` alone writes it.
    The steps of a span without a program are `skipped`, for readers and for states alike, so lags reach across them.
 2. **One handover.** At a leg's end, `dicts.hand_over` decides for every dict and stream, started or not, whether it goes on, may return, or ends and why.
 3. **One follower.** Clients learn a job's programs only from `protocol/control/chains.py`. Dicts and recipes have one reader, `ChainResults`.

@@ -14,7 +14,7 @@ An earlier leg's program counted as a finished job, whose captures give way to a
 
 ## Fix
 
-A leg is no restart ([rule 4](../one-record-for-each-job.md)). If the next quota does not fit beside them, the oldest captures become its *tenants* (`scheduler/jobs/tenants.py`): they lie in the room for its first capture, and that capture drops them and lists them in `dropped`. The captures of a job that goes on no longer give way to a new job. They still go, last of all and without being listed, if a job that has run before could otherwise not run at all, as after a very uneven redistribution.
+A leg is no restart ([rule 4](../one-record-for-each-job.md)). If the next quota does not fit beside them, the oldest captures become its *tenants* (`scheduler/jobs/borders/tenants.py`): they lie in the room for its first capture, and that capture drops them and lists them in `dropped`. The captures of a job that goes on no longer give way to a new job. They still go, last of all and without being listed, if a job that has run before could otherwise not run at all, as after a very uneven redistribution.
 
 ## Test
 

@@ -14,7 +14,7 @@ A transcript freezes each call's arguments, but `map` and `scan` run the analyst
 
 ## Fix
 
-Rule 6 of [one record for each job](../one-record-for-each-job.md). The client digests the tasks that such a call builds (`campaign/meanings.py`). Each replay first makes the calls on the first leg's blocks, and compares. An analysis that differs, or whose function raises, is `failed` on each step of that leg and says why. The job's other analyses go on. A stream, and arrays of an earlier leg that are submitted later, raise `JobRefused`.
+Rule 6 of [one record for each job](../one-record-for-each-job.md). The client digests the tasks that such a call builds (`campaign/identity/meanings.py`). Each replay first makes the calls on the first leg's blocks, and compares. An analysis that differs, or whose function raises, is `failed` on each step of that leg and says why. The job's other analyses go on. A stream, and arrays of an earlier leg that are submitted later, raise `JobRefused`.
 
 ## Test
 

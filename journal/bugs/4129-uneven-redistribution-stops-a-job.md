@@ -14,7 +14,7 @@ The scheduler took a job on whole or not at all, also when it was already runnin
 
 ## Fix
 
-A running job that does not fit a leg goes on without its largest analyses (`scheduler/jobs/leaving_out.py`). Those keep pipelines that read nothing and are suspended, so each of their steps is `skipped` with the figures. Their states and lags go on in the next leg that has room.
+A running job that does not fit a leg goes on without its largest analyses (`scheduler/jobs/borders/leaving_out.py`). Those keep pipelines that read nothing and are suspended, so each of their steps is `skipped` with the figures. Their states and lags go on in the next leg that has room.
 
 The job is still refused whole for that leg while a lost worker has not been replaced, since only a whole job is tried again when one joins. So it is if none of its analyses fits. Its readers then get `JobRefused` once, and `skipped` for each step.
 

@@ -25,7 +25,7 @@ from weakref import finalize
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.campaign import meanings
+from tailrace.campaign.identity import meanings
 from tailrace.executor import failures, nested
 from tailrace.executor.copies.taking import Copy
 from tailrace.graph import Analysis, VirtualArray, compile_job

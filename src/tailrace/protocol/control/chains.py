@@ -2,7 +2,7 @@
 
 What an analyst has submitted is one job. The cluster compiles it to a *program*, a `JobEntry`, for each leg
 of each run. Its *chain* has a `Span` for each such leg, which says what steps the job owes there, and which
-program gives them. The scheduler writes the spans (`scheduler/jobs/spans.py`), and nobody else guesses them.
+program gives them. Only `scheduler/jobs/borders/spans.py` writes the spans, and nobody guesses them.
 """
 
 from collections.abc import Iterable, Sequence

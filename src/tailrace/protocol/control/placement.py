@@ -197,7 +197,7 @@ class Pipeline(Struct, frozen=True):
     readers: int = 0
     """If it is a stream: how many readers share each step."""
     left_out: str = ""
-    """Why it gets no step in this leg, although its job does. See `scheduler/jobs/leaving_out.py`."""
+    """Why it gets no step in this leg, although its job does. See `leaving_out` in the scheduler."""
 
     @property
     def span(self) -> int:

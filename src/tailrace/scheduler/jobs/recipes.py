@@ -25,16 +25,8 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import (
-    dicts,
-    leaving_out,
-    replacements,
-    restore_sources,
-    spans,
-    submission,
-    tenants,
-    validation,
-)
+from tailrace.scheduler.jobs import replacements, restore_sources, submission, validation
+from tailrace.scheduler.jobs.borders import dicts, leaving_out, spans, tenants
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.pins import Pins

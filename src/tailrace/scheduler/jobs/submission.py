@@ -18,7 +18,8 @@ from tailrace.protocol.state.captures import Room
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import tenants, validation
+from tailrace.scheduler.jobs import validation
+from tailrace.scheduler.jobs.borders import tenants
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN
 from tailrace.scheduler.placement import assignment, memory_plan, quotas

@@ -1,0 +1,1 @@
+"""What carries a job across the border between two legs of its run."""
