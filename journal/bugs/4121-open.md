@@ -1,17 +1,23 @@
 # 4121
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+With a redistribution every 30 steps and one replacement, the CSV had 600 rows for 390 steps, and the counter of firings rose with no firing.
 
-Submit a recipe with an alert, redistribute every 30 steps, and `submit --replace` once. Later history is doubled: 600 rows of CSV for 390 steps, 21 firings for 12, and `tailrace_alert_fired_steps_total` rises with no firing. While a leg's job starts, the reader forgets what it has read (`Board._update_jobs`, `PanelReader.follow`). Seen by the tester `dashboard`, in a browser.
+## Cause
+
+While a leg's program started, the status called the job starting, and the board took it off the panel's list. The reader then forgot which of its programs it had read, and read all again.
 
 ## Fix
 
-None has landed.
+A job that has begun in a run stays begun through its legs. The reader follows the job's spans: see [one record for each job](../one-record-for-each-job.md).
 
 ## Test
 
-None yet.
+`test_a_firing_alert_stays_red_and_counts_each_step_once_while_each_leg_compiles`. `test_the_page_shows_one_run_through_redistributions_and_a_replacement` in `tests/cluster/dashboard/test_dashboard_legs.py` checks it in a browser.
+
+## Cost
+
+None.

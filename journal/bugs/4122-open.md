@@ -1,17 +1,23 @@
 # 4122
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+Over 30 redistributions, the banner of a firing alert turned grey 12 times and green 3 times.
 
-Keep an alert firing beside a quiet one, and redistribute 30 times. The banner turned grey 12 times and green 3 times, for up to 1 s. It must stay red. Seen by the tester `dashboard`, in a browser.
+## Cause
+
+The reader took the end of a leg's results for the end of the analysis.
 
 ## Fix
 
-None has landed.
+A panel ends only once the job's chain does.
 
 ## Test
 
-None yet.
+`test_a_firing_alert_stays_red_and_counts_each_step_once_while_each_leg_compiles`. `test_the_page_shows_one_run_through_redistributions_and_a_replacement` in `tests/cluster/dashboard/test_dashboard_legs.py` checks it in a browser.
+
+## Cost
+
+Between two legs, each panel's reader asks the scheduler up to 16 times a second.

@@ -1,17 +1,23 @@
 # 4123
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+After a redistribution, "short of workers: 2 of 3" became a green "2 of 2".
 
-Kill one of three workers, and redistribute. "Short of workers: 2 of 3" becomes a green "healthy: 2 of 2". Seen by the tester `dashboard`, in a browser.
+## Cause
+
+The scheduler forgot departed workers with each leg.
 
 ## Fix
 
-None has landed.
+It keeps them for the whole run: rule 5 of [one record for each job](../one-record-for-each-job.md).
 
 ## Test
 
-None yet.
+`test_the_page_shows_one_run_through_redistributions_and_a_replacement` in `tests/cluster/dashboard/test_dashboard_legs.py` checks it in a browser.
+
+## Cost
+
+None.

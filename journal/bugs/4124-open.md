@@ -1,17 +1,23 @@
 # 4124
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A dashboard that started after 41 redistributions said "fired on 359 steps" for 608, with no note.
 
-A dashboard that starts after 41 redistributions says "fired on 359 steps" for 608, with no note that earlier results are gone. Seen by the tester `dashboard`, in a browser.
+## Cause
+
+It listed only the programs that the cluster retained, so it did not know of the others.
 
 ## Fix
 
-None has landed.
+A span whose program is forgotten counts as missed results, and one that had none as skipped steps.
 
 ## Test
 
-None yet.
+`test_a_dashboard_that_starts_late_says_that_the_first_legs_are_gone` in `tests/cluster/dashboard/test_dashboard_legs.py`.
+
+## Cost
+
+None.

@@ -1,17 +1,23 @@
 # 4145
 
-State: open. Harm: promise. Found by the tester `dashboard`, a model.
+State: fixed. Harm: promise. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+This run's captures said "(earlier run)", a recording of one run said "42 runs", and the label `run` changed in `/metrics`.
 
-Legs are shown as runs: this run's captures say "(earlier run)", a recording of one run says "42 runs", and the label `run` in `/metrics` changes while its counters go on. Seen by the tester `dashboard`, in a browser.
+## Cause
+
+Those three compared the ids of legs.
 
 ## Fix
 
-None has landed.
+They use the whole run's id.
 
 ## Test
 
-None yet.
+`test_the_metrics_have_the_pages_states_and_one_label_for_all_legs` in `tests/unit/dashboard/test_dashboard_board.py`. `test_the_page_shows_one_run_through_redistributions_and_a_replacement` in `tests/cluster/dashboard/test_dashboard_legs.py` checks it in a browser.
+
+## Cost
+
+None.

@@ -1,17 +1,27 @@
 # 4622
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+After `above=10` was replaced by 11 on a growing value, the table kept the peak 52.61 for 53.79.
 
-While an alert fires on a growing value, replace `above=10` by 11. The table keeps the peak from before: 52.61 for 53.79. `AlertLog._extend` compares excesses over different levels. Seen by the tester `dashboard`, in a browser.
+## Cause
+
+The worst step of a stretch was the one with the largest excess, although the excesses were over different levels.
 
 ## Fix
 
-None has landed.
+A replacement with another definition begins a new stretch, live and in a recording.
 
 ## Test
 
-None yet.
+`test_an_alert_with_another_level_has_its_own_peak` in `tests/cluster/dashboard/test_dashboard_legs.py`.
+
+## Cost
+
+None.
+
+## What else was tried or weighed
+
+Comparing peaks instead needs to know on which side the level lies, and an `Alert` does not say.

@@ -1,17 +1,23 @@
 # 4623
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A recording's CSV of `top` rounded ids above 2^53, and its plot drew padded rows as id 0.
 
-A recording's CSV of `top` rounds ids above 2^53, and its plot draws padded rows as id 0. Seen by the tester `dashboard`, in a browser.
+## Cause
+
+A recorded table is a dict of padded columns, and each was drawn as a curve of floats.
 
 ## Fix
 
-None has landed.
+A list of integers that floats would round is shown as text. Rows that are not `found` are gaps.
 
 ## Test
 
-None yet.
+`test_a_recorded_table_has_every_digit_of_its_ids_and_no_padded_row` in `tests/cluster/dashboard/test_dashboard_recording.py`.
+
+## Cost
+
+Such ids have no CSV on the page. `open_results` has them all.

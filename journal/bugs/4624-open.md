@@ -1,17 +1,23 @@
 # 4624
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`/metrics` said `healthy` and `running` while the page said "short of workers" or "stalled", and had no series for a worker that was gone.
 
-`/metrics` says `healthy` and `running` while the page says "short of workers" or "stalled", and has no series for a worker that is gone. Seen by the tester `dashboard`, in a browser.
+## Cause
+
+It exported the status, and the page showed the board's conditions.
 
 ## Fix
 
-None has landed.
+Both show the conditions. A departed worker has the state `gone`.
 
 ## Test
 
-None yet.
+`test_the_metrics_have_the_pages_states_and_one_label_for_all_legs` in `tests/unit/dashboard/test_dashboard_board.py`.
+
+## Cost
+
+A rule that expects `running` must also allow for `skipping`.

@@ -1,17 +1,23 @@
 # 4625
 
-State: open. Harm: wrong. Found by the tester `dashboard`, a model.
+State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+After a recipe was replaced by one without its firing alert, and the alert was put back, the steps between were drawn as firing. The banner was green for a moment.
 
-Replace a recipe by one without its firing alert, and put the alert back. The unwatched steps between are drawn as firing, and the banner is green for a moment. Seen by the tester `dashboard`, in a browser.
+## Cause
+
+Nothing told the panel that steps had passed between two jobs.
 
 ## Fix
 
-None has landed.
+The first result of a new job ends the stretch and leaves a gap, if both jobs would have asked for a step between. An analysis that returns is unknown until it has a value.
 
 ## Test
 
-None yet.
+`test_steps_that_no_job_watched_are_not_drawn_as_firing` in `tests/cluster/dashboard/test_dashboard_legs.py`. The green moment was not reproduced, and has no test.
+
+## Cost
+
+None.

@@ -9,12 +9,15 @@ from typing import NamedTuple
 
 from tailrace.client import Client, Job, Result
 from tailrace.client.recipes.job import RecipeJob
+from tailrace.client.recipes.runs import ChainedJob
 from tailrace.dashboard.model.board import Board
 from tailrace.dashboard.model.panel import HeldCapture, Panel
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.errors import CaptureLost, ClusterError, ResultsMissed
-from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.placement import Span
+from tailrace.protocol.state import legs, lineage, snapshots
 
 POLL_S = 0.25
 RETRY_S = 1.0
@@ -25,9 +28,16 @@ log = logging.getLogger("tailrace")
 
 
 class _Source(NamedTuple):
-    submitted: Job
-    job: Job
-    """The same, or for a recipe its job of one run."""
+    """What a job owes in one leg."""
+
+    submitted: ChainedJob
+    span: Span
+    job: Job | None
+    """The program that gives its results, if there is one and the cluster retains it."""
+
+    @property
+    def key(self) -> tuple[int, int, int]:
+        return self.submitted.id, self.span.number, self.span.job
 
 
 class PanelReader:
@@ -38,16 +48,18 @@ class PanelReader:
     ) -> None:
         self._client, self._panel = client, panel
         self._board, self._lock, self._closed = board, lock, closed
-        self._submitted: dict[int, Job] = {}
+        self._submitted: dict[int, ChainedJob] = {}
         """Those of the panel's `job_ids`, in their order."""
         self._sources: list[_Source] = []
+        self._last_read = 0, "", Steps()
+        """Of the last program that it has read: the job's id, and the analysis' definition and steps."""
         self._lists_captures = False
         self._listing = threading.Lock()
         """Two threads list the captures, and an older list must not replace a newer one."""
 
     def follow(self) -> None:
         """Between jobs it waits for the status to name a new one, and so asks the scheduler nothing."""
-        panel, read = self._panel, set[int]()
+        panel, read = self._panel, set[tuple[int, int, int]]()
         while self._is_wanted():
             try:
                 if panel.ended:
@@ -56,10 +68,18 @@ class PanelReader:
                     continue
                 run, job_ids = panel.latest_run, panel.job_ids
                 self._sources = self._find_sources(run, job_ids)
-                read &= {job.id for _, job in self._sources}
-                for job in (job for _, job in self._sources if job.id not in read):
-                    self._read(job)
-                    read.add(job.id)
+                read &= {source.key for source in self._sources}
+                for source in (source for source in self._sources if source.key not in read):
+                    if source.job:
+                        self._read(source.submitted, source.job)
+                    elif source.span.is_closed:
+                        self._pass_over(source)
+                    else:
+                        continue
+                    read.add(source.key)
+                if any(self._goes_on(submitted, run, read) for submitted in self._submitted.values()):
+                    self._closed.wait(POLL_S / 4)
+                    continue
                 if self._lists_captures:  # The panel must be complete once it has ended.
                     self._list_captures()
                 with self._lock:
@@ -69,20 +89,34 @@ class PanelReader:
                 self._closed.wait(RETRY_S)
 
     def _find_sources(self, run: str, job_ids: list[int]) -> list[_Source]:
-        """The jobs with this analysis, oldest first: those of this run and the campaign's earlier ones."""
-        known = self._submitted
+        """The spans with this analysis, oldest first: those of this run and the campaign's earlier ones."""
+        known, analysis = self._submitted, self._panel.analysis
         if not known.keys() >= set(job_ids):
-            known = {job.id: job for job in self._client.jobs()} | known
+            known = {job.id: job for job in self._client.jobs() if isinstance(job, ChainedJob)} | known
         self._submitted = {job_id: known[job_id] for job_id in job_ids}
-        line, runs = _line_of(known[job_ids[-1]]), [segment.run for segment in self._segments()]
+        line = _line_of(known[job_ids[-1]])
         sources = [
-            _Source(submitted, job)
+            _Source(submitted, span, program)
             for submitted in self._submitted.values()
-            for job in submitted.runs()
-            if self._panel.analysis in job.analyses and (job.run == run or _line_of(submitted) == line)
+            for span in submitted.chain().spans
+            if legs.is_same_run(span.run, run) or _line_of(submitted) == line
+            if submitted.program_with(analysis, span.run)
+            if not (program := submitted.program(span.job)) or analysis in program.analyses
         ]
-        places = {name: place for place, name in enumerate([*runs, run])}
-        return sorted(sources, key=lambda source: places.get(source.job.run, -1))
+        runs = [*(segment.run for segment in self._segments()), run]
+        places = {legs.whole_run(leg): place for place, leg in enumerate(runs)}
+        return sorted(sources, key=lambda source: places.get(legs.whole_run(source.span.run), -1))
+
+    def _goes_on(self, submitted: ChainedJob, run: str, read: set[tuple[int, int, int]]) -> bool:
+        """Whether the end of the job's results was only that of a leg."""
+        if not submitted.program_with(self._panel.analysis, run):
+            return False
+        last = (chain := submitted.chain()).spans[-1]
+        is_unread = bool(last.job) and _Source(submitted, last, None).key not in read
+        program = submitted.program(last.job)
+        if program and self._panel.analysis not in program.analyses:
+            return False
+        return is_unread or (chain.goes_on_in(run) and (last.is_closed or last.is_awaited))
 
     def _segments(self) -> list[snapshots.Segment]:
         """The runs of the campaign, if the latest job is a recipe."""
@@ -96,13 +130,42 @@ class PanelReader:
         None stands for a last run that has no job, since it has superseded steps all the same.
         """
         segments = lineage.without_strangers(self._segments())
+        # The history forgets old legs, so the run's last leg speaks for them all.
+        run = next((own.run for own in reversed(segments) if run and legs.is_same_run(own.run, run)), run)
         if run or (segments and segments[-1].unserved):
-            stops = snapshots.surviving_in(segments, run or "") or {run or "": sys.maxsize}
+            by_leg = snapshots.surviving_in(segments, run or "") or {run or "": sys.maxsize}
+            stops = {legs.whole_run(leg): stop for leg, stop in reversed(by_leg.items())}
             with self._lock:
                 self._board.go_on_with(self._panel, stops)
 
-    def _read(self, job: Job) -> None:
-        panel = self._panel
+    def _pass_over(self, source: _Source) -> None:
+        """Takes note of a leg whose program is forgotten, or that had none."""
+        panel, span = self._panel, source.span
+        self._show_history_of(span.run)
+        asked = source.submitted.steps_of(panel.analysis, span.run) or Steps()
+        steps = asked.between(max(span.first, panel.first_unread(span.run)), span.end)
+        with self._lock:
+            if steps and not span.why_skipped:
+                panel.miss(span.run, steps)
+            for step in steps if span.why_skipped else ():
+                skipped = Result(step, None, "skipped", reason=span.why_skipped, run=span.run)
+                self._board.record(panel, skipped, None, time.monotonic())
+
+    def _take_over(self, submitted: Job, job: Job, first: Result) -> None:
+        """A replacement may define the analysis otherwise, or follow a job that lacked it."""
+        panel, (old_id, old_definition, old_steps) = self._panel, self._last_read
+        definition, steps = job.definition(panel.analysis), job.spec.by_name()[panel.analysis].steps
+        self._last_read = submitted.id, definition, steps
+        if old_id == submitted.id or not (start := panel.first_unread(first.run)):
+            return
+        with self._lock:
+            if old_steps.between(start, first.step) and (between := steps.between(start, first.step)):
+                panel.leave_unwatched(between)
+            elif panel.alerts and not (definition and definition == old_definition):
+                panel.alerts.close()
+
+    def _read(self, submitted: Job, job: Job) -> None:
+        panel, has_begun = self._panel, False
         self._show_history_of(job.run)
         panel.has_new_job = panel.step is not None
         panel.legend = Legend.of(job.schema(panel.analysis))
@@ -113,13 +176,16 @@ class PanelReader:
         while self._is_wanted():
             try:
                 result = next(results)
+                if not has_begun:
+                    self._take_over(submitted, job, result)
+                    has_begun = True
                 drawing = plots.draw(result.value, panel.legend) if result.status == "ok" else None
                 with self._lock:
                     self._board.record(panel, result, drawing, time.monotonic())
             except StopIteration:
                 return
             except TimeoutError:
-                if self._is_overtaken(job):
+                if self._is_overtaken(submitted, job):
                     start(self._read_late, results)
                     return
             except ResultsMissed as missed:
@@ -132,10 +198,9 @@ class PanelReader:
                     return  # An earlier run that cannot be read must not hide the present one.
                 self._closed.wait(POLL_S)
 
-    def _is_overtaken(self, job: Job) -> bool:
+    def _is_overtaken(self, submitted: Job, job: Job) -> bool:
         """Whether a job that has taken this one's name has results. One that hangs must not hide those."""
         panel = self._panel
-        submitted = next(source.submitted for source in self._sources if source.job is job)
         with self._lock:
             if submitted.id == panel.job_ids[-1] or not (published := panel.published):
                 return False
@@ -168,7 +233,10 @@ class PanelReader:
         try:
             with self._listing:
                 self._panel.captures = [
-                    held for source in self._sources for held in self._captures_of(*source)
+                    held
+                    for submitted, _, job in self._sources
+                    if job
+                    for held in self._captures_of(submitted, job)
                 ]
         except TROUBLE as error:
             log.debug("Cannot list the captures of job %r: %s", self._panel.job, error)

@@ -29,6 +29,7 @@ from tailrace.dashboard.views.snapshots import (
     listed_stretches,
 )
 from tailrace.dashboard.views.values import counted
+from tailrace.protocol.state import legs
 from tailrace.recording import manifest, schemas, stores
 from tailrace.recording.captures import FOLDER as CAPTURES
 from tailrace.recording.reading import read_datasets
@@ -165,7 +166,7 @@ class Recording:
             for panel in self._panels:
                 panel.disk.results, panel.captures = results[panel.analysis], captures[panel.analysis]
         self._runs, self._counts, self._opened_ns = (
-            len(about.runs),
+            len({legs.whole_run(run.id) for run in about.runs}),
             _counts(list(results.values())),
             written_ns,
         )

@@ -28,6 +28,7 @@ MISSED = cast(ResultStatus, "missed")
 """The status of a step whose result the cluster had dropped before the recorder came for it."""
 DEFINITION = "definition"
 """The digest of the analysis that made each row. It is empty where that is not known."""
+REDEFINED = "the analysis has another definition than in the rows before"
 SHIFT = "tailrace_shift"
 """The attribute of a variable that has the shifts of a moving window. It names the axis."""
 ORDER = "tailrace_order"

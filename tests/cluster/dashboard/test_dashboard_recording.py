@@ -24,6 +24,7 @@ from tailrace.dashboard.views.plots import Words
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.arrays.row_tables import RowTable
 from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
 from tests.cluster.commands import Command, run
 from tests.system import eventually
@@ -389,3 +390,14 @@ def test_a_curve_that_turns_negative_leaves_the_logarithmic_scale_or_says_that_i
         expect(switch).to_have_attribute("aria-pressed", "false")
         switch.click()
         expect(curve.locator(".footnote")).to_have_text("magnitudes")
+
+
+def test_a_recorded_table_has_every_digit_of_its_ids_and_no_padded_row(tmp_path):
+    table = RowTable({"id": np.array([2**60 + 1, 2**60 + 3]), "kind": np.array([4, 5])}, most=3)
+    record_job(tmp_path, Job("run", {"top": ok([table])}))
+    record_job(tmp_path, Job("run+1", {"top": ok([table], 1)}), first_step=1)
+    recording = Recording(tmp_path)
+    ids, kinds, *_ = recording.sheet("recorded top", Viewpoint()).plots
+    assert ids.text.split()[1:4] == [str(2**60 + 1), str(2**60 + 3), "2"]
+    np.testing.assert_array_equal(kinds.lines[0].values, [4, 5, np.nan])
+    assert recording.snapshot().run.detail == "1 run"

@@ -476,3 +476,15 @@ def test_an_alert_that_fires_beside_a_quiet_one_in_a_dict_turns_the_banner():
     assert (room.snapshot.banner.state, room.metric("alert_fired")) == ("ALERT", 1)
     room.put({"low": alert(1), "high": (alert(2), 7)})
     assert room.metric("alert_fired") == 0
+
+
+def test_the_metrics_have_the_pages_states_and_one_label_for_all_legs():
+    room = Room()
+    for _ in range(3):
+        room.put(alert(1))
+    room.run, room.news = replace(room.run, id="run+1"), {"departed": ["w2"]}
+    room.wait(60)
+    text = generate_latest(SnapshotCollector(room.snapshot)).decode()
+    assert 'tailrace_cluster_state{state="short of workers"} 1' in text
+    assert 'tailrace_run_state{run="run",state="stalled"} 1' in text
+    assert 'tailrace_worker_state{machine="",state="gone",worker="w2"} 1' in text

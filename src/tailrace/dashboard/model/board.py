@@ -6,6 +6,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from tailrace.client import Result
 from tailrace.dashboard.model import conditions
 from tailrace.dashboard.model.conditions import WatchedAlert
@@ -163,6 +165,10 @@ class Board:
     def _update_jobs(self, status: Status) -> list[Panel]:
         """A job that has stopped stays on the board until the next run begins. A peek is no job to watch."""
         earlier, before, self._jobs = self._jobs, set(self._panels()), {}
+        known = {job.id: job for shown in earlier.values() for job in shown.statuses}
+        status = replace(
+            status, jobs=[_across_legs(job, known.get(job.id), status.run) for job in status.jobs]
+        )
         latest = latest_jobs(status)
         for job in status.jobs:
             has_stopped = job.state in ("finished", "cancelled") or (
@@ -218,6 +224,12 @@ class Board:
     def _tick(self) -> int:
         self._version += 1
         return self._version
+
+
+def _across_legs(job: JobStatus, before: JobStatus | None, run: RunStatus | None) -> JobStatus:
+    """A job does not start again because its program for the next leg does."""
+    has_begun = before and run and before.state == "running" and legs.is_other_leg(run.id, before.run)
+    return before if before and has_begun and job.state == "starting" else job
 
 
 def _counts(run: RunStatus | None) -> StepCounts:

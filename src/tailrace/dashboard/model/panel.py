@@ -15,6 +15,7 @@ from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.control.jobs import ResultStatus, Steps
 from tailrace.protocol.state import legs
+from tailrace.recording.manifest import REDEFINED
 
 RECENT_RESULTS = 200
 REASON_CHARACTERS = 1000
@@ -93,7 +94,7 @@ class Panel:
     @property
     def awaits_run(self) -> bool:
         """All that it has read is of earlier runs, which say nothing of the latest."""
-        return self.run not in (None, self.latest_run)
+        return self.run is not None and not legs.is_same_run(self.run, self.latest_run)
 
     @property
     def reel(self) -> Reel:
@@ -114,9 +115,10 @@ class Panel:
 
     def expect(self, run: str, job_ids: list[int], steps: Steps, published: range) -> None:
         """What a run has `published` when the dashboard learns of it is a backlog, and no news."""
-        if run != self.latest_run:
+        if not legs.is_same_run(run, self.latest_run):
             self._backlog_end = published.stop
         if job_ids[-1:] != self.job_ids[-1:]:
+            self.interrupted |= self.ended and self.step is not None
             self.finished_run = None
         self.latest_run, self.job_ids, self._steps, self.published = run, job_ids, steps, published
 
@@ -124,6 +126,10 @@ class Panel:
         """The step whose result is due next, if the job began at `first_step` in its latest run."""
         due = self._steps.between(first_step if self.step is None or self.awaits_run else self.step + 1)
         return due[0] if due and not self.ended else None
+
+    def first_unread(self, run: str) -> int:
+        """The step after the last that it has read of this run, in whichever leg."""
+        return self.step + 1 if self.step is not None and legs.is_same_run(self.run or "", run) else 0
 
     def is_catching_up(self, first_step: int) -> bool:
         step = self.next_step(first_step)
@@ -151,7 +157,7 @@ class Panel:
         self.failing = self.has_new_job = False
         alert = most_urgent(result.value)
         self.is_alert = alert is not None
-        if self.alerts and not alert:
+        if self.alerts and (not alert or REDEFINED in result.reason):  # Its level may be another.
             self.alerts.close()
         if alert:
             self.past.alerts = self.alerts or AlertLog(self.job, self.analysis)
@@ -164,7 +170,7 @@ class Panel:
     def record_late(self, result: Result) -> None:
         """Takes a result of a replaced job that has come after those of its replacement."""
         alert = most_urgent(result.value)
-        if alert and result.step < self.past.stops.get(result.run, 0):
+        if alert and result.step < self.past.stops.get(legs.whole_run(result.run), 0):
             self.past.alerts = self.alerts or AlertLog(self.job, self.analysis)
             self.past.alerts.record_late(result.step, alert)
             self.fired_steps += alert.fired
@@ -173,6 +179,15 @@ class Panel:
         """Takes note of results that the cluster no longer retains, or that are too late to be plotted."""
         self._enter(run, steps[0])
         self.step, self.past.known_from, self._after_gap = steps[-1], steps[-1] + 1, True
+        self._plot_gap(steps)
+
+    def leave_unwatched(self, steps: range) -> None:
+        """Takes note of steps on which no job had the analysis."""
+        if self.alerts:
+            self.alerts.close()
+        self._plot_gap(steps)
+
+    def _plot_gap(self, steps: range) -> None:
         for end in sorted({steps[0], steps[-1]}):
             self._plot(end, None, GAP)
 
@@ -207,7 +222,7 @@ class Panel:
                 self.alerts.close()
             self._begin_again()
         self.run = run
-        self._runs_read.add(run)
+        self._runs_read.add(legs.whole_run(run))
 
     def _begin_again(self) -> None:
         self.statuses.clear()

@@ -89,11 +89,13 @@ export function showAlerts({ alerts, panels }) {
 // Several captures may have one step, so the step alone does not say which was clicked.
 const captureKey = ({ panel, run, step }) => JSON.stringify([panel.key, run, step]);
 let clickedCapture = null;
+// After a redistribution, a run's id has a plus sign and the number of its leg.
+const wholeRun = (leg) => leg?.split("+")[0];
 
 export function showCaptures({ panels, status, recorded }) {
   const capturing = panels.filter((panel) => panel.captures);
   const held = capturing.flatMap((panel) => panel.captures.map((capture) => ({ panel, ...capture })));
-  const isEarlier = (capture) => capture.run !== (recorded ? capture.panel.run : status.run?.id);
+  const isEarlier = (capture) => wholeRun(capture.run) !== wholeRun(recorded ? capture.panel.run : status.run?.id);
   held.sort((a, b) => isEarlier(a) - isEarlier(b) || b.step - a.step || a.panel.key.localeCompare(b.panel.key));
   const atStep = held.filter((capture) => !isEarlier(capture) && capture.step === view.step);
   const clicked = held.find((capture) => captureKey(capture) === clickedCapture);

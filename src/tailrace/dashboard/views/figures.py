@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from tailrace.protocol.control.status import JobStatus, Status
+from tailrace.protocol.state import legs
 
 
 class Figure(NamedTuple):
@@ -27,14 +28,14 @@ def latest_jobs(status: Status) -> dict[str, JobStatus]:
 
 def tables(status: Status) -> dict[str, list[Row]]:
     cluster = [
-        Figure("state", "state", "Healthy, overloaded, degraded or recovering.", status.state),
+        Figure("state", "state", "Such as healthy, overloaded, degraded or recovering.", status.state),
         Figure("epoch", "epoch", "The number of the current placement.", status.epoch),
     ]
     runs = [
         Row(
-            {"run": run.id},
+            {"run": legs.whole_run(run.id)},
             [
-                Figure("state", "state", "Running, ended or aborted.", run.state),
+                Figure("state", "state", "Such as running, ended or aborted.", run.state),
                 Figure("ranks", "ranks", "Ranks in the run.", run.ranks),
                 Figure("steps_total", "steps", "Steps that the fastest rank has put.", run.steps_put),
                 Figure("accepted_total", "accepted", "Accepted steps.", run.accepted),
@@ -78,7 +79,7 @@ def tables(status: Status) -> dict[str, list[Row]]:
         Row(
             {"worker": worker.name, "machine": worker.machine} | ({"rack": worker.rack} if has_racks else {}),
             [
-                Figure("state", "state", "Serving, benched or unreachable.", worker.state),
+                Figure("state", "state", "Such as serving, benched or unreachable.", worker.state),
                 Figure("ranks", "ranks", "Ranks that push to the worker.", worker.ranks),
                 Figure("memory_bytes", "memory", "Used by the store and executors.", worker.memory_bytes),
                 Figure("memory_limit_bytes", "limit", "The memory limit.", worker.memory_limit_bytes),

@@ -9,6 +9,7 @@ from prometheus_client.registry import Collector
 
 from tailrace.dashboard.views.figures import Figure, Row, tables
 from tailrace.dashboard.views.snapshots import BoardSnapshot, PanelView
+from tailrace.protocol.state import legs
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class SnapshotCollector(Collector):
         if not (snapshot.up and snapshot.status):  # Stale figures would pass for current ones.
             return
         rows = [(subject, row) for subject, table in tables(snapshot.status).items() for row in table]
+        shown_states = {"cluster": snapshot.cluster.state, "run": snapshot.run.state}
         families: dict[str, Metric] = {}
         for subject, (labels, figures) in [*rows, *_observations(snapshot)]:
             for figure in figures:
@@ -29,7 +31,9 @@ class SnapshotCollector(Collector):
                     kind = "counter" if name.endswith("_total") else "gauge"
                     families[name] = Metric(name.removesuffix("_total"), figure.meaning, kind)
                 if isinstance(figure.value, str):
-                    families[name].add_sample(name, labels | {"state": figure.value}, 1)
+                    families[name].add_sample(
+                        name, labels | {"state": shown_states.get(subject, figure.value)}, 1
+                    )
                 else:
                     families[name].add_sample(name, labels, figure.value)
         yield from families.values()
@@ -41,7 +45,14 @@ def _observations(snapshot: BoardSnapshot) -> Iterator[tuple[str, Row]]:
         age = Figure(
             "last_step_age_seconds", "", "Time since a step was last seen.", snapshot.last_step_age_s
         )
-        yield "run", Row({"run": snapshot.status.run.id}, [age])
+        yield "run", Row({"run": legs.whole_run(snapshot.status.run.id)}, [age])
+    for name in snapshot.status.departed if snapshot.status else ():
+        yield (
+            "worker",
+            Row(
+                {"worker": name, "machine": ""}, [Figure("state", "", "It has left during the run.", "gone")]
+            ),
+        )
     for panel in (panel for panel in snapshot.panels if not panel.is_replaced):
         labels = {"job_name": panel.job, "analysis": panel.analysis}
         if panel.fired_steps is not None:

@@ -12,7 +12,7 @@ from tailrace.analyses.values import PCA, Alert
 from tailrace.dashboard.views import thinning
 from tailrace.dashboard.views.axes import Legend, PlotAxis
 from tailrace.dashboard.views.values import coordinate, counted, describe, members, summary, tabulated
-from tailrace.protocol.arrays.row_tables import RowTable
+from tailrace.protocol.arrays.row_tables import FOUND, RowTable
 
 CURVE_POINTS = 2048
 IMAGE_CELLS = 256 * 256
@@ -167,10 +167,18 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
             others.append((name, part))
     plots: list[Plot] = []
     bands = {}
+    flags = (part for name, part in others if name == FOUND and isinstance(part, np.ndarray))
+    found = next((part for part in flags if part.dtype == bool), None)
     for name, part in others[:MOST_ARRAYS]:
         if not isinstance(part, np.ndarray) or not part.size:
             plots.append(Words(name, describe(part)))
             continue
+        if part.dtype.kind in "iu" and part.ndim == 1:
+            is_real = found if found is not None and found.shape == part.shape else np.ones(part.shape, bool)
+            if (abs(part.astype(float)) >= 2**53).any():  # A plot, and so its CSV file, would round an id.
+                plots.append(Words(name, tabulated(RowTable({name: part[is_real]}))))
+                continue
+            part = part if found is None else np.where(is_real, part, np.nan)
         title, array = _drawable(legend.title(name), part)
         array, axes = legend.arrange(name, array)
         if whole:

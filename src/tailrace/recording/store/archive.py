@@ -50,6 +50,7 @@ from tailrace.recording.manifest import (
     MISSED,
     OLDER_ROWS,
     ORDER,
+    REDEFINED,
     ROW,
     SHIFT,
     SUPERSEDED,
@@ -74,7 +75,6 @@ MOST_FORMS = 16
 
 One more variable has its values of any other form, as text.
 """
-REDEFINED = "the analysis has another definition than in the rows before"
 
 _ANY_FORM = "text"
 _LABEL_TYPES: dict[str, Any] = {
