@@ -25,6 +25,12 @@ They are in `native/engine/iterations.py` and `Feed.put`.
 - If a run's first iteration is no multiple of `Interval`, it may begin a beat of its own, as with `35::10`, or be the repeated last output of the run before. It is held until two outputs agree.
 - A pause in the outputs must use up numbers. The ranks have voted for those steps, so giving them up would make them `lost`. The engine redistributes to the same blocks instead, which voids the votes, and the steps are `skipped`.
 
+## On WarpX
+
+`benchmarks/engine/restarts.py` runs conda-forge's WarpX 26.10, on one rank, as seven batch jobs under `--keep`. Outputs are 10 iterations apart, and checkpoints 25.
+The jobs stop between outputs, at an output and by SIGUSR1, write checkpoints on SIGUSR2, and roll back to 75 and to 100.
+The recording and a running sum held each of WarpX's 51 regular files once. That was so in one run each with the defaults, with `warpx.write_diagnostics_on_restart=1`, and with that and the variable-based encoding.
+
 ## What is left
 
 - Two outputs alone cannot always tell the beat. A run with only 95 and 100 looks like one with 35 and a stop at 40, so 95 takes the place of 100. Nor can a run with one irregular output tell a beat that is off the multiples.

@@ -79,6 +79,9 @@ class Summary:
 class Bridge:
     """One rank's connection to an analysis cluster. Trouble in the cluster never raises in `put`."""
 
+    _may_repeat = False
+    """As in `Join`. A simulation that gives `first_step` itself knows where it has restarted."""
+
     def __init__(
         self,
         address: contact.Address,
@@ -128,6 +131,7 @@ class Bridge:
                 simulation=simulation,
                 place=place,
                 is_named=is_named(),
+                may_repeat=self._may_repeat,
             ),
             blocks,
         )

@@ -7,7 +7,7 @@ so the compiler asks the same functions beforehand.
 from collections.abc import Callable, Mapping, Sequence
 
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
-from tailrace.protocol.restarts import adoption
+from tailrace.protocol.restarts import adoption, repeats
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History, Signature, Snapshot
 from tailrace.protocol.wire.campaign_messages import Compile
@@ -16,10 +16,11 @@ from tailrace.protocol.wire.documents import Run
 
 def history_with(run: Run, order: Compile) -> History:
     """The campaign's history with this run as its latest."""
+    earlier = History(order.runs, order.earlier)
     # Ranks that have outlived a cluster are past all states so far.
-    first_step = FOREVER if run.is_sequel else run.first_step
+    first_step = FOREVER if run.is_sequel else repeats.first_new_step(run, earlier)
     segment = lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation)
-    return lineage.with_run(History(order.runs, order.earlier), segment)
+    return lineage.with_run(earlier, segment)
 
 
 def adopted(order: Compile, job: JobSpec, history: History, named: Sequence[Snapshot]) -> dict[str, Snapshot]:

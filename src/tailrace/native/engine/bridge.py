@@ -8,6 +8,10 @@ from tailrace.protocol.timeouts import TIMEOUTS
 
 
 class EngineBridge(Bridge):
+    def __init__(self, address: str, *, may_repeat: bool, **options: Any) -> None:
+        self._may_repeat = may_repeat
+        super().__init__(address, **options)
+
     @property
     def position(self) -> int:
         """The number of the next step."""

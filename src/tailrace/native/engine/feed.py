@@ -59,6 +59,7 @@ class Feed:
                 put_timeout=settings.put_timeout,
                 buffer_bytes=settings.buffer_bytes,
                 first_step=number,
+                may_repeat=bool(first.iteration and settings.interval and settings.first_step is None),
             )
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)

@@ -30,7 +30,7 @@ def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
         return Fit.UNKNOWN
     # The time at the checkpoint lies between the known ones around it.
     last, later = before[-1], next((m for m in moments if m.step >= first_step - 1), before[-1])
-    longest, steps = max(paces, default=0.0), first.step - min(later.step, first_step - 1)
+    longest, steps = max(paces, default=0.0), max(1, first.step - min(later.step, first_step - 1))
     if not last.time - longest <= first.time <= later.time + LONGEST_STEP * steps * (longest or inf):
         return Fit.CONTRADICTS
     if not paces:

@@ -64,6 +64,8 @@ class Run(Struct, frozen=True):
     redistributions: int = 0
     """How often each of its ranks had called `redistribute` when it formed."""
     earlier_legs: EarlierLegs | None = None
+    may_repeat: bool = False
+    """As in `Join`."""
 
     @property
     def size(self) -> int:

@@ -18,7 +18,7 @@ from tailrace.protocol.control.placement import (
     Placement,
     Watermark,
 )
-from tailrace.protocol.restarts import adoption
+from tailrace.protocol.restarts import adoption, repeats
 from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Payload
@@ -418,6 +418,8 @@ class Campaigns:
             if lineage.lacks_restart(known.segments, run.launch, run.first_step)
             else first_step
         )
+        if run.may_repeat:
+            began = first_step = repeats.first_new_step(run, known)
         segment = lineage.new_segment(run.id, began, run.layouts, run.launch, run.simulation)
         is_outdated = run.is_sequel and lineage.was_restarted(known, segment, run.first_step)
         history = known if is_outdated else lineage.with_run(known, segment)
@@ -454,6 +456,8 @@ class Campaigns:
             ]
             segments = lineage.adopting(segments, {state.run for state in adopted.values()})
             job = registry.jobs[job_id]
+            if run.may_repeat:
+                job = repeats.beginning_at(job, first_step)
             pasts = self.origins.possible_sources(campaign, job_id, registry.specs[job_id], history, adopted)
             pipelines = [
                 replace(

@@ -148,4 +148,5 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         is_sequel=bool(ordered[0].cohort),
         simulation=ordered[0].simulation if ordered[0].is_named else "",
         redistributions=ordered[0].redistributions,
+        may_repeat=ordered[0].may_repeat and not ordered[0].cohort,
     )

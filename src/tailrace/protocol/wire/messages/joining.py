@@ -47,6 +47,8 @@ class Join(Message):
     """How often the rank has called `redistribute`. `declared` has its latest blocks."""
     leg_end: Step | None = None
     """If it asks for its run's next leg: the step at which it has stopped. No earlier one is pending."""
+    may_repeat: bool = False
+    """Whether `first_step` may be that of the checkpoint which the simulation has restarted from."""
 
 
 class Directions(Message):

@@ -1,0 +1,37 @@
+"""A code may write the output of its checkpoint again as it restarts, and the ADIOS2 engine cannot tell.
+
+The campaign's states can. If they are from just after the run's first step, and not from just before it, they
+hold that step already. The recipe then begins with the next.
+"""
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.state import lineage
+from tailrace.protocol.state.snapshots import History, usable
+from tailrace.protocol.wire.documents import Run
+
+
+def first_new_step(run: Run, history: History) -> int:
+    """The step from which the run supersedes the campaign's earlier ones."""
+    if not run.may_repeat:
+        return run.first_step
+    for segment in history.segments:
+        if segment.run == run.id and not segment.unserved:
+            return segment.first_step
+
+    def analyses_that_go_on(step: int) -> set[str]:
+        segment = lineage.new_segment(run.id, step, run.layouts, run.launch, run.simulation)
+        restarted, names = lineage.with_run(history, segment), {state.analysis for state in history.snapshots}
+        return {name for name in names if any(state.is_exact_for(step) for state in usable(restarted, name))}
+
+    return run.first_step + (analyses_that_go_on(run.first_step + 1) > analyses_that_go_on(run.first_step))
+
+
+def beginning_at(job: JobEntry, step: int) -> JobEntry:
+    """The job with pipelines that ask for no earlier step."""
+    pipelines = [
+        replace(pipeline, steps=replace(pipeline.steps, start=pipeline.steps.between(step).start))
+        for pipeline in job.pipelines
+    ]
+    return replace(job, pipelines=pipelines)
