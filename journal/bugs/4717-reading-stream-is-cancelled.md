@@ -1,17 +1,23 @@
-# 4717: Reading stream is cancelled
+# 4717: A stream is cancelled although its reader reads on
 
-State: open. Harm: stops. Found by the tester `leads`, a model.
+State: fixed. Harm: stops. Found by the tester `leads`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A stream's reader that cannot reach the scheduler for 40 s is cancelled after 30 s, although it reads and confirms every step on time: about 71 of 110 steps, then `ClusterError`. Only its hold at the scheduler counts.
 
-A stream's reader that cannot reach the scheduler for 40 s is cancelled after 30 s, although it reads and confirms every step on time: about 71 of 110 steps, then `ClusterError`. Only its hold at the scheduler counts (scheduler/jobs/holds.py:39).
+## Cause
+
+Only the reader's own `Hold` at the scheduler counted as a sign of life.
 
 ## Fix
 
-None has landed.
+The workers' progress reports name the readers that they have just heard from, and that holds the stream too.
 
 ## Test
 
-`tests/known/cases/leads/reading_stream_is_cancelled.py`, as an expected failure.
+`test_a_reader_that_only_the_workers_hear_keeps_its_stream` in `tests/cluster/client/test_slow_readers.py`. The tester's case cuts a real link.
+
+## Cost
+
+Two numbers for each reader in a progress report.

@@ -1,17 +1,23 @@
-# 4722: Large peek fails after a short pause
+# 4722: A large peek fails after a short pause
 
-State: open. Harm: promise. Found by the tester `clients`, a model.
+State: fixed. Harm: promise. Found by the tester `clients`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A peek of 96 MB raises `CaptureLost` if its client pauses for 8 s during the download. The scheduler drops the peek after 5 s, and the download lies outside the code that submits it again. 0.6.0 has it too.
 
-A peek of 96 MB raises `CaptureLost` if its client pauses for 8 s during the download. The scheduler drops the peek after 5 s, and the download lies outside the code that submits it again (client/client.py:172). 0.6.0 has it too.
+## Cause
+
+The download lay outside the code that submits a dropped peek again.
 
 ## Fix
 
-None has landed.
+If the download fails and the scheduler has forgotten the job, the peek is submitted again.
 
 ## Test
 
-`tests/known/cases/clients/large_peek_fails_after_a_short_pause.py`, as an expected failure.
+`test_a_large_peek_that_is_dropped_during_its_download_is_submitted_again` in `tests/cluster/client/test_slow_readers.py`.
+
+## Cost
+
+The value is then that of a later step.

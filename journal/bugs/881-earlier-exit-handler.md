@@ -27,3 +27,5 @@ Running the program's remaining handlers from the library's own, with `__cxa_fin
 And any fix has to close the bridge after the earlier handlers. One of those that calls `_exit`, or waits in `MPI_Finalize` for a rank that has died, would then cost the pending steps, which are delivered today.
 
 The ending `unconfirmed` does not help. If the library's handler only handed over the pending steps and left the bridge open, nothing would send the end marker, and a clean exit would look like a crash.
+
+Telling OpenSSL to register no exit handler was also rejected on paper. That call must come before Python loads it, and cannot reach a copy that is linked into Python. The loss at an earlier handler's `_exit` would remain.

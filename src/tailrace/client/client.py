@@ -182,11 +182,13 @@ class Client:
                 except ClusterError:
                     if not peeks.was_dropped(self._placement(), peek):
                         raise
-                    logger.warning(
-                        "The scheduler lost touch with this client, so the peek is submitted again"
-                    )
                 else:
-                    return peeks.read_out(peek, value, patience.timeout_s)
+                    try:
+                        return peeks.read_out(peek, value, patience.timeout_s)
+                    except ClusterError:
+                        if self._placement().job(peek.id):  # Reading it out has cancelled it in any case.
+                            raise
+            logger.warning("The scheduler lost touch with this client, so the peek is submitted again")
 
     def stream(
         self,

@@ -7,7 +7,6 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import islice
 from typing import TYPE_CHECKING, Self
 
 from tailrace.client import tables
@@ -134,22 +133,45 @@ class ResultIterator(ABC):
 
     def __init__(self) -> None:
         self._fetched: list[Result] = []
-        """A result that came just as `async for` was cancelled, and so is still unread."""
+        """A result that came after `async for` was cancelled, and so is still unread."""
+        self._reading: loops.Interruptible | None = None
+        """The read that `async for` has begun. It goes on after a cancellation, or a poll might never end."""
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Result:
-        return self._fetched.pop() if self._fetched else self._read_next()
+        return self._take_fetched() or self._read_next()
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Result:
-        await loops.interruptibly(lambda: self._fetched.extend([*islice(self, 1)]))
+        if self._reading:
+            await self._reading.wait()
+        if result := self._take_fetched():
+            return result
+        self._reading = loops.Interruptible(self._fetch)
+        await self._reading.wait()
+        if error := self._stop_reading():
+            raise error
         if not self._fetched:
             raise StopAsyncIteration
         return self._fetched.pop()
+
+    def _fetch(self) -> None:
+        with suppress(StopIteration):
+            self._fetched.append(self._read_next())
+
+    def _take_fetched(self) -> Result | None:
+        """Ends a cancelled read, and gives what it has got. Its timeout does not count for a later call."""
+        if (error := self._stop_reading()) and not isinstance(error, TimeoutError):
+            raise error
+        return self._fetched.pop() if self._fetched else None
+
+    def _stop_reading(self) -> BaseException | None:
+        error, self._reading = self._reading.stop() if self._reading else None, None
+        return error
 
     @abstractmethod
     def _read_next(self) -> Result: ...
@@ -167,8 +189,8 @@ class Results(ResultIterator):
 
     def so_far(self) -> Iterator[Result]:
         """The unread results that are published by now. It waits for no later step."""
-        if self._fetched:
-            yield self._fetched.pop()
+        if result := self._take_fetched():
+            yield result
         yield from self._read_so_far()
 
     def to_pandas(self, wait: bool = True) -> "pd.DataFrame":

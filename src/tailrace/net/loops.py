@@ -10,12 +10,13 @@ import signal
 import socket
 import threading
 from collections.abc import Callable, Coroutine, Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import FIRST_COMPLETED, Future, InvalidStateError, wait
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from functools import cache
+from functools import cache, partial
 from importlib import import_module
 from typing import Any, TypeVar
+from weakref import ref
 
 import uvloop
 
@@ -23,11 +24,13 @@ from tailrace.errors import ClusterError
 from tailrace.net import logs, sockets
 
 BACKLOG = 4096
+ABANDONED_S = 10.0
+"""An `Interruptible` goes on for this long while nobody waits for it."""
 WARNING_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU, signal.SIGALRM)
 """Batch systems send these to all of a job's processes, to have the simulation write a checkpoint."""
 T = TypeVar("T")
 _INTERRUPT: ContextVar[Future[Any] | None] = ContextVar("interrupt", default=None)
-"""In a thread of `interruptibly`: it is done once `call` is to give up."""
+"""In a thread of an `Interruptible`: it is done once `call` is to give up."""
 _starting = threading.Lock()
 
 
@@ -50,25 +53,63 @@ def call(work: Coroutine[Any, Any, T]) -> T:
         future.cancel()
 
 
-async def interruptibly(work: Callable[[], None]) -> None:
-    """Runs blocking work in a thread. A cancellation interrupts it as Ctrl-C would, and waits for its end."""
-    interrupt = Future[Any]()
+class Interruptible:
+    """Blocking work in a thread, which can be interrupted as by Ctrl-C.
 
-    def run() -> None:
-        _INTERRUPT.set(interrupt)
-        with suppress(KeyboardInterrupt):
-            work()
+    It outlives a cancelled `wait`, so that short waits add up. It is interrupted once nobody comes back.
+    """
 
-    thread = asyncio.ensure_future(in_daemon_thread(run))
-    try:
-        await asyncio.shield(thread)
-    finally:
-        interrupt.set_result(None)
-        await asyncio.wait([thread])
+    def __init__(self, work: Callable[[], None]) -> None:
+        self._interrupt = Future[Any]()
+        self._waits = 0
+
+        def run() -> None:
+            _INTERRUPT.set(self._interrupt)
+            with suppress(KeyboardInterrupt):
+                work()
+
+        self._outcome = _start_daemon_thread(run)
+        self._wake: Callable[[], object] = lambda: None
+        self._outcome.add_done_callback(self._wake_waiter)
+
+    async def wait(self) -> None:
+        """Waits for the work's end. `stop` then gives its error."""
+        self._waits += 1
+        has_ended = asyncio.Event()
+        self._wake = partial(asyncio.get_running_loop().call_soon_threadsafe, has_ended.set)
+        try:
+            if not self._outcome.done():
+                await has_ended.wait()
+        except asyncio.CancelledError:
+            loop = background()
+            loop.call_soon_threadsafe(loop.call_later, ABANDONED_S, _end_if_abandoned, ref(self), self._waits)
+            raise
+
+    def stop(self) -> BaseException | None:
+        """Interrupts the work unless it has ended, and returns what it has raised."""
+        self._request_interrupt()
+        return self._outcome.exception()
+
+    def _request_interrupt(self) -> None:
+        with suppress(InvalidStateError):
+            self._interrupt.set_result(None)
+
+    def _wake_waiter(self, _: object) -> None:
+        with suppress(RuntimeError):  # The loop of a cancelled wait may have closed.
+            self._wake()
+
+
+def _end_if_abandoned(reference: "ref[Interruptible]", waits: int) -> None:
+    if (work := reference()) and work._waits == waits:
+        work._request_interrupt()
 
 
 async def in_daemon_thread(work: Callable[[], T]) -> T:
     """Like `asyncio.to_thread`, but the process can exit while a stalled file system holds the call."""
+    return await asyncio.wrap_future(_start_daemon_thread(work))
+
+
+def _start_daemon_thread(work: Callable[[], T]) -> Future[T]:
     outcome = Future[T]()
     outcome.set_running_or_notify_cancel()
 
@@ -79,7 +120,7 @@ async def in_daemon_thread(work: Callable[[], T]) -> T:
             outcome.set_exception(error)
 
     threading.Thread(target=run, name="tailrace-files", daemon=True).start()
-    return await asyncio.wrap_future(outcome)
+    return outcome
 
 
 async def resolve(host: str) -> list[str]:

@@ -43,6 +43,8 @@ class Timeouts:
     """A failover has normally ended by now, so a rank that has heard of none asks the scheduler."""
     silent_rank: int = 30
     """The status names a rank that has been silent for this long."""
+    reader: int = 30
+    """A worker tells the scheduler of a stream's reader for this long after it has heard from that."""
     hold_down: int = 30
     """A worker that was lost gets no work for this long, and ranks keep away from one that they lost."""
     reminder: int = 30

@@ -224,4 +224,5 @@ class Pipelines:
             },
             held_up=frozenset(pipeline for pipeline, coordinator in coordinators if coordinator.is_held_up),
             result_bytes=self._results.needed_bytes(),
+            readers=self._results.present_readers(),
         )

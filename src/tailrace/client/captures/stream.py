@@ -68,6 +68,7 @@ class Stream(ResultIterator):
             self._join(subscription)
 
     def close(self) -> None:
+        self._stop_reading()
         self._subscription.close()
         self._steps = None
 
@@ -87,7 +88,7 @@ class Stream(ResultIterator):
                 self._missed = Gap(run, missed[1:])
                 return Result(missed[0], None, "skipped", reason=NO_PROGRAM, run=run)
             if self._has_no_more_jobs:
-                self.close()
+                self._subscription.close()
             elif self._steps is None:
                 with self._leg_may_end(), deadlines.within(self._timeout_s):
                     self._open_next_job()

@@ -76,8 +76,8 @@ class ChainResults(Results):
 
         With `wait`, it reads to the end of the latest run.
         """
-        if self._fetched:
-            self._tabulated.append(self._fetched.pop())
+        if fetched := self._take_fetched():
+            self._tabulated.append(fetched)
         self._tabulated.extend(self._up_to_latest_run(wait))
         rows = self._tabulated
         if not self._job.known_chain().is_dict:

@@ -134,6 +134,8 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     """Each pipeline with a worker that has some of its work, and has failed to load it."""
     untried: frozenset[int] = frozenset()
     """The pipelines of which some worker has yet to find out whether it can load its share in this epoch."""
+    readers: frozenset[tuple[int, int]] = frozenset()
+    """The streams' readers that are in touch with a worker, each as a pipeline and its own number."""
 
     def merge(self, other: "PipelineSummary") -> "PipelineSummary":
         return PipelineSummary(
@@ -147,6 +149,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
             stopped=self.stopped | other.stopped,
             settings=self.settings | other.settings,
             held_up=self.held_up | other.held_up,
+            readers=self.readers | other.readers,
             short_of_room=self.short_of_room | other.short_of_room,
             result_bytes=self.result_bytes
             | {n: size for n, size in other.result_bytes.items() if size > self.result_bytes.get(n, 0)},
@@ -157,6 +160,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
             self.watermarks.keys() != sent.watermarks.keys()
             or (self.loading, self.stuck, self.stopped) != (sent.loading, sent.stuck, sent.stopped)
             or self.unfit != sent.unfit
+            or self.readers != sent.readers
             or self.load_errors.keys() != sent.load_errors.keys()
             or (self.held_up, self.result_bytes) != (sent.held_up, sent.result_bytes)
             or any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())

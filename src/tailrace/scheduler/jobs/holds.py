@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state_machine import Machine
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.placement import quotas
@@ -59,8 +60,17 @@ class Holds:
         }
         self._finished = {first: self._finished.get(first, {}) for first in held}
         for first, jobs in held.items():
+            self._hear_through_workers(first, jobs)
             self._free_finished(first, jobs)
             self._end_if_deserted(first, jobs)
+
+    def _hear_through_workers(self, first: int, jobs: list[JobEntry]) -> None:
+        """A reader that cannot reach the scheduler still holds its stream while a worker hears from it."""
+        progress, heard_at = self._registry.admission.progress, self._heard_at[first]
+        own = {job.id for job in jobs}
+        for pipeline, reader in progress.pipelines.readers if progress else ():
+            if pipeline in own and heard_at.get(reader, -inf) > -inf:
+                heard_at[reader] = max(heard_at[reader], self._machine.ticks - TIMEOUTS.reader)
 
     def _free_finished(self, first: int, jobs: list[JobEntry]) -> None:
         """Drops the steps of a job that every reader has finished, which lets the stream's next job start."""

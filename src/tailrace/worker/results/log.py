@@ -39,6 +39,8 @@ class ResultLog:
         self.captured: Counter[int] = Counter()
         """By reader of a stream: it has the captures of earlier events. A recorder counts as reader 0."""
         self.unrecorded_bytes = 0
+        self.readers_heard_at: dict[int, int] = {}
+        """By reader of a stream: the tick of its latest message."""
         self.heard_at = ticks
         """The tick of that recorder's latest message, or of the log's beginning."""
         self._replicas = replicas

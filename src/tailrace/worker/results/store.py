@@ -19,6 +19,7 @@ from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import Link, Machine, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Recorded
 from tailrace.worker.results.log import ResultLog
@@ -85,11 +86,20 @@ class ResultStore:
                 # A record of skipped steps may end beyond the last of them that has a row.
                 log.note_recorded(next(iter(self._view.pipelines[pipeline].steps.between(rows)), FOREVER))
                 log.captured[message.reader] = max(log.captured[message.reader], captures)
-                log.heard_at = self._machine.ticks
+                log.heard_at = log.readers_heard_at[message.reader] = self._machine.ticks
 
     def recorded(self, pipeline: Pipeline) -> int:
         """Records carry this too, so that a new holder knows which of them it may drop."""
         return self._logs[pipeline.id].recorded
+
+    def present_readers(self) -> frozenset[tuple[int, int]]:
+        """As `PipelineSummary.readers`."""
+        return frozenset(
+            (pipeline, reader)
+            for pipeline, log in self._logs.items()
+            for reader, heard_at in log.readers_heard_at.items()
+            if self._machine.ticks - heard_at < TIMEOUTS.reader and self._view.pipelines[pipeline].readers
+        )
 
     def recorder_heard_at(self, pipeline: Pipeline) -> int:
         return self._logs[pipeline.id].heard_at
