@@ -54,6 +54,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [groups.md](groups.md) | How are regions of any form reduced? |
 | [leadership.md](leadership.md) | Who leads |
 | [living-clusters-files.md](living-clusters-files.md) | Why a removed, restored or copied contact file or log no longer ends a cluster. |
+| [intermediate-values.md](intermediate-values.md) | What must the plan count of a step's own values? |
 | [ledger.md](ledger.md) | Reserving memory, and lending the rest |
 | [observed-reads.md](observed-reads.md) | Observed reads, and one rule for when a state goes on |
 | [offers.md](offers.md) | Offers that never change, one for each priority |

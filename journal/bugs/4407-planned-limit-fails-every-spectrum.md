@@ -1,17 +1,27 @@
-# 4407: Planned limit fails every spectrum
+# 4407: The planned limit fails every spectrum
 
-State: open. Harm: lost. Found by the tester `stress`, a model.
+State: fixed. Harm: lost. Found by the tester `stress`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`(abs(np.fft.fft2(u)) ** 2).mean(axis=1)` on two pieces of 48 MB failed every accepted step with a MemoryError, on workers with a quarter more than the planned 465 MB.
 
-A plain power spectrum, `(abs(np.fft.fft2(u))**2).mean(axis=1)` on two ranks of the brief's 48 MB, has every step `accepted` and then `failed` with MemoryError, on workers with 25% more than the 465 MB that `tailrace plan` names. `submit` takes it, and it has no function of the analyst's own. At the planned limit `rfft`, `fft` across ranks and `np.unwrap` do the same. The plan counts no value that is "used at once", though its size is known (graph/compile/uses.py:35-60), while the executor is capped at 30% of the limit (executor/process.py:96-101). Not the known overrun of a first step: no step ever succeeds.
+## Cause
+
+The plan counted no value that is used at once. NumPy also takes twelve times the piece for that transform, while an executor may have 30% of the limit.
 
 ## Fix
 
-None has landed.
+The compiler estimates what an executor holds at once, and the plan reserves it. Functions of whole lines run in slabs. See [intermediate values](../intermediate-values.md).
 
 ## Test
 
-`tests/known/cases/stress/planned_limit_fails_every_spectrum.py`, as an expected failure.
+`test_a_spectrum_of_large_pieces` in `tests/cluster/worker/test_planned_limit.py` fails without the fix. `tests/unit/graph/test_footprint.py` compares 17 estimates with the real allocations.
+
+## Cost
+
+That entry has the new limits. The time that the slabs cost or save was not measured.
+
+## What did not work
+
+The sizes of the values alone came to a third of the real peak.

@@ -1,17 +1,28 @@
-# 4408: Lower job gets the top one killed
+# 4408: A lower job gets the top one killed
 
-State: open. Harm: lost. Found by the tester `stress`, a model.
+State: fixed. Harm: lost. Found by the tester `stress`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+On workers of 1 GB, a check of priority 1 took 240 MB in a function of its own, and ran well. Once a job of priority -1 with a long lag was taken on, every step of the check ran out of memory.
 
-No fault. On 1 GB workers a priority-1 check that takes 240 MB of workspace (within the manual's 30%) runs well, until a priority -1 job with a long lag is taken on. From then on every accepted step of the TOP job is `failed`, "ran out of memory at 235 MiB" (7 of 7). reference.md says that the lowest priority's steps fail. The lower job's reservation shrinks the executors' share to 15% without regard to the peaks already measured (scheduler/placement/memory_plan.py:86-88), and the killer can take only executors, so it takes the highest (worker/process.py:467-476, worker/execution/memory_shares.py:17).
+## Cause
+
+The lower job's reservation cut the executors' share from 30% to 15%. A worker can kill only executors, so the higher job paid.
 
 ## Fix
 
-None has landed.
+No plan knows what an analyst's code allocates, so it counts as the most. While a job above the lowest priority calls such code, reservations leave the executors their whole share.
+A job that then does not fit is refused, with the limit that it would need.
 
 ## Test
 
-`tests/known/cases/stress/lower_job_gets_the_top_one_killed.py`, as an expected failure.
+`test_no_lower_priority_may_cut_the_share_of_an_analysts_own_code` in `tests/unit/scheduler/test_sizing.py`. Its case with equal priorities shows that the same jobs fit without the rule.
+
+## Cost
+
+Such jobs have 65% of the limit for data, in place of 80% or more. Alerts and other analyses without functions of the analyst's own cost nothing.
+
+## What did not work
+
+Going by the measured peaks was rejected on paper. A check that first runs after the lower job has come would still be killed.

@@ -1,17 +1,23 @@
-# 4409: Concurrent apply fails at the planned limit
+# 4409: A concurrent `apply` fails at the planned limit
 
-State: open. Harm: lost. Found by the tester `stress`, a model.
+State: fixed. Harm: lost. Found by the tester `stress`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+`apply(f, concurrent=4)` of a step of 31 MB took a worker to 380 MB against the planned 261, although `f` allocated nothing. Executors were killed, and accepted steps failed.
 
-`apply(f, concurrent=4)` of a 31 MB step, where `f` allocates nothing, at the 261 MB that `plan` names: a worker reaches 349 to 380 MB, executors are killed, and 1 or 2 of 8 accepted steps are `failed` (5 of 5 with `concurrent=6` on six workers). A join of up to 32 MiB counts as no memory at all (graph/compile/uses.py:57), so nothing is reserved for it, and nothing limits the steps at once (scheduler/placement/memory_plan.py:193). A step of 100 MB holds at its planned limit.
+## Cause
+
+A join of up to 32 MiB counted as no memory. Nor did the copies of a call's inputs on their way to a caller, or the caller's process.
 
 ## Fix
 
-None has landed.
+A join counts like any other value, so its special case is gone. A concurrent call reserves three copies of its inputs and its value, and a second executor. See [intermediate values](../intermediate-values.md).
 
 ## Test
 
-`tests/known/cases/stress/concurrent_apply_fails_at_the_planned_limit.py`, as an expected failure.
+`test_concurrent_calls_on_a_joined_step` in `tests/cluster/worker/test_planned_limit.py`. It fails without the fix.
+
+## Cost
+
+The planned limit nearly triples. The case's fullest worker takes 437 MB.

@@ -596,4 +596,5 @@ class _StoreShell(Shell[Store]):
     def _store_bytes(self) -> int:
         own = psutil.Process().memory_info()
         store_bytes = max(0, own.rss - own.shared - self._started_bytes) + self._arena.resident_bytes
-        return memory.BASE_BYTES + store_bytes
+        store_bytes += memory.STAND_IN_BYTES * self.machine.stand_in.is_able
+        return memory.BASE_BYTES + store_bytes + len(self._executors) * memory.EXECUTOR_COPIED_BYTES

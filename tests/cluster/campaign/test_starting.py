@@ -24,7 +24,7 @@ def recipe(tmp_path):
 def test_a_recipe_that_is_refused_before_all_workers_have_joined_is_tried_again(recipe, tmp_path):
     recipe.write_text(RECIPE.replace("u[:, 0] > 100", "tailrace.time_average(u).max(axis=1)"))
     size, ranks = 500_000, 12
-    with tailrace.LocalCluster(1, "640MB") as cluster, ExitStack() as stack:
+    with tailrace.LocalCluster(1, "720MB") as cluster, ExitStack() as stack:
         command = stack.enter_context(Command("submit", cluster.address, recipe, "--keep", tmp_path / "kept"))
         blocks = [tailrace.Block((size * ranks,), (size * n,), (size,), "float64") for n in range(ranks)]
         bridges = [
@@ -32,7 +32,7 @@ def test_a_recipe_that_is_refused_before_all_workers_have_joined_is_tried_again(
             for rank, block in enumerate(blocks)
         ]
         command.line("is refused")
-        stack.enter_context(Command("worker", cluster.address, "--count", 3, "--memory-limit", "640MB"))
+        stack.enter_context(Command("worker", cluster.address, "--count", 3, "--memory-limit", "720MB"))
         assert all(bridge.wait_for_analysis(60) for bridge in bridges)
         receipts = [bridge.put({"u": np.ones(size)}) for bridge in bridges]
         assert {receipt.wait(60) for receipt in receipts} == {"accepted"}

@@ -273,7 +273,7 @@ def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
 
 def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():
     spec = large(lambda x: x.apply(np.max, shape=(), dtype="float32"))
-    assert max(spec.scratch_bytes.values()) >= (15 + 16) * 48e6
+    assert max(spec.scratch_bytes.values()) + spec.working_bytes >= (15 + 16) * 48e6
 
 
 def test_a_single_stray_time_is_left_out_of_a_time_average():

@@ -1,5 +1,6 @@
 """The memory limits that the manual gives, at their full scale, and the checkpoints that fit in them."""
 
+import re
 from bisect import bisect_left
 
 import numpy as np
@@ -177,3 +178,27 @@ def test_500_analyses_of_one_job_reserve_no_more_steps_than_two():
     few, many = (plan([reading()] * count, [12 * GB] * 4) for count in (2, 500))
     assert not many.shortfall
     assert (many.reservations.reserved == few.reservations.reserved).all()
+
+
+@pytest.mark.parametrize(("priority", "is_refused"), [(-1, True), (0, False)])
+def test_no_lower_priority_may_cut_the_share_of_an_analysts_own_code(priority, is_refused):
+    """The lag takes more than the room that the executors' whole share leaves."""
+    own, lagging = reading(1000, runs_own_code=True), reading(MB, depth=75)
+    run = Run("run", rows(len(own.reads), MB), [""] * len(own.reads), [None] * len(own.reads), 0.2)
+    demand = Demand(run, [Claim(0, 0, own, 0, "check"), Claim(1, priority, lagging, 1, "lag")])
+
+    def shortfall(limit_bytes):
+        members = [Member(name, "", "", 0, limit_bytes) for name in "ab"]
+        return memory_plan.plan(assignment.arrange(Placement(), members, demand, {}), demand).shortfall
+
+    reserved_bytes = 79 * MB * run.size
+    assert bool(refusal := shortfall(memory.BASE_BYTES + int(reserved_bytes / 0.75))) == is_refused
+    if is_refused:
+        assert not shortfall(int(MB * float(re.search(r"of ([\d,.]+) MB", refusal)[1].replace(",", ""))))
+
+
+def test_many_small_analyses_leave_room_for_their_executors_and_a_stand_in():
+    """An executor that has worked was measured at 9 MiB, and a stand-in at 30."""
+    limit_bytes = 1400 * MB
+    capacity_bytes = plan([reading(1000)] * 60, [limit_bytes] * 2).reservations.capacity.max()
+    assert capacity_bytes + ((60 * 9 + 30) << 20) <= memory.divide(limit_bytes).common_bytes

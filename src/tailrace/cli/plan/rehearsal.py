@@ -36,7 +36,15 @@ class Cluster(NamedTuple):
         limit = self.memory_limit_bytes or AMPLE_BYTES
         machines = (worker % self.machines for worker in range(self.workers))
         return [
-            Member(str(worker), "", str(machine), limit, limit, rack=str(machine % self.racks))
+            Member(
+                str(worker),
+                "",
+                str(machine),
+                limit,
+                limit,
+                stand_in="imagined",
+                rack=str(machine % self.racks),
+            )
             for worker, machine in enumerate(machines)
         ]
 

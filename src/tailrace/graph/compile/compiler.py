@@ -16,13 +16,14 @@ from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction, as_reaction
 from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing
 from tailrace.graph.compile.capture_tasks import Sharding
+from tailrace.graph.compile.footprint import footprint_of
 from tailrace.graph.compile.paging import write_program
 from tailrace.graph.compile.placing import end_trees_at_coordinator, place_the_rest
 from tailrace.graph.compile.reading import reads_of
 from tailrace.graph.compile.stale_coordinates import fixed_axes
 from tailrace.graph.compile.states import map_state, save_state, state_sizes
 from tailrace.graph.compile.traffic import bytes_read
-from tailrace.graph.compile.uses import scratch_bytes, uses_of
+from tailrace.graph.dask.tracing import scopes_behind
 from tailrace.graph.ir import history
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import MOST_STAGES
@@ -39,6 +40,7 @@ from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE
 from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph, without_collecting
+from tailrace.graph.templates.uses import uses_of
 from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Sharer
@@ -137,6 +139,8 @@ def _compile(
         states = resumable.with_observed_tasks(states, graph)
     reads = reads_of(graph, is_needed)
     listed = sorted(documents.lists_of(reads.forms))
+    applied = [x for x in fields_behind(expressions) if isinstance(x, Applied)]
+    footprint = footprint_of(graph, is_needed, uses)
     return AnalysisSpec(
         name,
         steps,
@@ -144,7 +148,7 @@ def _compile(
         reads,
         _count_tasks(graph, is_needed),
         state_bytes,
-        scratch_bytes(graph, is_needed, uses),
+        footprint.scratch_bytes,
         write_program(graph, is_needed, uses, is_shared, name),
         warmup.stretch,
         array.published_labels(),
@@ -155,11 +159,13 @@ def _compile(
         states=resumable.with_history(states, graph, is_needed, expressions),
         renewed_bytes=renewed_bytes,
         result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
-        concurrent=max(
-            (x.concurrent for x in fields_behind(expressions) if isinstance(x, Applied)), default=1
-        ),
+        concurrent=max((x.concurrent for x in applied), default=1),
         index_lists={digest: graph.index_lists[digest] for digest in listed},
         fixed_axes=fixed_axes(expressions),
+        sent_bytes=footprint.sent_bytes,
+        received_bytes=footprint.received_bytes,
+        working_bytes=footprint.working_bytes,
+        runs_own_code=bool(applied) or any(scope.copy for scope in scopes_behind(expressions)),
     )
 
 

@@ -6,8 +6,8 @@ import numpy as np
 
 from tailrace.executor.kernels import guards
 from tailrace.executor.program import APPLY, CALL, INPUT, Formula
-from tailrace.graph.compile.uses import Uses
 from tailrace.graph.templates.tasks import Graph
+from tailrace.graph.templates.uses import Uses
 from tailrace.protocol.arrays.integers import starts_of
 
 

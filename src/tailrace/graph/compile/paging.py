@@ -8,11 +8,11 @@ import numpy as np
 
 from tailrace.executor import outcomes, program, templates
 from tailrace.executor.program import CALL
-from tailrace.graph.compile.uses import Uses
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE
 from tailrace.graph.templates.tasks import Graph
 from tailrace.graph.templates.template import Template
+from tailrace.graph.templates.uses import Uses
 from tailrace.protocol.arrays.integers import Integers, in_runs, runs_of
 from tailrace.protocol.control.jobs import COORDINATOR, Program
 

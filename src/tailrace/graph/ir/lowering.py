@@ -24,9 +24,14 @@ class KernelCall:
     """Makes the tasks that run a kernel on regions of its views, for values or for a reducer's partials."""
 
     def __init__(
-        self, function: Callable[..., Any], views: Sequence[Selection], reducer: Reducer | None = None
+        self,
+        function: Callable[..., Any],
+        views: Sequence[Selection],
+        reducer: Reducer | None = None,
+        copies: int = 0,
     ) -> None:
-        self._views, self._details = views, (function,)
+        """A kernel that does not work in tiles says how many `copies` of all its inputs it may allocate."""
+        self._views, self._details, self._copies = views, (function,), copies
         axes = [{n: (axis, view.ranges[axis].step < 0) for n, axis in view.varying} for view in views]
         self._patched = HaloKernel(function, axes, len(views[0].shape), reducer).run
 
@@ -34,16 +39,24 @@ class KernelCall:
         parts = [view.in_field(regions).cut_at(view.field.chunk_edges) for view in self._views]
         chunks = [view.chunks(graph, own.regions, lag) for view, own in zip(self._views, parts, strict=True)]
         if all(len(tasks) == len(regions) for tasks in chunks):
-            return graph.add(CALL, self._details, chunks, nbytes)
+            workspace_bytes = (
+                self._workspace_bytes(graph, side_by_side(chunks, len(regions))) if self._copies else None
+            )
+            return graph.add(CALL, self._details, chunks, nbytes, workspace_bytes=workspace_bytes)
         inputs = side_by_side([*map(Groups, chunks, [own.counts for own in parts])], len(regions))
         counts = tuple([tuple(own.by_axis) for own in parts])
         is_patched, tasks = inputs.sizes > len(parts), np.empty(len(regions), int)
         for rows, details in (~is_patched, self._details), (is_patched, (self._patched, counts)):
             if rows.any():
+                own = inputs.take(rows)
+                workspace_bytes = self._workspace_bytes(graph, own) if self._copies else None
                 tasks[rows] = graph.add(
-                    CALL, templates.take(details, rows), [inputs.take(rows)], nbytes[rows]
+                    CALL, templates.take(details, rows), [own], nbytes[rows], workspace_bytes=workspace_bytes
                 )
         return tasks
+
+    def _workspace_bytes(self, graph: Graph, inputs: Groups) -> Integers:
+        return self._copies * inputs.reduce(np.add, graph.homes.nbytes[inputs.tasks])
 
 
 def compute(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:

@@ -133,6 +133,7 @@ class Graph:
         nbytes: Integers | int = 0,
         partitions: Integers | int = NOWHERE,
         turns: Integers | int = 0,
+        workspace_bytes: Integers | None = None,
     ) -> Tasks:
         """Adds a template, with one task for each entry of its longest argument.
 
@@ -141,7 +142,8 @@ class Graph:
         """
         count = max(np.size(nbytes), np.size(partitions), *map(length_of, inputs))
         rows = slice(len(self), len(self) + count)
-        self.templates.append(template := Template(kind, details, side_by_side(inputs, count), rows, turns))
+        template = Template(kind, details, side_by_side(inputs, count), rows, turns, workspace_bytes)
+        self.templates.append(template)
         self.homes.add(template, nbytes, partitions)
         return template.tasks
 

@@ -22,6 +22,8 @@ class Template:
     rows: slice
     turns: Integers | int
     """They choose among partitions that pull about equally, so that an all-to-all does not pile up at one."""
+    workspace_bytes: Integers | None = None
+    """What each task allocates while it runs. By default that is a copy of its value or its largest input."""
 
     @property
     def tasks(self) -> Tasks:

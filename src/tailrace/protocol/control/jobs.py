@@ -366,6 +366,18 @@ class AnalysisSpec(Struct, frozen=True):
     """The greatest `concurrent` among its calls of `apply`."""
     fixed_axes: tuple[str, ...] = ()
     """The axes whose declared coordinates it may hold as constants. A step that shifts one fails."""
+    sent_bytes: Amounts = NO_AMOUNTS
+    received_bytes: Amounts = NO_AMOUNTS
+    """By partition: the values that go to other partitions in one step, and that come from them."""
+    working_bytes: int = 0
+    """The most that an executor holds for a moment, beside the values that wait."""
+    runs_own_code: bool = False
+    """Whether its tasks call an analyst's functions, whose memory no plan knows."""
+
+    @property
+    def executors(self) -> int:
+        """How many it may have on one worker. A concurrent `apply` has a second, to make the calls."""
+        return 1 + (self.concurrent > 1)
 
     @property
     def reads_particles(self) -> bool:

@@ -6,8 +6,12 @@ from typing import NamedTuple
 
 BASE_BYTES = 100 << 20
 """The interpreters and libraries of the store and of the process that executors are forked from."""
+STAND_IN_BYTES = 32 << 20
+"""What an idle stand-in scheduler adds. Any worker may have to keep one."""
 EXECUTOR_BASE_BYTES = 6 << 20
 """What an executor copies of that process before it has run anything."""
+EXECUTOR_COPIED_BYTES = 4 << 20
+"""What it copies once it works. No cheap counter shows that, so it is counted beside the executors' share."""
 DATA_SHARE = 0.92
 TASK_SHARE = 0.3
 """The most that data and the executors may each take. Together they have what the results leave."""
@@ -71,20 +75,31 @@ def checkpoint_room(limits: Iterable[int]) -> int:
     return int(CHECKPOINT_SHARE * sum(divide(limit).data_bytes for limit in limits))
 
 
-def limit_for(data_bytes: float, task_bytes: float, result_bytes: float = 0) -> float:
-    """The least memory limit that has room for all three. Results beyond their share count as data."""
+def limit_for(
+    data_bytes: float,
+    task_bytes: float,
+    result_bytes: float = 0,
+    overhead_bytes: float = 0,
+    *,
+    keeps_task_share: bool = False,
+) -> float:
+    """The least memory limit that has room for all of these. Results beyond their share count as data."""
+
+    def usable_for(stored_bytes: float, result_share: float) -> float:
+        """The inverse of `divide`, if this share is kept for results and the rest of theirs holds data."""
+        common_share = 1 - result_share
+        return max(
+            stored_bytes / (DATA_SHARE + (RESULT_SHARE - result_share)),
+            min(
+                stored_bytes / (common_share - MARGIN_SHARE),
+                (stored_bytes + AMPLE_MARGIN_BYTES) / common_share,
+            ),
+            (stored_bytes + overhead_bytes + task_bytes) / common_share,
+            stored_bytes / (common_share - TASK_SHARE) * keeps_task_share,
+        )
+
     return BASE_BYTES + max(
         task_bytes / TASK_SHARE,
-        _usable_for(data_bytes, task_bytes, RESULT_SHARE),
-        _usable_for(data_bytes + result_bytes, task_bytes, 0),
-    )
-
-
-def _usable_for(stored_bytes: float, task_bytes: float, result_share: float) -> float:
-    """The inverse of `divide`, if this share is kept for results and the rest of theirs holds data."""
-    common_share = 1 - result_share
-    return max(
-        stored_bytes / (DATA_SHARE + (RESULT_SHARE - result_share)),
-        min(stored_bytes / (common_share - MARGIN_SHARE), (stored_bytes + AMPLE_MARGIN_BYTES) / common_share),
-        (stored_bytes + task_bytes) / common_share,
+        usable_for(data_bytes, RESULT_SHARE),
+        usable_for(data_bytes + result_bytes, 0),
     )

@@ -46,7 +46,8 @@ class Loads:
         """By the size of a run: each rank's primary."""
         self.limits = [member.memory_limit_bytes or 0 for member in placement.members]
         self.data, self.tasks, self.results, self.common = shares_of(self.limits).T
-        self.working = (self._weights > 0) | stands_by
+        self.runs_tasks = self._weights > 0
+        self.working = self.runs_tasks | stands_by
         self.most_share = 2 * float(self._shares.max())
         """No worker holds more than this share of anything that is spread over all of them."""
         self.loss = worst_loss(groups)

@@ -7,6 +7,7 @@ and as it would lie after the loss of a failure group. The rest floats, and `flo
 import dataclasses
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from math import ceil, inf
 
 import numpy as np
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, MOST_STEPS, AnalysisSpec
-from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.placement import PEEK_PRIORITY, Placement
 from tailrace.protocol.wire.documents import (
     COPY_BYTES_PER_S,
     LISTED_PER_S,
@@ -25,6 +26,7 @@ from tailrace.scheduler.placement import weights
 from tailrace.scheduler.placement.demand import (
     RESERVED_STEPS,
     Bytes,
+    Claim,
     Demand,
     Need,
     Readers,
@@ -77,20 +79,28 @@ class Reservations:
         """The room for the executors."""
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}
         """By pipeline: how many steps its executors may have under way."""
+        transit = self.nothing
         for job, claims in demand.by_job().items():
             name = claims[0].job_name
             self.steps[name] = np.maximum(self.steps.get(name, 0), self.total(demand.needs(claims)))
             self.fixed[job] += sum(self._stored(claim.spec, self.at_once[claim.pipeline]) for claim in claims)
-            scratch = np.max([self._of_partitions(claim.spec.scratch_bytes, 1) for claim in claims], axis=0)
-            self.tasks = self.tasks + scratch + sum(self._in_executor(claim.spec) for claim in claims)
+            # A job's analyses take turns at whole steps, if their values do not fit together.
+            transit = transit + np.max([self._in_transit(claim.spec) for claim in claims], axis=0)
+            waiting = np.max([self._waiting(claim.spec) for claim in claims], axis=0)
+            self.tasks = self.tasks + waiting + sum(self._in_executor(claim.spec) for claim in claims)
+        self.tasks = self.tasks + _working_bytes(demand.claims) * loads.runs_tasks
         declared = {claim.pipeline: coordinated_bytes(claim.spec) for claim in demand.claims}
         found = declared | {n: max(size, declared.get(n, 0)) for n, size in demand.result_bytes.items()}
+        copied_bytes = sum(claim.spec.executors for claim in demand.claims) * memory.EXECUTOR_COPIED_BYTES
         self.results = loads.everywhere(results_beyond(loads.results, declared.values(), loads.most_share))
-        self.capacity: Load = (
-            np.minimum(loads.data, loads.common - np.minimum(self.tasks, loads.tasks)) - self.results
-        )
+        self.overhead = transit + copied_bytes + weights.stand_in_bytes(placement.members)
+        """What lies in no share: the store's copies of values, executors' copied pages, and a stand-in."""
+        for_tasks = np.minimum(self.tasks, loads.tasks) + self.overhead
+        kept = np.maximum(for_tasks, loads.tasks)
+        for_tasks = kept if _keeps_task_share(demand.claims) else for_tasks
+        self.capacity: Load = np.minimum(loads.data, loads.common - for_tasks) - self.results
         """What the reservations and the loans may take together."""
-        self.lendable: Load = np.minimum(loads.data, loads.common - loads.tasks) - loads.everywhere(
+        self.lendable: Load = np.minimum(loads.data, loads.common - kept) - loads.everywhere(
             results_beyond(loads.results, found.values(), loads.most_share)
         )
         """Nothing is lent beyond this, since no plan knows all of an analysis' temporary values."""
@@ -154,9 +164,9 @@ class Reservations:
         With more memory an analysis runs more steps at once, and so reserves more. So the limit is tried out.
         """
         results = np.where(self.results > 0, self.results + self.loads.results, 0)
-        needs = map(
-            memory.limit_for, *(load[AFTER_LOSS].tolist() for load in (self.reserved, self.tasks, results))
-        )
+        limit_for = partial(memory.limit_for, keeps_task_share=_keeps_task_share(self.demand.claims))
+        parts = self.reserved, self.tasks, results, self.overhead
+        needs = map(limit_for, *(load[AFTER_LOSS].tolist() for load in parts))
         workers = zip(needs, self.loads.limits, self.loads.working, strict=True)
         unmet = [need for need, limit, is_working in workers if is_working and need >= limit]
         if not unmet:
@@ -181,6 +191,15 @@ class Reservations:
                 self.loads.of_ranks(self.demand.by_rank(by_partition), copies) + at_coordinators
             )
         return self._partition_loads[key]
+
+    def _waiting(self, spec: AnalysisSpec) -> Load:
+        """The values that an executor holds during a step, until they are used or sent."""
+        return self._of_partitions(spec.scratch_bytes, 1) + self._of_partitions(spec.sent_bytes, 1)
+
+    def _in_transit(self, spec: AnalysisSpec) -> Load:
+        """The store's copies of a step's values. Those that come for the coordinator count as results."""
+        received = self.loads.of_ranks(self.demand.by_rank(spec.received_bytes), 1)
+        return received + self._of_partitions(spec.sent_bytes, 1)
 
     def _renewed(self, spec: AnalysisSpec, copies: int) -> Load:
         """The state that one step replaces.
@@ -216,12 +235,31 @@ class Reservations:
 
     def _in_executor(self, spec: AnalysisSpec) -> Load:
         """An executor keeps what it renews, and has two more versions of the state that it is updating."""
-        own_bytes = memory.EXECUTOR_BASE_BYTES + 2 * spec.state_bytes.largest
+        own_bytes = memory.EXECUTOR_BASE_BYTES * spec.executors + 2 * spec.state_bytes.largest
         if spec.manifest:  # It unpacks its own pages of the program.
             own_bytes += (
                 3 * spec.manifest.nbytes // max(1, min(len(self.loads.limits) - 1, len(spec.manifest.needs)))
             )
         return self._renewed(spec, 1) + own_bytes
+
+
+def _working_bytes(claims: Sequence[Claim]) -> int:
+    """The executors of one priority take turns at large tasks, but none waits for a lower priority.
+
+    Each already has room for two versions of a state, which are among the values that it works with.
+    """
+    by_priority: dict[int, int] = {}
+    for _, priority, spec, *_ in claims:
+        size_bytes = spec.working_bytes - 2 * spec.state_bytes.largest
+        by_priority[priority] = max(size_bytes, by_priority.get(priority, 0))
+    return sum(by_priority.values())
+
+
+def _keeps_task_share(claims: Sequence[Claim]) -> bool:
+    """An analyst's own code may need all of the executors' share, so no lower priority may cut that."""
+    claims = [claim for claim in claims if claim.priority != PEEK_PRIORITY]
+    lowest = min((claim.priority for claim in claims), default=0)
+    return any(claim.spec.runs_own_code and claim.priority > lowest for claim in claims)
 
 
 @dataclass(frozen=True)

@@ -43,6 +43,7 @@ def _weights(shares: Integers, demand: Demand) -> list[float]:
     held = 2 * (AMPLE_CREDITS * demand.whole + demand.earlier_bytes() + 2 * sum(states))
     held += 2 * sum(demand.static.values())
     base_bytes = len(demand.claims) * memory.EXECUTOR_BASE_BYTES
+    base_bytes += max((claim.spec.working_bytes for claim in demand.claims), default=0)
     data_bytes = min(ordinary.data_bytes, held.sum() / others + 2 * held.max())
     task_bytes = min(ordinary.task_bytes, base_bytes + 3 * (sum(map(np.sum, states)) + scratch) / others)
     # Ranks come whole, so a worker may end up with one more than its share.
@@ -58,7 +59,12 @@ def _held_without_ranks(members: Sequence[Member], result_shares: Bytes, demand:
     after_loss = 2 * shares_after_loss(np.ones(len(members)), failure_groups(members))
     results = [coordinated_bytes(claim.spec) for claim in demand.claims]
     documents = sum(document_bytes(claim.spec) for claim in demand.claims)
-    return results_beyond(result_shares, results, after_loss.max()) + documents
+    return results_beyond(result_shares, results, after_loss.max()) + documents + stand_in_bytes(members)
+
+
+def stand_in_bytes(members: Sequence[Member]) -> Integers:
+    """By worker: the room for a stand-in, unless it cannot keep one."""
+    return np.array([memory.STAND_IN_BYTES * bool(member.stand_in) for member in members], int)
 
 
 def crowds_out_second_copies(placement: Placement, demand: Demand) -> bool:

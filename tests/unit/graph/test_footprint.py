@@ -1,0 +1,62 @@
+"""The compiler's estimates of a step's memory, against what the tasks really allocate."""
+
+import tracemalloc
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from tailrace.executor.kernels import slabs
+from tests.unit import harness
+
+SPACE = (1, 2, 3)
+TILE_BYTES = 1 << 20
+"""No estimate has the temporaries of a kernel that works in tiles."""
+ANALYSES = {
+    "spectrum": lambda u: abs(np.fft.fft2(u)) ** 2,
+    "whole transform": lambda u: np.fft.fftn(u, axes=SPACE),
+    "transform across ranks": lambda u: np.fft.fft(u, axis=1),
+    "padded transform": lambda u: np.fft.fft(u, n=200),
+    "there and back": lambda u: np.fft.irfft2(np.fft.rfft2(u)),
+    "many transforms": lambda u: sum(np.fft.fft(u * n) for n in range(1, 6)),
+    "two uses": lambda u: np.fft.fft(u) * np.fft.fft(u, axis=2).conj(),
+    "transform in time": lambda u: np.fft.fft(u.window(2), axis=1),
+    "unwrap": lambda u: np.unwrap(u, axis=1),
+    "argsort": np.argsort,
+    "nanmedian": lambda u: np.nanmedian(u, axis=3),
+    "weighted quantile": lambda u: np.quantile(u, 0.3, axis=2, weights=np.ones(128), method="inverted_cdf"),
+    "cumsum": lambda u: np.cumsum(u, axis=1),
+    "einsum": lambda u: np.einsum("tijk,tijl->tkl", u, u),
+    "matmul": lambda u: u @ np.ones((64, 64)),
+    "repeat": lambda u: np.repeat(u, 3, axis=3),
+    "apply": lambda u: u.apply(np.max, shape=(), dtype="f4"),
+}
+
+
+@pytest.mark.parametrize("name", ANALYSES)
+def test_a_step_allocates_no_more_than_is_reserved_for_it(name):
+    sim = harness.Simulation({"u": np.random.default_rng(0).random((2, 128, 128, 64), "f4")})
+    value, finish, peaks = ANALYSES[name](sim["u"]), harness._Run.finish, []
+    spec = sim.compile(value.sum(axis=tuple(range(1, value.ndim))) if value.ndim > 1 else value)
+
+    def traced(run):
+        tracemalloc.start()
+        try:
+            return finish(run)
+        finally:
+            peaks.append(tracemalloc.get_traced_memory()[1])
+            tracemalloc.stop()
+
+    with mock.patch.object(harness._Run, "finish", traced):
+        assert sim.values(spec, workers=1)
+    assert peaks[0] <= spec.scratch_bytes.total + spec.working_bytes + TILE_BYTES
+
+
+@pytest.mark.parametrize("order", "CF")
+@pytest.mark.parametrize("axes", [(0,), (1,), (2,), (0, 2), (0, 1, 2)])
+@pytest.mark.parametrize("elements", [1, 20, 80])
+def test_slabs_give_what_the_whole_block_would(monkeypatch, elements, axes, order):
+    monkeypatch.setattr(slabs, "SLAB_ELEMENTS", elements)
+    block = np.random.default_rng(0).random((5, 6, 7)).copy(order)
+    for function in (lambda x: np.fft.rfftn(x, axes=axes)), (lambda x: np.median(x, axes, keepdims=True)):
+        np.testing.assert_allclose(slabs.by_slabs(function, axes, block), function(block), 1e-13, strict=True)
