@@ -12,7 +12,7 @@ The fix of 4618 leaves out each all-NaN step of anything that has particles behi
 
 ## Fix
 
-A step is left out only if it has a NaN and some statistic behind it had no rows, which a count of those rows says (`graph/ir/samples/empty_steps.py`).
+A step is left out only if it has a NaN and some statistic behind it had no rows, which a count of those rows says (`graph/rules/empty_steps.py`).
 
 ## Test
 

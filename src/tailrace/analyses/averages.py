@@ -24,7 +24,7 @@ from tailrace.graph.api.array import built_in_scan
 from tailrace.graph.blockwise.calls import Chunking, called, mapped
 from tailrace.graph.blockwise.scans import Initial, Turnover
 from tailrace.graph.ir.expressions import Expression
-from tailrace.graph.ir.samples.empty_steps import unless_without_rows
+from tailrace.graph.rules.empty_steps import unless_without_rows
 from tailrace.graph.templates.regions import Edges, Regions
 from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import check_version, public_call

@@ -1,6 +1,7 @@
 """`tailrace submit` and `tailrace cancel`."""
 
 import logging
+from contextlib import suppress
 from dataclasses import replace
 from importlib.util import find_spec
 from pathlib import Path
@@ -20,6 +21,7 @@ from tailrace.net import loops
 from tailrace.protocol import paths
 from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage
+from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.recording import Until as Until
 from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents, with_lost_rollbacks
@@ -240,16 +242,23 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
 
 def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents) -> bool:
     """Whether a copy of the directory has taken the job over, and it has had runs that this one lacks."""
-    was_renamed = contents.states in ("", campaign.saved) and not storage.despite_disk_faults(
-        lambda: files.has_history(paths.path_of(campaign.saved)), f"{campaign.saved} cannot be read"
-    )
+    was_renamed = contents.states in ("", campaign.saved) and _own_history(campaign) is None
     has_runs = {run.id for run in contents.runs}.issuperset(attempt.run for attempt in campaign.attempts)
     return bool(campaign.saved) and not (files.leads_to(campaign.saved, states) or was_renamed or has_runs)
 
 
+def _own_history(campaign: Campaign) -> History | None:
+    """What the job's own directory lists. It is None if that list is gone or damaged."""
+    path = paths.path_of(campaign.saved)
+    with suppress(FileNotFoundError, DamagedError):
+        if storage.despite_disk_faults(lambda: files.has_history(path), f"{path} cannot be read"):
+            return files.await_history(path)
+    return None
+
+
 def _is_noted(campaign: Campaign) -> bool:
     """Whether the job's own directory has all its runs, or is gone."""
-    noted = {segment.run for segment in files.await_history(paths.path_of(campaign.saved)).segments}
+    noted = {segment.run for segment in (_own_history(campaign) or History()).segments}
     return not noted or noted.issuperset(attempt.run for attempt in campaign.attempts)
 
 

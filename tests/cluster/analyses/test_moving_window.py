@@ -114,7 +114,9 @@ def test_coordinates_count_as_taken_for_all_arrays_of_a_client(cluster, client):
         z = client.array("e").coords["z"]
         job = client.submit({"moment": (client.array("e") * z).sum(("r", "z"))})
         play(bridge)
-    assert [result.status for result in published(job)["moment"]] == ["ok"] + ["failed"] * 3
+    results = published(job)["moment"]
+    assert [result.status for result in results] == ["ok"] + ["failed"] * 3
+    assert "with a new client" in results[-1].reason
 
 
 def test_bins_stay_fixed_in_a_pcas_modes_and_in_a_saved_capture(cluster, client, tmp_path):

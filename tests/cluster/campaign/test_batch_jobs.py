@@ -285,6 +285,19 @@ def test_a_directory_that_has_moved_and_left_a_link_keeps_its_job(cluster, keepi
     assert values(kept) == sums(4)
 
 
+def test_a_copy_takes_the_job_over_although_the_original_has_lost_its_list(cluster, keeping, tmp_path):
+    with keeping() as first:
+        simulate(cluster.address, range(2))
+        assert first.wait() == 0
+    copy = shutil.copytree(tmp_path / "kept", tmp_path / "copy")
+    (tmp_path / "kept/states/states.json").unlink()
+    with Command("submit", cluster.address, tmp_path / "edge.py", "--keep", copy) as second:
+        second.line("Recording job")
+        simulate(cluster.address, range(2, 4))
+        assert second.wait() == 0
+    assert values(copy) == sums(4)
+
+
 def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
     cluster, client, keeping, tmp_path
 ):

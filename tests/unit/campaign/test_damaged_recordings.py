@@ -225,3 +225,13 @@ def test_a_purged_list_of_runs_is_written_again(tmp_path):
     (tmp_path / "states").mkdir()
     record_until(tmp_path, 9)
     assert true_steps(tmp_path) == [*range(9)]
+
+
+def test_rows_without_checksums_are_whole_again_once_their_file_is_restored(tmp_path):
+    kept = shutil.copytree(SAMPLES / "recording-2", tmp_path / "kept")
+    whole = (file := next((kept / "members.zarr/top").glob("c*"))).read_bytes()
+    cut(file)
+    record(kept, Job("first", {"members": []}))
+    assert list(tailrace.open_results(kept)["members"].status.values) == ["missed"]
+    file.write_bytes(whole)
+    assert list(tailrace.open_results(kept)["members"].status.values) == ["ok"]

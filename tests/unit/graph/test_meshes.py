@@ -130,3 +130,11 @@ def test_a_nameless_axis_takes_no_label_that_may_be_its_neighbours():
     assert (phi.map(abs) * phi.coords["r"]).dims == ("time", None, None)
     assert (phi.map(abs) * phi).dims == phi.dims
     assert (profile.map(abs) * profile).dims == profile.dims
+
+
+def test_a_label_that_keepdims_has_placed_stays_on_a_square_grid():
+    sim, r = Simulation({"u": np.arange(9.0).reshape(1, 3, 3) ** 2}), np.array([1.0, 2, 4])
+    u = sim["u"].labelled(Labels(("r", "z"), {"r": tuple(r)}))
+    weighted = (u.map(abs) - u.mean("z", keepdims=True)) * u.coords["r"]
+    steps = sim.arrays["u"]
+    np.testing.assert_allclose(sim.values(weighted), (steps - steps.mean(2, keepdims=True)) * r[:, None])

@@ -452,3 +452,32 @@ def test_the_check_for_empty_steps_adds_no_lag_to_a_state():
         )
     )
     assert len(averaged) == len(summed)
+
+
+def test_a_masked_cell_makes_no_time_average_leave_out_a_true_count_of_zero():
+    steps = [{"w": np.ones(rows)} for rows in (8, 0, 0, 0, 8)]
+    sim = Simulation({"u": np.ones((5, 1)) * [np.nan, 1], "e": steps})
+    assert sim.values(tailrace.time_average(sim["u"] * sim["e"].count()))[-1][1] == 2
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda u, w: w.mean(where=w > 2),
+        lambda u, w: np.average(w, weights=w > 2),
+        lambda u, w: (u * w[w > 2].mean()).mean(axis=1),
+        lambda u, w: (u * w.mean(where=w > 2)).mean(axis=1),
+        lambda u, w: (u * w[w > 2].mean()).mean(axis=1).lag(1),
+    ],
+)
+def test_a_step_without_chosen_rows_spoils_no_time_average(analysis):
+    sim = Simulation(
+        {"u": np.ones((6, 2)), "e": [{"w": np.full(2, w)} for w in (3.0, 3.0, 1.0, 3.0, 3.0, 3.0)]}
+    )
+    assert sim.run(tailrace.time_average(analysis(sim["u"], sim["e"]["w"])))[-1].value == pytest.approx(3)
+
+
+def test_an_empty_bin_fails_no_step_of_a_time_average():
+    sim = Simulation({"e": [{"w": np.ones(2)}] * 3})
+    sums, counts = (np.histogram(sim["e"]["w"], 2, (0, 4), weights=w)[0] for w in (sim["e"]["w"], None))
+    assert_allclose(sim.run(tailrace.time_average((sums / counts).lag(1)))[-1].value, [1, np.nan])

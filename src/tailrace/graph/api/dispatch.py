@@ -129,7 +129,7 @@ def apply_elementwise(function: Callable[..., Any], *operands: Any) -> Any:
     for n in range(-len(step.shape), 0):
         meeting = [(x.axes[n], x.shape[n], is_constant) for x, is_constant in labelled if len(x.axes) >= -n]
         axes.append(labelling.of_result(meeting, step.shape[n]))
-    frames = [x.axes for x, is_constant in labelled if not is_constant and x.expression.shape == step.shape]
+    frames = [x.axes for x, _ in labelled if len(x.axes) == len(step.shape)]
     return type(arrays[0])(step, timeline, labelling.without_doubtful(axes, step.shape, frames))
 
 

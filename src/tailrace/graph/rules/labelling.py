@@ -232,10 +232,11 @@ def of_result(operands: Sequence[tuple[Axis, int, bool]], length: int) -> Axis:
 def without_doubtful(
     axes: Sequence[Axis], shape: Sequence[int], frames: Sequence[Sequence[Axis]]
 ) -> list[Axis]:
-    """A result's labels, less those that may have met the wrong axis. `frames` are its full operands' axes.
+    """A result's labels, less those that may have met the wrong axis.
 
-    An axis that none of those names takes its label from a smaller operand, which meets it by position. If
-    another nameless axis is as long, nothing says that the label is not that one's.
+    `frames` has the axes of each operand with as many. An axis that none of those names takes its label from
+    an operand with fewer, which meets it by position.
+    If another nameless axis is as long, nothing says that the label is not that one's.
     """
     nameless = {length for axis, length in zip(axes, shape, strict=True) if axis.name is None} - {1}
     return [

@@ -23,6 +23,7 @@ def refusal(fixed_axes: tuple[str, ...], shift: Shift) -> str:
         if distance and axis in fixed_axes:
             return (
                 f"the window has moved along {axis!r}, but x.coords[{axis!r}] was taken as fixed: declare "
-                f"Block(..., moving={axis!r}), or use x.labels.coords[{axis!r}] for places within the window"
+                f"Block(..., moving={axis!r}), or use only x.labels.coords[{axis!r}], in a recipe or with a "
+                "new client, for places within the window"
             )
     return ""

@@ -177,10 +177,24 @@ class CheckedStore:
             self.axes[name] = coords
 
     def _check_noted_rows(self, name: str) -> None:
-        """A recorder has found these damaged. Only a checksum can show that they were restored since."""
+        """A recorder has found these damaged. They may have been restored since."""
         for start, stop in self.commit.attributes.get(DAMAGED_ROWS, {}).get(self.arrays[name].path, ()):
-            self._note(name, np.arange(start, min(stop, self._unchecked_rows)))
+            self._check_without_checksums(name, np.arange(start, min(stop, self._unchecked_rows)))
             self.check(name, np.arange(max(start, self._unchecked_rows), stop))
+
+    def _check_without_checksums(self, name: str, rows: Rows) -> None:
+        """A chunk is restored if it decodes, unless it is blank and may be gone or have been made anew."""
+        array = self.arrays[name]
+        chunks = rows // array.chunks[0]
+        for own in (rows[chunks == chunk] for chunk in np.unique(chunks)):
+            block, is_broken = load(self.path, array, own)
+            blank = np.full(block.shape, array.fill_value, block.dtype)
+            file = file_of(self.path, array, int(own[0]))
+            may_be_new = self.rows > self._unchecked_rows and file == file_of(
+                self.path, array, self._unchecked_rows
+            )
+            is_blank = (checksums.of_rows(block) == checksums.of_rows(blank)).all()
+            self._note(name, own if is_blank and (may_be_new or not file.exists()) else own[is_broken])
 
     def _check_last_rows(self, name: str) -> None:
         """Goes back from the variable's last cell until it meets one that is whole."""
