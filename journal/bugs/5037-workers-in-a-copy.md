@@ -1,0 +1,19 @@
+# 5037: Workers that start in a copy of the folder before its scheduler serve the original cluster for good (rest of 4501)
+
+State: open. Harm: promise. Found by the tester `core`, a model.
+
+## How it showed
+
+A living cluster's folder was copied. In the copy two workers were started, and then a scheduler. The workers joined the original cluster, and still served it 15 s after the copy's scheduler had started. That one had no worker. That is against C1 (any order) and operations.md (a copy "begins an empty cluster of its own"). By the code, ranks and `submit` go the same way, and the end of the trial's allocation is then a loss of several machines for the original. It showed in 2 of 2 runs. The control, which starts the scheduler first, passes.
+
+## Cause
+
+Only a scheduler checks `is_copy` (scheduler/leadership/succession.py). A worker believes the copied file, and later ignores the new one, since that `is_unrelated_to` the contact that it dialled (net/shell.py, `follow_contact`).
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/core/workers_in_a_copy_join_the_original.py`, as an expected failure.
