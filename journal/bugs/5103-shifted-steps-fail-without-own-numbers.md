@@ -1,6 +1,6 @@
 # 5103: Analyses with no number of the analyst's now fail on every shifted step
 
-State: open. Harm: stops. Found by the tester `clients`, a model.
+State: fixed. Harm: stops. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ Once a recipe had taken `ez.coords["z"]` without `moving=`, `e["uz"].std()`, `np
 
 ## Fix
 
-None has landed.
+Each public call notes whether the analyst has given it, or any call before it, a number or a function. An analysis without any cannot hold coordinates, whatever its graph has.
 
 ## Test
 
-`tests/known/cases/answers/shifted_steps_fail_without_own_numbers.py`, as an expected failure.
+`test_the_numbers_that_tailrace_puts_in_are_no_coordinates` in `tests/unit/graph/test_moving_axes.py`.
+
+## Cost
+
+A look at each call's arguments. A Python integer counts as a number only in maths, and elsewhere as an axis or an index.
+
+## What else was tried or weighed
+
+Marking Tailrace's own constants by a subclass of `float` was rejected on paper, since NumPy would then widen float32 arrays for them.

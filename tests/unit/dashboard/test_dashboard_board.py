@@ -14,9 +14,11 @@ from tailrace.dashboard.model import board
 from tailrace.dashboard.model.alerts import MOST_STRETCHES
 from tailrace.dashboard.model.panel import MOST_SET_ASIDE
 from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.axes import Legend
 from tailrace.dashboard.views.metrics import SnapshotCollector
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.snapshots import STRIP_STEPS
+from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.control.status import (
@@ -369,7 +371,7 @@ def test_the_time_before_the_first_step_is_not_the_usual_interval():
     room.put(alert(1), interval_s=30)
     assert room.states == ("running", "No alert is firing")
     room.wait(6)
-    assert room.states == ("stalled", "Alerts unknown")
+    assert room.states == ("unknown", "Alerts unknown")
 
 
 @pytest.mark.parametrize("priority", [-1, 0, 1])
@@ -488,3 +490,30 @@ def test_the_metrics_have_the_pages_states_and_one_label_for_all_legs():
     assert 'tailrace_cluster_state{state="short of workers"} 1' in text
     assert 'tailrace_run_state{run="run",state="stalled"} 1' in text
     assert 'tailrace_worker_state{machine="",state="gone",worker="w2"} 1' in text
+
+
+def test_a_refusal_goes_once_a_later_replacement_has_succeeded():
+    room = Room()
+    refused = replace(room.job, id=1, state="refused", first_step=None, analyses=[], reason="a typo")
+    for latest, shown in (room.job, ["running", "refused"]), (replace(room.job, id=2), ["running"]):
+        room.news = {"jobs": [refused, latest]}
+        room.wait(1)
+        assert [job.status.state for job in room.snapshot.jobs] == shown
+
+
+def test_a_waterfall_says_that_it_leaves_a_windows_shift_out():
+    room = Room()
+    room.panel.legend = legend = Legend({"": Labels(("z",), {"z": (0.0, 1.0)})})
+    result = Result(0, 0.0, "ok", np.ones(2), run="run", shift={"z": 20.0})
+    room.board.record(room.panel, result, plots.draw(result.value, legend), room.now)
+    curve, waterfall = room.sheet().plots
+    assert (curve.x.name, curve.x.values[0]) == ("z", 20)
+    assert (waterfall.y.name, waterfall.y.values[0]) == ("z less its shift", 0)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 4629")
+def test_an_array_that_has_never_had_a_value_is_not_taken_for_a_blind_alert():
+    room = Room()
+    room.panel.legend = Legend({"": Labels(("z",))})
+    room.put(status="failed")
+    assert room.snapshot.banner.state == "No alert is watching"

@@ -136,3 +136,21 @@ def test_steps_without_a_shift_have_not_moved(tmp_path):
     (stored,) = read_datasets(tmp_path, gaps_as_nan=True).values()
     for table in to_xarray(results, {"run": {}}), stored:
         np.testing.assert_array_equal(table.z_shift, [0, 0, 10, 0, np.nan])
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda run: run["e"]["uz"].std(),
+        lambda run: np.average(run["e"]["uz"], weights=run["e"]["z"]),
+        lambda run: np.nanmean(run["ez"], axis=1),
+        lambda run: time_average(np.gradient(run["ez"], axis=1)[:, 1:]),
+    ],
+)
+def test_the_numbers_that_tailrace_puts_in_are_no_coordinates(analysis):
+    run = arrays()
+    first = run["ez"].coords["z"][0]
+    assert fixed_axes(plain=analysis(run)) == [()]
+    assert (
+        fixed_axes(placed=analysis(run) + first) == fixed_axes(placed=analysis(run) + int(first)) == [("z",)]
+    )

@@ -77,6 +77,8 @@ def of_run(status: Status | None, pace: RunPace | None, cluster_answers: bool, n
         return Condition("starting", "neutral", f"No step yet after {age}")
     if pace.age_s(now) > pace.patience_s:
         overdue = f"No step for {'' if pace.has_stepped else 'at least '}{age}"
+        if run.steps_put == 1 and not _silent(status, "rank"):  # Nothing yet says how long a step takes.
+            return Condition("unknown", "warning", overdue)
         return Condition("stalled", "bad", "; ".join(filter(None, [overdue, _silent(status, "rank")])))
     if not pace.has_stepped:
         return Condition("unknown", "neutral", f"No step in the {age} watched so far")

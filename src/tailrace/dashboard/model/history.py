@@ -10,6 +10,7 @@ from operator import attrgetter
 from typing import Any, NamedTuple, Self
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from tailrace.analyses.values import Alert, most_urgent
@@ -133,12 +134,12 @@ class Waterfall(_Table):
 
     def plot(self, curve: plots.Lines, span: Span, whole: bool = False) -> plots.WaterfallImage:
         """With `whole`, every column that is still held. Otherwise as many as a screen can show."""
-        rows = self._within(span)
+        rows, y = self._within(span), self._first.y
         rows = rows.copy() if whole or len(rows) <= SHOWN_COLUMNS else self._thinned(rows, SHOWN_COLUMNS)
         return plots.WaterfallImage(
             kind="waterfall",
             title=curve.title,
-            y=self._first.y,
+            y=structs.replace(y, name=f"{y.name} less its shift") if curve.x.is_shifted else y,
             x=PlotAxis("step", rows["step"], times=rows["time"]),
             values=rows["values"].T,
             block=(self._first.length, 1),

@@ -170,16 +170,22 @@ export function drawImage(tile, first) {
 
   function picture(plot) {
     const [xBorders, yBorders] = [borders(plot.x.values), borders(plot.y.values)];
-    const x = wholeScale(plot.x, tile.zoomed?.x ?? ends(xBorders));
+    // A zoom is kept as distances from the picture's corner, so that it goes along with a moving window.
+    const [xCorner, yCorner] = [xBorders[0], yBorders[0]];
+    const x = wholeScale(plot.x, tile.zoomed?.x.map((at) => at + xCorner) ?? ends(xBorders));
     // Indices run downwards, as in a matrix, and coordinates upwards.
     const y = wholeScale(
       plot.y,
-      tile.zoomed?.y ?? (plot.y.is_index ? ends(yBorders).reverse() : ends(yBorders)),
+      tile.zoomed?.y.map((at) => at + yCorner) ??
+        (plot.y.is_index ? ends(yBorders).reverse() : ends(yBorders)),
     );
     return {
       ...{ x, y, xBorders, yBorders, xLabel: axisLabel(plot.x), aspect: isToScale() && proportions(x, y) },
       zoom: (across, up) =>
-        tile.zoomTo({ x: across.map((at) => x.value(at)), y: up.map((at) => y.value(at)) }),
+        tile.zoomTo({
+          x: across.map((at) => x.value(at) - xCorner),
+          y: up.map((at) => y.value(at) - yCorner),
+        }),
       paintOver: (ctx, width, height) => paintMarks(ctx, width, height, plot.marks, x, y),
       column: (at) => `${plot.x.name} = ${x.spell(plot.x.values[at], 5)} ${plot.x.units}`.trim(),
     };

@@ -114,7 +114,8 @@ class Tile {
   }
 
   get #fileName() {
-    const step = this.#isOverTime ? "" : `step ${this.#shown[1].step}`;
+    const span = view.first === null ? "" : `steps ${view.first} to ${view.last ?? "last"}`;
+    const step = this.#isOverTime ? span : `step ${this.#shown[1].step}`;
     return [this.#figure.name, this.title, step].filter(Boolean).join(" ");
   }
 

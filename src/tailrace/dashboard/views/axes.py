@@ -27,6 +27,8 @@ class PlotAxis(Struct, frozen=True):
     """On an axis of steps, their simulation times."""
     moves: bool = False
     """Whether a moving window's shift along an axis of this name is added to the values."""
+    is_shifted: bool = False
+    """Whether that has been done. A waterfall shows the window, and so leaves the shift out."""
 
 
 _Arrangement: TypeAlias = tuple[list[PlotAxis], dict[int, NDArray[np.intp]]]

@@ -135,7 +135,7 @@ class Drawing(NamedTuple):
 
 def _shifted(plot: Plot, shift: Mapping[str, float]) -> Plot:
     moved = {
-        side: structs.replace(axis, values=axis.values + shift[axis.name])
+        side: structs.replace(axis, values=axis.values + shift[axis.name], is_shifted=True)
         for side, axis in structs.asdict(plot).items()
         if isinstance(axis, PlotAxis) and axis.moves and axis.name in shift
     }

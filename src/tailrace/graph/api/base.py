@@ -29,6 +29,9 @@ class ArrayBase:
     ragged = False
     """Whether it stands for particles or a column of theirs, whose length changes from step to step."""
 
+    has_given_numbers = True
+    """False if none of the calls that have made it was given a number or a function by the analyst."""
+
     def __init__(
         self, step: Any, timeline: Timeline, axes: Iterable[Axis] | None = None, units: str | None = None
     ) -> None:

@@ -21,6 +21,10 @@ def sources(
 def source(run: str, layout: Layout, fixed_axes: set[str] | None = None) -> VirtualArray:
     field = Source(layout, set() if fixed_axes is None else fixed_axes)
     timeline = Timeline(run, None if layout.static else range(FOREVER), layout.every)
-    if layout.columns:
-        return VirtualParticles(field, timeline)
-    return VirtualArray(field.view(), timeline).labelled(layout.labels)
+    array = (
+        VirtualParticles(field, timeline)
+        if layout.columns
+        else VirtualArray(field.view(), timeline).labelled(layout.labels)
+    )
+    array.has_given_numbers = False
+    return array

@@ -161,7 +161,7 @@ def _compile(
         result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
         concurrent=max((x.concurrent for x in applied), default=1),
         index_lists={digest: graph.index_lists[digest] for digest in listed},
-        fixed_axes=fixed_axes(expressions),
+        fixed_axes=fixed_axes(analyses.values()),
         sent_bytes=footprint.sent_bytes,
         received_bytes=footprint.received_bytes,
         working_bytes=footprint.working_bytes,

@@ -89,7 +89,7 @@ def pipelines(analyses: Mapping[str, Reaction], alone: Set[str] = frozenset()) -
         lambda candidate: candidate.may_share and candidate.name not in alone, candidates
     ):
         # A pipeline fails as a whole on a step that shifts coordinates which it has taken as fixed.
-        fixed = fixed_axes(candidate.expressions)
+        fixed = fixed_axes([candidate.reaction])
         for work in candidate.costly:
             users[candidate.reaction.array.timeline.steps, fixed, work].append(candidate)
     places = {candidate.name: place for place, candidate in enumerate(candidates)}

@@ -4,14 +4,15 @@ Once the analyst has coordinates as plain numbers, nothing tells which of their 
 So any analysis that computes with numbers or code of theirs counts.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection
 from functools import partial
 
 import numpy as np
 
 from tailrace.executor.kernels import ranges
+from tailrace.graph.api.reactions import Reaction
 from tailrace.graph.dask.tracing import Traced
-from tailrace.graph.ir.expressions import Elementwise, Expression, in_order
+from tailrace.graph.ir.expressions import Elementwise, in_order
 from tailrace.graph.ir.fields import Constant, Derived, Source
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.precision import Divisor
@@ -19,8 +20,12 @@ from tailrace.graph.ir.samples.combined import Combined
 from tailrace.graph.ir.subexpressions import fields_behind
 
 
-def fixed_axes(expressions: Sequence[Expression]) -> tuple[str, ...]:
-    """What `AnalysisSpec.fixed_axes` holds for an analysis of these expressions."""
+def fixed_axes(analyses: Collection[Reaction]) -> tuple[str, ...]:
+    """What `AnalysisSpec.fixed_axes` holds for a pipeline of these analyses."""
+    kept = [array for analysis in analyses for share in analysis.kept for array in share.values()]
+    if not any(array.has_given_numbers for array in (*kept, *(analysis.array for analysis in analyses))):
+        return ()
+    expressions = [x for analysis in analyses for x in analysis.expressions]
     fields = fields_behind(expressions)
     taken = sorted({axis for field in fields if isinstance(field, Source) for axis in field.fixed_axes})
     if not taken or any(isinstance(field, Constant | Traced | Applied) for field in fields):
