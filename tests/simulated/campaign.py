@@ -247,10 +247,12 @@ class Run:
 
 
 class Campaign:
-    def __init__(self, seed, trace=None):
+    def __init__(self, seed, trace=None, day=0):
+        """A cluster of another `day` has other ids for its runs and jobs."""
         self.rng = rng = random.Random(seed)
         self.note = trace or (lambda *_: None)
         self.world = WorldWithHelpers(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
+        self.world.now += 86_400 * day
         self.cluster = Cluster(self.world, rng.randint(2, 4))
         self.counted = {name: {} for name in NAMES}
         """By analysis and step of the history that has survived: the weights that the state then holds."""
@@ -267,7 +269,7 @@ class Campaign:
         """With 0, every program counts as large."""
         self.has_long_mistakes = seed % 4 == 3
         """Whether a run that forgets its first step goes on until it has passed that step."""
-        self._ids = count(1000, 1000)
+        self._ids = count(1000 + 1_000_000 * day, 1000)
 
     @property
     def placement(self):

@@ -452,12 +452,15 @@ class Reader(Analyst):
             return placement.members[pipeline.coordinators[0]].address, m.Poll(self.pipeline, self.step), b""
         return None
 
+    def summary(self, value):
+        return int(np.sum(value))
+
     def answered(self, answer, values):
         if not (self.reading.results or self.reading.missed):
             self.reading.start = self.steps.between(answer.step).start
         self.step, used = answer.step, 0
         for record, size in zip(answer.records, answer.sizes, strict=True):
-            value = int(np.sum(pickle.loads(values[used : used + size]))) if record.status == "ok" else None
+            value = self.summary(pickle.loads(values[used : used + size])) if record.status == "ok" else None
             for step in self.steps.between(max(self.step, record.start), record.watermark.step):
                 if record.status is None:
                     self.reading.missed.append(step)

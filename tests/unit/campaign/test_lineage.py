@@ -452,3 +452,11 @@ def test_an_adoption_is_due_although_another_member_has_a_later_state_for_that_c
     assert not adoption.is_spent(restarted(History(SCAN, states), 20, simulation=name), "x", named_state, 20)
     later = History([*SCAN, Segment("d", 20, 30, "a")], [*states, checkpoint("d", 30)])
     assert adoption.is_spent(restarted(later, 30, simulation=name), "x", named_state, 30)
+
+
+@pytest.mark.parametrize("known_end", [20, 50])
+def test_a_closed_trial_is_not_followed_although_productions_state_for_the_step_is_gone(known_end):
+    """It was thinned out, or the cluster was killed before it was saved."""
+    production = timed("a", 0, range(known_end), (known_end - 10, known_end))
+    trial = replace(timed("b", 10, range(10, 13), follows="a"), has_known_end=True)
+    assert parent([production, trial], 30, 30) == ("a" if known_end > 30 else "")

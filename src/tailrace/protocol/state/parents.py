@@ -34,7 +34,7 @@ def candidates(history: History, new: Segment) -> Candidates:
     last_legs = {legs.whole_run(run.run): run for run in runs}
     too_short = {whole for whole, leg in last_legs.items() if leg.has_known_end and leg.end < step}
     hidden = _offered(history, [run for run in runs if legs.whole_run(run.run) not in too_short], step)
-    found = [*_offered(history, runs, step), *(run for run in hidden if can_restart(history, run, step))]
+    found = [*_offered(history, runs, step), *hidden]
     offered = likely = [segment for segment in history.segments if segment in found]
 
     def narrow(is_better: Callable[[Segment], bool]) -> None:
