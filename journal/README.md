@@ -60,6 +60,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [offers.md](offers.md) | Offers that never change, one for each priority |
 | [one-copy-for-each-call.md](one-copy-for-each-call.md) | One copy for each call |
 | [parent-runs.md](parent-runs.md) | Which run a restart follows |
+| [judging-what-a-value-covers.md](judging-what-a-value-covers.md) | A simulated campaign whose values list their steps |
 | [partial-states.md](partial-states.md) | A partial state on other ranks |
 | [physicists-recipes.md](physicists-recipes.md) | An independent attempt with physicists' recipes |
 | [plan.md](plan.md) | Planning a run without a cluster |

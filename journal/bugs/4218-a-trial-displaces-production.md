@@ -12,9 +12,13 @@ A run's recorded end was only ever a lower bound, since its cluster may have bee
 
 ## Fix
 
-A run now records that all of its ranks have said where they stop (`Segment.has_known_end`, format 5). They do so when they close, raise or exit. One that ended before the step hides no run that has a checkpoint there.
+A run now records that all of its ranks have said where they stop (`Segment.has_known_end`, format 5). They do so when they close, raise or exit. One that ended before the step hides no other run.
+
+At first the other run counted only if it had a state for that very step. The [simulator's judge](../judging-what-a-value-covers.md) then found a restart that followed a closed trial, because production's last states had not been saved.
 
 A trial that is killed still looks like a rollback whose last steps never reached the cluster. Following the older run then would bring a blown-up state back in silence. So the restart follows the trial, says which steps it leaves out, and names the other run's state to adopt.
+
+So does a restart after a closed trial that came further than a killed production run is known to have come. That looks the same as a campaign of which one batch job went unrecorded.
 
 ## What did not work
 

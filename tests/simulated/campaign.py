@@ -89,6 +89,13 @@ def expected_across(gaps, name, weights, edition):
     return None if last is None else last + sum(filter(None, earlier))
 
 
+def named_gaps(reason):
+    """The steps that a value says that it lacks."""
+    listed = reason.partition("the value lacks ")[2].partition(";")[0]
+    ends = re.findall(r"(\d+)(?: to (\d+))?", listed)
+    return {step for first, last in ends for step in range(int(first), int(last or first) + 1)}
+
+
 class HelperProcess(Machine):
     """The production helper process, taking a while over each answer."""
 
@@ -260,6 +267,8 @@ class Campaign:
         """The steps of that history that were put just before a kill, and never reached the cluster."""
         self.gaps = set()
         """The steps at which a run went on after such a step. It says so, and its lags warm up again."""
+        self.unused = {}
+        """By analysis: the steps of that history whose own results say that they were not used."""
         self.editions = {}
         """By recipe, oldest first."""
         self.directory, self.path = SimulatedDirectory(self.cluster), None
@@ -377,6 +386,9 @@ class Campaign:
         for name, states in counted.items():
             for step in [step for step in states if step >= first_step]:
                 del states[step]
+            unused = {step for step in self.unused.get(name, ()) if step < first_step}
+            if counted is self.counted:
+                self.unused[name] = unused
             ordered = sorted(jobs, key=lambda job: astuple(job.by_name()[name].ended))
             readers = [HeadReader(self.world, job.by_name()[name].id, name) for job in ordered]
             for reader in readers:
@@ -396,12 +408,26 @@ class Campaign:
                         value = expected_across(gaps, name, weights, self.editions[job.campaign])
                         assert got.value == value, (name, got, note)
                         assert reader.since[got.step] == min(weights), (name, got, note)
+                        self._check_gaps(name, got, weights, unused, gaps)
+                    else:
+                        unused.add(got.step)
         if counted is self.counted and killed:  # The last analysis asks for every step.
             for step in range(steps[-1] + 1, run.position):
                 assert all(receipt.status != "accepted" for receipt in run.receipts[step]), (
                     f"{step} has no result"
                 )
                 self.unheard.add(step)
+
+    def _check_gaps(self, name, got, weights, unused, gaps):
+        """A value names just the steps that it lacks, but for those whose own results say so."""
+        if got.status == "ok":
+            asked = {*range(min(weights), got.step, 3 if name == "rare" else 1)}
+            lacking = asked - weights.keys()
+            for gap in gaps if name == "lagged" else ():
+                lacking.update([step for step in weights if step >= gap][:LAG])
+            named = named_gaps(got.reason) & asked
+            assert lacking - unused <= named <= lacking, (name, got)
+            assert lacking - unused or not named or name in ("sliced", "changed"), (name, got)
 
     def _held_before(self, name, got, states, note, gaps):
         """The weights in the state that a step starts from. Only an edit may drop some, and must say so."""

@@ -6,9 +6,10 @@ never marked. Clusters are lost with unsaved states, and replacements load slowl
 `python -m tests.simulated.coverage 0 200` runs more seeds than the tests do.
 """
 
-import re
 import sys
+import tempfile
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 from unittest import mock
 
@@ -18,7 +19,16 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.campaign import files
 from tests.simulated import campaign
-from tests.simulated.campaign import CHECKPOINT_EVERY, LENGTH, PLACES, Campaign, Edition, HeadReader, Run
+from tests.simulated.campaign import (
+    CHECKPOINT_EVERY,
+    LENGTH,
+    PLACES,
+    Campaign,
+    Edition,
+    HeadReader,
+    Run,
+    named_gaps,
+)
 
 MOST_STEPS, LAG = 200, 2
 STRIDES = {"every": 1, "rare": 5, "lagged": 1, "sliced": 3}
@@ -40,7 +50,8 @@ def recipe(edition, arrays):
         "every": _listing(weight),
         "rare": _listing(weight[:: STRIDES["rare"]]),
         "lagged": _listing(weight + 0 * weight.lag(LAG)),
-        "sliced": _listing(arrays["x"][:: STRIDES["sliced"]])[:, edition.width - 1] // PLACES[edition.width - 1],
+        "sliced": _listing(arrays["x"][:: STRIDES["sliced"]])[:, edition.width - 1]
+        // PLACES[edition.width - 1],
     }
 
 
@@ -52,6 +63,9 @@ class Checkpoint(NamedTuple):
     time: float
     time_step: float
     run: int
+
+    def leads_to(self, later):
+        return self.weights.items() <= later.weights.items()
 
 
 class UnevenRun(Run):
@@ -76,12 +90,6 @@ class ListReader(HeadReader):
         return value.tolist()
 
 
-def named_gaps(reason):
-    listed = reason.partition("the value lacks ")[2].partition(";")[0]
-    ends = re.findall(r"(\d+)(?: to (\d+))?", listed)
-    return {step for first, last in ends for step in range(int(first), int(last or first) + 1)}
-
-
 class JudgedCampaign:
     def __init__(self, seed, path, trace=None):
         self.seed, self.path, self.note = seed, path, trace or (lambda *_: None)
@@ -93,6 +101,8 @@ class JudgedCampaign:
         """By a step's weight: the steps that its value has listed."""
         self.saved = set()
         """The run and the step of each checkpoint whose states were saved."""
+        self.unheard = range(0)
+        """The checkpoints that the latest run may have written after its last save."""
         self.edition = Edition()
 
     def play(self):
@@ -118,6 +128,7 @@ class JudgedCampaign:
         latest = max(self.disk, key=lambda step: (self.disk[step].run, step))
         first_step = rng.choice([latest, max(self.disk), rng.choice(sorted(self.disk)[1:] or [0])])
         run = UnevenRun(world, f"run{number}", origin := self.disk[first_step])
+        self._clear_up(first_step, origin)
         run.stop = first_step + rng.choice([1, 3, 9, 14, 25])
         assert world.run(120, run.is_admitted)
         run.put()
@@ -130,25 +141,36 @@ class JudgedCampaign:
             played._maybe_fault(run)
         world.run(rng.uniform(1, 3))
         played.save()
+        known_end = files.read_history(self.path).segments[-1].end
         assert world.run(60, lambda: run.position == run.stop)
         run.end(is_killed := rng.random() < 0.2)
         assert world.run(300, lambda: played.cluster.is_repaired() and not played._unfinished())
         world.pipeline_load_s = {}
-        self.note(f"run {number} follows {origin.run}: {first_step} to {run.stop}, {is_killed=}, {self.edition}")
+        self.note(
+            f"run {number} follows {origin.run}: {first_step} to {run.stop}, {is_killed=}, {self.edition}"
+        )
         self._judge(run, origin)
         if is_lost := rng.random() < 0.15:
             self.note("its end is not saved")
+            self.unheard = range(known_end + 1, run.stop + 1)
         else:
             played.save()
             self.saved |= set() if is_killed else {(number, step) for step in run.checkpoints[-2:]}
         if is_killed or is_lost:  # Nothing shows how far such a run came, so it hides those before it.
-            self.disk = {n: old for n, old in self.disk.items() if old.weights.items() <= origin.weights.items()}
+            self.disk = {n: old for n, old in self.disk.items() if old.leads_to(origin)}
         for step in range(first_step + 1, run.stop + 1):
             if step % CHECKPOINT_EVERY == 0 or step % 7 == 0:  # The second kind is never marked.
                 weights = origin.weights | {n: run.weights[n] for n in range(first_step, step)}
                 self.disk[step] = Checkpoint(weights, *run.moments[step], number)
         if is_lost or rng.random() < 0.3:
             self._start_cluster(number + 1)
+
+    def _clear_up(self, first_step, origin):
+        """Deletes the checkpoints that nothing could tell from those of the new run's own line."""
+        for step, old in list(self.disk.items()):
+            if step in self.unheard or (step <= first_step and not old.leads_to(origin)):
+                del self.disk[step]
+        self.unheard = range(0)
 
     def _judge(self, run, origin):
         placement, world = self.played.placement, self.played.world
@@ -181,18 +203,13 @@ class JudgedCampaign:
     def _judge_continuity(self, name, got, run, origin):
         """A restart from a saved checkpoint loses nothing, unless the analysis is edited."""
         known = self.listed[name]
-        earlier = [known[weight] for weight in origin.weights.values() if weight in known][-1:]
-        if name != "sliced" and (origin.run, len(origin.weights)) in self.saved:
-            for before in earlier:
-                is_latest = before[-1] + STRIDES[name] >= len(origin.weights) and name == "every"
-                now = known[run.weights[got.step]]
-                assert not is_latest or now[: len(before)] == before, ("it lost steps", name, got.step, got.reason)
+        earlier = [known[weight] for weight in origin.weights.values() if weight in known]
+        if earlier and name != "sliced" and (origin.run, len(origin.weights)) in self.saved:
+            before, now = earlier[-1], known[run.weights[got.step]]
+            assert now[: len(before)] == before, ("it has lost steps", name, got.step, got.reason)
 
 
 if __name__ == "__main__":
-    import tempfile
-    from pathlib import Path
-
     for own_seed in range(*map(int, sys.argv[1:])):
         with tempfile.TemporaryDirectory() as folder:
             try:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tailrace import storage
 from tailrace.campaign import files, retention
 from tailrace.campaign.file_formats import Parts
+from tailrace.client import resumed_states
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.waiting import logger
@@ -130,11 +131,13 @@ async def _try_to_save(
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
         raise ClusterError(held.refusal)
-    if damage and not any(state.held for state in held.history.snapshots):
+    in_files = {state.id: state.folder for state in (*elsewhere.snapshots, *before.snapshots)}
+    states = [replace(state, folder=in_files.get(state.id, state.folder)) for state in held.history.snapshots]
+    states = await _on_disk(resumed_states.in_place_of_lost, states, directory.placement, _is_lost)
+    if damage and not any(state.held for state in states):
         raise ClusterError(f"the workers hold none of its states, and {damage}")
     if damage:
         logger.warning("The save leaves out the older states that are only in %s: %s", source, damage)
-    in_files = {state.id: state.folder for state in (*elsewhere.snapshots, *before.snapshots)}
 
     def can_be_had(state: Snapshot) -> bool:
         """A state that an analysis has adopted may lie in a third directory."""
@@ -142,10 +145,7 @@ async def _try_to_save(
             return misses[state.id] < MISSES_OF_A_LOST_STATE
         return state.id in in_files or (bool(state.folder) and paths.path_of(state.folder).parent != path)
 
-    present = [
-        replace(state, folder=in_files.get(state.id, state.folder))
-        for state in filter(can_be_had, held.history.snapshots)
-    ]
+    present = [*filter(can_be_had, states)]
     saved = History(
         lineage.merged_segments(before, elsewhere.segments), [*before.snapshots, *elsewhere.snapshots]
     )
@@ -156,6 +156,16 @@ async def _try_to_save(
     everything = await _with_folders(
         directory, lock, own, [*elsewhere.snapshots, *present], misses, trusted, unread
     )
+    pipelines = (
+        own for job in directory.placement.running() if job.campaign == campaign for own in job.pipelines
+    )
+    resumed = [own.past.origin for own in pipelines if own.past and own.past.origin]
+    for analysis in {state.analysis for state in (*states, *resumed)} - {
+        state.analysis for state in everything.snapshots
+    }:
+        logger.warning(
+            "The save has no state of %r, since its files are gone and no worker holds it.", analysis
+        )
     kept = retention.to_keep(everything, {state.line for state in present}, keep_bytes)
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
@@ -178,6 +188,11 @@ def _earlier_save(source: str, path: Path, unread: list[OSError]) -> tuple[Histo
     except OSError as error:
         unread.append(error)
     return History(), ""
+
+
+def _is_lost(state: Snapshot) -> bool:
+    """Whether files of its folder are gone or cut short."""
+    return not files.has_its_size(state) and bool(files.why_damaged(paths.path_of(state.folder)))
 
 
 def _is_intact(state: Snapshot, trusted: set[str]) -> bool:
@@ -252,7 +267,8 @@ async def _with_folders(
 async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:
     for state in states:
         paths.path_of(state.folder).mkdir()
-    order = Write(secrets.token_hex(8), states)
+    wanted = [resumed_states.as_workers_know_it(state, directory.placement) for state in states]
+    order = Write(secrets.token_hex(8), wanted)
     workers, epoch = directory.placement.members, directory.placement.epoch
     answers = await asyncio.gather(
         *(_ask(directory, w.address, order) for w in workers), return_exceptions=True

@@ -5,10 +5,11 @@ import shutil
 import pytest
 
 import tailrace
+from tailrace.campaign import files
 from tests.cluster import saved_states
-from tests.cluster.batch_jobs import simulate
+from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
-from tests.system import ROOT
+from tests.system import ROOT, eventually
 
 SAMPLES = ROOT / "tests/unit/samples"
 
@@ -18,7 +19,10 @@ def count(x, **options):
 
 
 def submit(client, analysis, **options):
-    return client.submit(lambda arrays: {"x": analysis(arrays["u"][:, 0])}, "edge", **options)
+    def recipe(arrays):
+        return {"x": analysis(arrays["u"][:, 0]), "every step": arrays["u"][:, 0]}
+
+    return client.submit(recipe, "edge", **options)
 
 
 def results_of(cluster, job, steps, **options):
@@ -113,3 +117,27 @@ def test_a_condition_that_stays_true_captures_once_through_restarts(cluster, cli
     job.cancel()
     job = submit(client, analysis, resume=tmp_path)
     assert [captured(job, steps) for steps in (range(6, 8), range(2, 6))] == [[], [3]]
+
+
+@pytest.mark.parametrize("target", ["states", "another"])
+def test_a_resumed_state_without_a_step_is_saved_though_its_directory_has_moved(
+    cluster, client, tmp_path, target
+):
+    def rare(u):
+        return count(u[::3] - u[::3].lag(1))
+
+    def has_resumed():
+        return files.read_history(tmp_path / "states").segments[-1].clock.times
+
+    results_of(cluster, job := submit(client, rare), range(4))
+    job.save(tmp_path / "states")
+    job.cancel()
+    job = submit(client, rare, resume=tmp_path / "states")
+    with bridge_at(cluster.address, 4) as bridge:
+        put(bridge, [4])
+        eventually(lambda: job.save(tmp_path / "states") or has_resumed())
+        (tmp_path / "states").rename(tmp_path / "old")
+        job.save(tmp_path / target)
+    job.cancel()
+    (result,) = results_of(cluster, submit(client, rare, resume=tmp_path / target), range(4, 7))
+    assert (result.value, result.since, result.reason) == (2, 0, "")
