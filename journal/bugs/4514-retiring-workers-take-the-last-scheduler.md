@@ -1,6 +1,6 @@
 # 4514: Retiring workers take the last scheduler
 
-State: open. Harm: stops. Found by the tester `core`, a model.
+State: fixed. Harm: stops. Found by the tester `core`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,12 @@ Once a stand-in leads (the scheduler crashed or got SIGTERM, and the status is `
 
 ## Fix
 
-None has landed.
+A stand-in that leads releases its own leaving worker only once a worker of the new epoch has said that its stand-in could lead.
 
 ## Test
 
-`tests/known/cases/core/retiring_workers_take_the_last_scheduler.py`, as an expected failure.
+`test_the_worker_whose_stand_in_leads_retires_only_once_another_could_lead` in `tests/simulated/recovery/test_half_faults.py`.
+
+## Cost
+
+That worker leaves later, by the time that a stand-in takes to start. If no other can write the log, it leaves after the usual 10 s without a release.

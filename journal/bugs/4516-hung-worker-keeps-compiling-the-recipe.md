@@ -1,6 +1,6 @@
 # 4516: Hung worker keeps compiling the recipe
 
-State: open. Harm: stops. Found by the tester `core`, a model.
+State: fixed. Harm: stops. Found by the tester `core`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,15 @@ If the mount hangs on the one machine that last compiled a recipe, that recipe (
 
 ## Fix
 
-None has landed.
+A worker on a second machine starts compiling too after 10 s, and one on a third after 20 s (`worker/execution/compilers.py`). The scheduler takes the first job that it is offered, and the next run begins with that worker.
+Only the first compiler's error refuses the recipe, since it may just be slow while another lacks a module.
+
+Helper processes that resume or save a state on a hung machine are still not tried elsewhere. No case shows that yet.
 
 ## Test
 
-`tests/known/cases/core/hung_worker_keeps_compiling_the_recipe.py`, as an expected failure.
+`test_another_machine_compiles_a_recipe_that_hangs_on_its_own` in `tests/simulated/jobs/test_campaigns.py`.
+
+## Cost
+
+A recipe that takes over 10 s to compile runs on up to three machines at once.

@@ -1,6 +1,6 @@
 # 4517: Deaf scheduler is never replaced
 
-State: open. Harm: stops. Found by the tester `core`, a model.
+State: fixed. Harm: stops. Found by the tester `core`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,17 @@ A scheduler that no worker can reach is never replaced while its own outgoing co
 
 ## Fix
 
-None has landed.
+Once a seal has had no report for 7.5 s, the heartbeats stop for the stand-ins' workers that have not reported, and one of those takes over. The scheduler's own ticks measure that, so one that is merely busy is not replaced.
+The replaced scheduler still reaches every worker, and so takes the lead back. If it then begins no epoch, it tries no more while another leads.
 
 ## Test
 
-`tests/known/cases/core/deaf_scheduler_is_never_replaced.py`, as an expected failure.
+`test_a_scheduler_that_no_worker_can_reach_is_replaced_for_good` in `tests/simulated/recovery/test_half_faults.py`.
+
+## Cost
+
+That one try is a second outage of about 10 s.
+
+## What did not work
+
+Letting a worker disregard heartbeats while its own link goes unanswered was not built. It could not tell a closed port from a scheduler that is busy with a large job.

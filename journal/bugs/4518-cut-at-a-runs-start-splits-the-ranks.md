@@ -1,6 +1,6 @@
 # 4518: Cut at a runs start splits the ranks
 
-State: open. Harm: stops. Found by the tester `core`, a model.
+State: fixed. Harm: stops. Found by the tester `core`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,17 @@ A cut of the scheduler's machine for 2 to 5 s, just as a run is installed, keeps
 
 ## Fix
 
-None has landed.
+A rank remembers its cohort from before a run, until an admitted step shows that all ranks have heard of that run.
+The scheduler puts a partial cohort of such ranks back with their earlier one, unless a rank's number would then come twice (`_undo_false_starts` in `scheduler/membership/rendezvous.py`).
 
 ## Test
 
-`tests/known/cases/core/cut_at_a_runs_start_splits_the_ranks.py`, as an expected failure.
+`test_ranks_find_each_other_after_a_run_of_which_only_some_have_heard` in `tests/simulated/recovery/test_half_faults.py`.
+
+## Cost
+
+One more field in `Join`.
+
+## What did not work
+
+Taking the new cohort only at some later message was not built. Whichever message that is, a cut can let only some ranks hear it.

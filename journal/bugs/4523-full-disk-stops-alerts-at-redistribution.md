@@ -1,6 +1,6 @@
 # 4523: Full disk stops alerts at redistribution
 
-State: open. Harm: stops. Found by the tester `operator`, a model.
+State: partly fixed. Harm: stops. Found by the tester `operator`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,15 @@ With a full disk or quota under the contact file (the job's folder in the Slurm 
 
 ## Fix
 
-None has landed.
+An append that finds the disk full empties the oldest kept entry, and takes its room. That can go on for ever, and serves failovers and new runs too.
+
+It fails if another writer takes the freed block first, if the quota is exceeded by more than the log holds, or if no inode is left. The leg then still waits. The log also still gains an empty file for each leg.
+A leg that needs no entry would end both, but a claim would then have to fence off a whole range of epochs. There was no time to check that in the model.
 
 ## Test
 
-`tests/known/cases/operator/full_disk_stops_alerts_at_redistribution.py`, as an expected failure.
+`test_on_a_full_disk_each_entry_takes_the_room_of_an_older_one` in `tests/unit/scheduler/test_leadership_log.py`.
+
+## Cost
+
+None while there is room.

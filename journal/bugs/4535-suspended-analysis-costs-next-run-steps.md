@@ -1,6 +1,6 @@
 # 4535: Suspended analysis costs next run steps
 
-State: open. Harm: promise. Found by the tester `returns`, a model.
+State: fixed. Harm: promise. Found by the tester `returns`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,12 @@ A relative of 305 and 515, and a regression: 0.6.0 passes (1 of 1). No fault. A 
 
 ## Fix
 
-None has landed.
+A pipeline that waits for the state of a suspended one from the run before is suspended at once, as it already was from the third run on (`outlasting_a_run` in `scheduler/flow/hangs.py`).
 
 ## Test
 
-`tests/known/cases/returns/suspended_analysis_costs_next_run_steps.py`, as an expected failure.
+`test_an_analysis_that_is_suspended_as_its_run_ends_begins_the_next_suspended` in `tests/simulated/jobs/test_campaigns.py`.
+
+## Cost
+
+That analysis misses the new run's first steps even if its hang ends a moment later.

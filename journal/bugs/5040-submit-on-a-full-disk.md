@@ -1,6 +1,6 @@
 # 5040: Submitting a job while the contact file's disk is full stops every analysis (relative of 4520)
 
-State: open. Harm: stops. Found by the tester `core`, a model.
+State: fixed. Harm: stops. Found by the tester `core`, a model.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ An alert of priority 1 ran. The disk filled, and 6 s later a job of priority 0 w
 
 ## Fix
 
-None has landed.
+While the log cannot be written, a new job starts where the ranks are, and the move follows once there is room. Only a job that does not fit that way still ends the epoch.
+Its entry then takes the room of an older one, as far as [4523](4523-full-disk-stops-alerts-at-redistribution.md) allows. So does the entry for a move under a quota that no write has shown yet, or for a joiner that is ended while it waits.
 
 ## Test
 
-`tests/known/cases/core/submit_on_a_full_disk_stops_the_alert.py`, as an expected failure.
+`test_a_job_that_makes_a_move_worthwhile_starts_without_it_on_a_full_disk` in `tests/simulated/recovery/test_half_faults.py`.
+
+## Cost
+
+The load stays uneven until there is room.

@@ -110,6 +110,8 @@ class HelperProcess(Machine):
     def receive(self, link, message, payload):
         is_order = isinstance(message, campaign_messages.Compile)
         compile_s = self.world.compile_s.get(message.campaign, 0) if is_order else 0
+        if is_order and self.node.host.name in self.world.hung_hosts:
+            return
         self.world.after(compile_s + self.world.rng.expovariate(20), self._answer, message, payload)
 
     def _answer(self, message, payload):
@@ -132,6 +134,8 @@ class WorldWithHelpers(World):
         super().__init__(*args, **options)
         self.compile_s = {}
         """By recipe: how much longer it takes to compile."""
+        self.hung_hosts = set()
+        """The workers on which compiling never ends."""
 
     def _dial(self, node, link, address, use):
         super()._dial(node, link, EXECUTOR if address == campaign_messages.HELPER else address, use)

@@ -158,6 +158,8 @@ class World:
         self.now = 0.0
         self.files, self.folder = Node(self, "files", None), MemoryFolder()
         self.nodes = {"files": self.files}
+        self.closed_ports = set()
+        """The nodes that can dial, but cannot be dialled."""
         self.cuts = set()
         """Pairs of nodes: nothing gets from the first to the second."""
         self.walls, self._silenced = set(), set()
@@ -390,7 +392,9 @@ class World:
         else:
             target = self.nodes.get("scheduler" if address == SCHEDULER else address)
         mine = node.ends[link] = End(node, link, use)
-        barred = target and (self._are_apart(node, target) or not target.powered)
+        barred = target and (
+            self._are_apart(node, target) or not target.powered or target in self.closed_ports
+        )
         is_walled = target and _between(self.walls, node, target)
         if target is None or not target.alive or barred:
             barred = barred and not is_walled

@@ -425,6 +425,8 @@ class Rank(Machine):
         match message:
             case Schedule() if links.is_primary(link):
                 session.hear(message, self.handoff.collected)
+                if self.join.earlier_cohort is not None and message.admitted:
+                    self.join = replace(self.join, earlier_cohort=None)
             case m.Got():
                 self.outbox.confirm(message.keys)
                 links.answered(link, message)
@@ -460,6 +462,8 @@ class Rank(Machine):
     def _join_run(self, directions: m.Directions) -> None:
         if self.session is None or self.session.run != directions.run:
             self._leave_run(may_return=True)
+            if self.join.earlier_cohort is None and not legs.is_same_run(self.join.cohort, directions.run):
+                self.join = replace(self.join, earlier_cohort=self.join.cohort)
             self.join = replace(self.join, cohort=directions.run, leg_end=None)
             if self.parked and self.parked.run == directions.run:
                 self.session, self.parked = self.parked, None

@@ -67,11 +67,15 @@ class Scheduler(Machine):
         """Set by the shell, once an operator has stopped the cluster."""
         self.lobby_addresses: list[str] = []
         """The workers at which ranks are to join."""
+        self.unheard_workers = frozenset[str]()
+        """The stand-ins' workers that get no heartbeats, since they may be unable to reach this scheduler."""
         self._epoch = claim.epoch
         self._workers_epoch = 0
         """The least epoch that all workers can be sealed with, as they said when they came."""
         self._run_state = RunState()
         """The latest run state that was sent under the present placement."""
+        self._own_release: tuple[Link, m.Drained] | None = None
+        """What is owed to the leaving worker that keeps this very scheduler."""
         self._campaigns = Campaigns(self.registry)
         self._rendezvous, self._request_handler = (
             Rendezvous(self),
@@ -139,6 +143,10 @@ class Scheduler(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self.absences.watch()
+        if release := self._own_release:
+            self._own_release = None
+            self._release(*release)
+        self.unheard_workers = self.phase.unheard_hosts() if isinstance(self.phase, Sealing) else frozenset()
         registry, obstacle = self.registry, ""
         match self.phase:
             case Sealing() | Appending():
@@ -263,7 +271,7 @@ class Scheduler(Machine):
                     self.membership.detours.add(self.placement, machine, primary, witness, self.ticks)
             case m.Drained() as drained, _:
                 self.absences.drained(name)
-                self.send(worker.link, drained)
+                self._release(worker.link, drained)
             case m.Stalled(self._epoch), Running() as running:
                 running.stalled.add(worker.link)
                 if any(worker.id == name for worker in self._awaited()):  # A new epoch dials the links again.
@@ -382,6 +390,15 @@ class Scheduler(Machine):
             if worker.leaving:
                 self.send(worker.link, m.Beat())
 
+    def _release(self, link: Link, drained: m.Drained) -> None:
+        """Lets a worker go. One that would take this scheduler with it first waits for another stand-in."""
+        worker, hosts = self.membership.workers.get(link), self.log.latest.roster.stand_in_hosts
+        is_own = worker is not None and worker.leaving and worker.member.stand_in == self.leader.address
+        if is_own and hosts and self.membership.able_stand_ins.isdisjoint(host.id for host in hosts):
+            self._own_release = link, drained
+        else:
+            self.send(link, drained)
+
     def _may_recall_a_worker(self) -> bool:
         placement = self.placement
         return bool(placement.benched) and self.membership.would_change(
@@ -406,7 +423,10 @@ class Scheduler(Machine):
             self.ask_for_turn()
             return
         if registry.table.revision != self.placement.revision:
-            if (amended := registry.amend(self.placement)) is None:
+            if (amended := registry.amend(self.placement)) is None and self.log.is_stalled:
+                amended = registry.amend(self.placement, avoids_move=True)
+                self._plan_seal(phase)
+            if amended is None:
                 self.seal()
                 return
             self.placement = amended
@@ -433,7 +453,7 @@ class Scheduler(Machine):
             elif admission.progress.present and self._may_go_on_without(awaited):
                 admission.await_workers()
         while phase.stalled and (admission.run_state.complete or not registry.run):
-            self.send(phase.stalled.pop(), m.Drained(self._epoch))
+            self._release(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:
             self._silent_ranks.is_run_forming = False
         is_aborted = bool(admission.run_state.schedule.aborted)

@@ -123,6 +123,21 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
     assert cursors[job.by_name()["total"].id].watermark.state_version >= second.position - 2
 
 
+def test_an_analysis_that_is_suspended_as_its_run_ends_begins_the_next_suspended():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    registry = campaign.cluster.scheduler.machine.registry
+    campaign.propose()
+    for name, limit_s in [("first", 60), ("second", 1)]:
+        run = Run(world, name, registry.admission.run_state.schedule.reached, 1.0)
+        assert world.run(20, run.is_admitted)
+        run.put()
+        hanging = campaign.placement.fed()[0].by_name()["chunked"].id
+        world.hung.add(hanging)
+        assert world.run(limit_s, lambda own=hanging: registry.admission.run_state.cursors[own].suspended)
+        run.end(killed=False)
+
+
 class Lacking:
     """Stands in for `World.unfit`: these workers can load no pipeline."""
 
@@ -165,6 +180,17 @@ def test_a_recipe_serves_the_next_run_beside_joiners_that_cannot_load_it(seed):
         ("", recipe.attempts[0].compiler)
     ] * 2
     assert max(chunked_values(campaign)) >= second.position - 2
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_another_machine_compiles_a_recipe_that_hangs_on_its_own(seed):
+    campaign = after_a_first_run(seed)
+    world, (recipe,) = campaign.world, campaign.placement.campaigns
+    world.hung_hosts.add(recipe.attempts[0].compiler)
+    for name, limit_s in [("second", 15), ("third", 5)]:
+        run = Run(world, name, 4, 1.0)
+        assert world.run(limit_s, run.is_admitted)
+        run.end(killed=False)
 
 
 def test_a_recipe_that_no_worker_can_load_any_more_is_refused_for_the_run():

@@ -1,5 +1,6 @@
 """The leadership log on a real file system."""
 
+import errno
 import os
 import resource
 import shutil
@@ -234,3 +235,16 @@ def test_a_second_mount_of_the_folder_is_no_copy(folder, contact_file, tmp_path_
     (mount := tmp_path_factory.mktemp("second") / "mount").symlink_to(contact_file.parent)
     monkeypatch.setattr(os.path, "samestat", lambda *_: False)  # It has another device number.
     assert succession.claim(mount / contact_file.name, earlier, leader("second")).cluster == earlier.cluster
+
+
+def test_on_a_full_disk_each_entry_takes_the_room_of_an_older_one(folder, monkeypatch):
+    grow(folder, 2)
+    link_file = folder.link_file
+
+    def link_if_there_is_room(number, content):
+        if sum(path.stat().st_size > 0 for path in folder.path.iterdir()) >= 3:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        link_file(number, content)
+
+    monkeypatch.setattr(folder, "link_file", link_if_there_is_room)
+    assert grow(folder, 2 * KEPT_ENTRIES).number == 3 + 2 * KEPT_ENTRIES

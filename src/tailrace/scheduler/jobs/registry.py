@@ -258,15 +258,17 @@ class JobRegistry:
         )
         return chosen.placement, memory_plan.budget_of(chosen)
 
-    def amend(self, before: Placement) -> Placement | None:
+    def amend(self, before: Placement, *, avoids_move: bool = False) -> Placement | None:
         """The same placement with the present jobs.
 
         It is None if a new job makes it worth moving ranks or copies, which takes a new epoch.
+        With `avoids_move`, that is so only if the jobs do not fit otherwise.
         """
         self._forget_old_jobs()
         if self.run is None:
             return self._with_jobs(before, range(len(before.members)), memory_plan.Budget())
-        if (budget := self._budget_in_place(before)) is None:
+        budget = self._plan(before) if avoids_move else self._budget_in_place(before)
+        if budget is None or (avoids_move and budget.shortfall):
             return None
         placement = self._with_jobs(before, range(len(before.members)), budget)
         self.admission.amend(placement, self._enter(placement, budget))

@@ -66,7 +66,7 @@ class LogFolder:
             return found
         entry = replace(entry, number=max(entry.number, last_number + 1))
         try:
-            self.link_file(entry.number, msgspec.json.encode(entry))
+            self._link_making_room(entry.number, msgspec.json.encode(entry))
         except FileExistsError:
             winner = self.read(entry.number)
             if winner and winner.number >= entry.number and (known is None or winner.follows(known)):
@@ -76,6 +76,17 @@ class LogFolder:
             raise self._unwritable(error) from None
         self.empty_file(entry.number - KEPT_ENTRIES)
         return entry
+
+    def _link_making_room(self, number: int, content: bytes) -> None:
+        """On a full disk, a new entry takes the room of older ones. Only the latest of those is needed."""
+        for spare in range(max(1, number - KEPT_ENTRIES), number - 1):
+            try:
+                return self.link_file(number, content)
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+            self.empty_file(spare)
+        return self.link_file(number, content)
 
     def restore(self, entry: Entry) -> Entry:
         """Puts the leader's latest entry back if the log has lost it. Returns the latest entry afterwards."""

@@ -2,6 +2,9 @@
 
 They are a state machine of their own, which runs in another thread. A scheduler that takes seconds over a
 large job is therefore not replaced, since its successor would be just as slow.
+
+They go out on links that the scheduler dials, which may work although nobody can reach it. So they stop for
+a worker that it has long been waiting for, whose stand-in can then take over.
 """
 
 from collections.abc import Set
@@ -10,11 +13,12 @@ from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payl
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Leading
 from tailrace.scheduler.leadership.log import Log
+from tailrace.scheduler.state_machine import Scheduler
 
 
 class Heartbeats(Machine):
-    def __init__(self, scheduler: Machine, log: Log, contact_file: str) -> None:
-        """It only reads the scheduler's ticks and the log's latest entry, and so needs no lock."""
+    def __init__(self, scheduler: Scheduler, log: Log, contact_file: str) -> None:
+        """It only reads values that the scheduler replaces whole, and so needs no lock."""
         super().__init__()
         self._scheduler, self._log = scheduler, log
         self._leading = Leading(log.latest.leader.id, log.latest.epoch, contact_file)
@@ -33,8 +37,9 @@ class Heartbeats(Machine):
         self._hung_ticks = self._hung_ticks + 1 if ticks == self._scheduler_ticks else 0
         self._scheduler_ticks = ticks
         hosts = self._log.latest.roster.stand_in_hosts if self._hung_ticks < TIMEOUTS.hung_scheduler else []
-        addresses = [host.address for host in hosts]
-        for address in sorted(self._links.keys() - addresses):
+        addresses = [host.address for host in hosts if host.id not in self._scheduler.unheard_workers]
+        # An unheard worker's link stays open, or the worker would take its closing for a crash.
+        for address in sorted(self._links.keys() - {host.address for host in hosts}):
             self.hangup(self._links.pop(address))
         for address in addresses:
             if is_new := address not in self._links:

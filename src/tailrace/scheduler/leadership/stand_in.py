@@ -199,6 +199,13 @@ class ReplacedScheduler(StandIn):
         """`own` is the first claim of this process."""
         super().__init__(latest)
         self._own = own
+        self._has_led_in_vain = False
+        """Whether it has taken the lead back and begun no epoch, as when the workers cannot reach it."""
+
+    def advance(self, now: float) -> None:
+        if claim := self.won:
+            self._has_led_in_vain = self.log.latest.roster.epoch < claim.epoch
+        super().advance(now)
 
     @property
     def is_over(self) -> bool:
@@ -215,6 +222,10 @@ class ReplacedScheduler(StandIn):
         if canvass.silent or self._waited_ticks < (
             TIMEOUTS.firewall if canvass.lacks_half else TIMEOUTS.failover
         ):
+            return None
+        answers, leader = canvass.answers.values(), canvass.entry.leader
+        if self._has_led_in_vain and any(stats.heard_leader == leader.id for stats in answers):
+            self._waited_ticks = 0
             return None
         own = self._own.leader
         return canvass.entry.claimed_by(replace(own, id=f"{own.id}.{canvass.entry.epoch}"))

@@ -227,6 +227,7 @@ class Rendezvous:
             for origin, members, roll in census.by_origin(self._communicators):
                 links[origin][lobby] = members
                 rolls[origin].append(roll)
+        _undo_false_starts(links, rolls)
         before, self._cohorts = self._cohorts, {}
         for origin in dict.fromkeys(origin for origin in (*before, *links) if origin in links):
             joins = list(chain.from_iterable(map(dict.values, links[origin].values())))
@@ -250,6 +251,32 @@ class Rendezvous:
     def _send(self, lobby: _Lobby, answers: list[tuple[m.Directions | m.Wait, list[Link]]]) -> None:
         lobby.owes_answer_since = lobby.owes_answer_since or self._machine.ticks
         self._machine.send(lobby.worker, m.LobbyAnswers(answers, self._machine.ticks))
+
+
+def _undo_false_starts(
+    links: dict[Origin, dict[_Lobby, dict[Link, m.Join]]], rolls: dict[Origin, list[Roll]]
+) -> None:
+    """Puts ranks back among those that they were with before, if only some of them have heard of a run.
+
+    That happens when a scheduler is replaced as it begins the run, and its successor never learns of it.
+    """
+    scattered: dict[Origin, list[Origin]] = defaultdict(list)
+    for origin, by_lobby in links.items():
+        if origin.run:
+            earlier, *others = {join.earlier_cohort for own in by_lobby.values() for join in own.values()}
+            ranks = Roll.merged(rolls[origin]).ranks
+            is_partial = any(len(ranks) < join.size for own in by_lobby.values() for join in own.values())
+            if earlier is not None and not others and is_partial:
+                scattered[origin._replace(run=earlier)].append(origin)
+    for home, origins in scattered.items():
+        parts = [Roll.merged(rolls[origin]).ranks for origin in (home, *origins) if origin in rolls]
+        if len(parts) < 2 or len(set[int]().union(*parts)) < sum(map(len, parts)):
+            continue  # Ranks of the same numbers belong to another launch.
+        for origin in origins:
+            rolls.setdefault(home, []).extend(rolls.pop(origin))
+            for lobby, own in links.pop(origin).items():
+                returned = {link: replace(join, cohort=home.run) for link, join in own.items()}
+                links.setdefault(home, {})[lobby] = links.get(home, {}).get(lobby, {}) | returned
 
 
 def is_rank_of(run: Run, join: m.Join) -> bool:

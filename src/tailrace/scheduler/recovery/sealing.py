@@ -50,6 +50,11 @@ class Sealing:
     def is_unanswered(self) -> bool:
         return self._quiet_ticks >= TIMEOUTS.suspect and not self._membership.reports()
 
+    def unheard_hosts(self) -> frozenset[str]:
+        """The ids of the stand-ins' workers whose reports are long overdue."""
+        hosts = self._log.latest.roster.stand_in_hosts if self._quiet_ticks >= TIMEOUTS.stall else []
+        return frozenset(host.id for host in self._missing(hosts))
+
     def ask_all(self, seal: Seal) -> None:
         """Forgets any reports so far, and seals every worker."""
         for worker in self._membership.workers.values():

@@ -10,9 +10,8 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import RESUMED, Campaign, JobEntry, Placement
+from tailrace.protocol.control.placement import RESUMED, JobEntry, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import changes
 from tailrace.protocol.state.snapshots import RestoreSource, Snapshot
@@ -20,6 +19,7 @@ from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import campaign_messages as cm
 from tailrace.protocol.wire import messages as m
+from tailrace.worker.execution import compilers
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import Analysis, View
 
@@ -79,9 +79,11 @@ class HelperManager:
         """By the analyst's name for the attempt."""
         self._askers: dict[Link, str] = {}
         """The analysts that wait for a `Written`, each with its attempt."""
-        self._own_recipes: list[tuple[Campaign, int]] = []
+        self._own_recipes: list[compilers.Duty] = []
         self._recipes_of: Placement | None = None
-        """`_recipes_to_compile`, and the placement for which that was worked out."""
+        """`compilers.duties`, and the placement for which that was worked out."""
+        self._awaited_since: dict[Hashable, int] = {}
+        """The tick at which each of those recipes was first found to lack its job."""
         self._seeded: set[int] = set()
         """The pipelines that are known to lack no starting state here, under the present placement."""
 
@@ -129,6 +131,8 @@ class HelperManager:
                 self._end(self._helpers.pop(key))
             elif isinstance(helper, _Resuming) and not (helper.outcome and helper.outcome[0].error):
                 self._hand_over(helper)
+            elif isinstance(helper, _Compiling) and self._has_failed_out_of_turn(helper):
+                continue
             elif helper.outcome and scheduler is not None and helper.told_on != (self._view.epoch, scheduler):
                 helper.told_on = (self._view.epoch, scheduler)
                 if isinstance(helper, _Compiling):
@@ -249,6 +253,11 @@ class HelperManager:
                     ),
                 )
 
+    def _has_failed_out_of_turn(self, helper: _Compiling) -> bool:
+        """Only the first compiler's error counts. It may just be slow, and this worker may lack a module."""
+        own = (duty for duty in self._own_recipes if duty.campaign.id == helper.order.campaign)
+        return bool(helper.outcome and helper.outcome[0].error) and any(duty.delay_ticks for duty in own)
+
     def _unstarted_job(self, helper: _Compiling) -> JobEntry | None:
         """The job that was made of what the helper process compiled, if that has yet to start."""
         view, order = self._view, helper.order
@@ -305,8 +314,12 @@ class HelperManager:
         if not placement.run or run_state.has_ended:
             return
         if self._recipes_of is not placement:  # That goes through all workers, so it is done once.
-            self._recipes_of, self._own_recipes = placement, _recipes_to_compile(self._view)
-        for campaign, room_bytes in self._own_recipes:
+            self._recipes_of, self._own_recipes = placement, compilers.duties(self._view)
+            keys = ((duty.campaign.document, placement.run) for duty in self._own_recipes)
+            self._awaited_since = {key: self._awaited_since.get(key, self._machine.ticks) for key in keys}
+        for campaign, room_bytes, delay_ticks in self._own_recipes:
+            if self._machine.ticks < self._awaited_since[campaign.document, placement.run] + delay_ticks:
+                continue
             details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
             jobs = [job for job in placement.jobs if job.name == campaign.name and job.state_holders]
             live = [state for job in jobs for state in _live_states(job, run_state)]
@@ -380,36 +393,6 @@ class HelperManager:
         self._replicas.add(
             m.StateCopy(m.Key(m.Kind.STATE, RESUMED, partition, pipeline)), state, shared=False
         )
-
-
-def _recipes_to_compile(view: View) -> list[tuple[Campaign, int]]:
-    """The recipes that this worker is to compile, each with the room for its checkpoints."""
-    placement = view.placement
-    awaiting = [campaign for campaign in placement.campaigns if campaign.awaits(placement.run)]
-    if not (awaiting and view.serving):
-        return []
-    limits = {member.id: member.memory_limit_bytes or 0 for member in placement.members}
-    most_bytes = max(limits.values())
-    roomy = [worker for worker, limit_bytes in limits.items() if 2 * limit_bytes >= most_bytes]
-    return [
-        (campaign, memory.checkpoint_room(limits.values()))
-        for campaign in awaiting
-        if _compiler(campaign, roomy) == placement.members[view.me].id
-    ]
-
-
-def _compiler(campaign: Campaign, workers: list[str]) -> str:
-    """Recipes are spread over the workers, but each then stays with one that has shown that it can load it.
-
-    Without that one, the longest-serving worker that has not failed is the likeliest to have its modules.
-    """
-    if not campaign.attempts:
-        return workers[campaign.id % len(workers)]
-    able = {
-        attempt.compiler for attempt in campaign.attempts if not attempt.error or attempt.refused_at_bytes
-    }
-    tried = {attempt.compiler for attempt in campaign.attempts}
-    return min(workers, key=lambda worker: (worker not in able, worker in tried))
 
 
 def _key(ask: cm.AskState) -> m.Key:

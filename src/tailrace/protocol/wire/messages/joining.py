@@ -49,6 +49,8 @@ class Join(Message):
     """If it asks for its run's next leg: the step at which it has stopped. No earlier one is pending."""
     may_repeat: bool = False
     """Whether `first_step` may be that of the checkpoint which the simulation has restarted from."""
+    earlier_cohort: str | None = None
+    """Its cohort before, until an admitted step shows that all ranks have heard of the latest run."""
 
 
 class Directions(Message):
