@@ -1,6 +1,6 @@
 # 4524: Process limit crashes the cluster
 
-State: open. Harm: stops. Found by the tester `stress`, a model.
+State: fixed. Harm: stops. Found by the tester `stress`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,14 @@ Under a site's `ulimit -u` (256 here, for a scheduler and 3 workers), a lower-pr
 
 ## Fix
 
-None has landed.
+A server keeps the threads that it has started, and has a few from its start (`net/threads.py`). If it can start no other, the work waits for one of those.
+
+Executors still share what is left in the order in which they start. So one that has to be replaced while a lower job holds every thread cannot load, whatever its priority.
 
 ## Test
 
-`tests/known/cases/stress/process_limit_crashes_the_cluster.py`, as an expected failure.
+`tests/cluster/worker/test_thread_limit.py`.
+
+## Cost
+
+About five more idle threads in each server.

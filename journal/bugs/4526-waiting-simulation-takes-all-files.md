@@ -1,6 +1,6 @@
 # 4526: Waiting simulation takes all files
 
-State: open. Harm: stops. Found by the tester `stress`, a model.
+State: fixed. Harm: stops. Found by the tester `stress`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,12 @@ With `ulimit -n 256`, which workers accept, a second simulation of 700 ranks tha
 
 ## Fix
 
-None has landed.
+A worker hangs up on a rank of another run unless that leaves it 128 free files, and logs that once. The rank keeps trying, at other workers too. A failed look at an executor's memory or CPU time no longer ends a tick.
 
 ## Test
 
-`tests/known/cases/stress/waiting_simulation_takes_all_files.py`, as an expected failure.
+`test_a_simulation_that_waits_for_its_turn_leaves_files_for_the_present_run` in `tests/cluster/worker/test_ordinary_process.py`.
+
+## Cost
+
+A simulation forms its run only if the workers can hold all its ranks beside those 128 files. Running it takes more than that anyway, unless it is small.

@@ -6,7 +6,8 @@ import select
 import socket
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+
+from tailrace.net.threads import Pool
 
 LEAST_BYTES = 16 << 20
 """The event loop receives less than this by itself, since a thread would cost more than it saves."""
@@ -20,7 +21,7 @@ LONGEST_HOLD_S = 0.05
 
 class Fillers:
     def __init__(self) -> None:
-        self._threads = ThreadPoolExecutor(THREADS, "tailrace-intake")
+        self._threads = Pool(THREADS, "tailrace-intake").started()
         self._busy = 0
 
     def fill(

@@ -2,13 +2,13 @@
 
 import asyncio
 import random
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from tailrace.errors import ClusterError
-from tailrace.net import contact
+from tailrace.net import contact, threads
 from tailrace.net.contact import Contact
 
 FIRST_PAUSE_S = 0.2
@@ -82,7 +82,7 @@ class Locator:
         """The contact led nowhere. Starts a read, unless one is under way or the last is too recent."""
         if not self._reading and time.monotonic() >= self._next_read:
             loop = asyncio.get_running_loop()
-            threading.Thread(target=self._read, args=(loop,), name="tailrace-contact", daemon=True).start()
+            threads.daemons.run(partial(self._read, loop))
             self._reading = loop.create_future()
 
     def watch(self) -> None:

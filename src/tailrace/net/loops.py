@@ -21,7 +21,7 @@ from weakref import ref
 import uvloop
 
 from tailrace.errors import ClusterError
-from tailrace.net import logs, sockets
+from tailrace.net import logs, sockets, threads
 
 BACKLOG = 4096
 ABANDONED_S = 10.0
@@ -119,7 +119,7 @@ def _start_daemon_thread(work: Callable[[], T]) -> Future[T]:
         except Exception as error:
             outcome.set_exception(error)
 
-    threading.Thread(target=run, name="tailrace-files", daemon=True).start()
+    threads.daemons.run(run)
     return outcome
 
 
@@ -180,6 +180,7 @@ def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
     async def run() -> None:
         loop, stop = asyncio.get_running_loop(), asyncio.Event()
         loop.set_exception_handler(crash)
+        threads.daemons.keep()
         for number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(number, stop.set)
         await main(stop)

@@ -25,12 +25,14 @@ from tailrace.net.frames import INLINE
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
+from tailrace.net.threads import Pool
 from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, Timestamp
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState, Schedule
+from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import EXECUTOR, STAND_IN, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
@@ -84,6 +86,8 @@ PATIENCE_S = 3.0
 A batch system signals a worker and its parent, which passes the signal on. So the first often comes twice.
 """
 FILES_NEEDED = 256
+RUN_FILES = FILES_NEEDED // 2
+"""Ranks that wait for their run leave this many files free."""
 MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
 MAPPED_BYTES = 8 << 20
@@ -115,6 +119,7 @@ def serve(
     os.environ.update(ONE_THREAD)
 
     async def main(stop: asyncio.Event) -> None:
+        asyncio.get_running_loop().set_default_executor(Pool(thread_name_prefix="tailrace-pool"))
         await asyncio.to_thread(executors.prepare)
         while not stop.is_set():
             await serve_one_cluster(stop)
@@ -200,6 +205,9 @@ class _StoreShell(Shell[Store]):
         """What the executors' present shares of the CPU were worked out from."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
+        self._other_files: int | None = None
+        """The open files that are no connections. Counting is slow, so it is done once in a tick at most."""
+        self._has_turned_ranks_away = False
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
 
@@ -298,6 +306,9 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, tasks.Allocate) and link in self._executors:
             self.spawn(self._answer_allocate(self.connections[link], self._executors[link], message))
             return
+        if isinstance(message, Join) and not self._has_files_for(message):
+            self.connections[link].fail("the worker has too few files left")
+            return
         if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
         elif isinstance(message, Wait) and message.reason != self._obstacle:
@@ -334,6 +345,18 @@ class _StoreShell(Shell[Store]):
             self._locator.others = view.placement.schedulers
             self._intake.expect(sizes := view.piece_sizes())
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
+
+    def _has_files_for(self, join: Join) -> bool:
+        """Ranks that wait for another run leave files for the present one's executors, ranks and readers."""
+        if join.cohort and legs.is_same_run(join.cohort, self.machine.view.placement.run):
+            return True
+        if self._other_files is None:
+            self._other_files = starting.open_files() - len(self.connections)
+        has_files = self._other_files + len(self.connections) + RUN_FILES <= starting.most_files()
+        if not (has_files or self._has_turned_ranks_away):
+            self._has_turned_ranks_away = True
+            logger.warning("there are too few files for all the waiting ranks. Raise `ulimit -n`")
+        return has_files
 
     async def _answer_allocate(self, to: Connection, executor: Executor, request: tasks.Allocate) -> None:
         to.send(await self._deposits.allocate(executor, request))
@@ -429,6 +452,7 @@ class _StoreShell(Shell[Store]):
         self.machine.phase_ticks = round(time.time() / TICK_S) - self.machine.ticks
 
     def tick(self) -> None:
+        self._other_files = None
         self.set_phase()
         self._intake.tick(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)

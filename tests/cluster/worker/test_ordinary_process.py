@@ -9,7 +9,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +17,7 @@ import psutil
 import pytest
 
 import tailrace
+from tailrace.net import loops
 from tests.cluster.commands import one_rank
 from tests.cluster.playing import published, run, values
 from tests.system import PATIENCE_S, eventually
@@ -225,6 +226,27 @@ def test_a_job_that_needs_more_files_than_a_worker_has_is_refused_and_leaves_non
         ranks.put(3)
         ranks.close()
         assert values(published(job)["f"]) == [0, 1, 2]
+
+
+def test_a_simulation_that_waits_for_its_turn_leaves_files_for_the_present_run(monkeypatch):
+    size = 300
+    loops.raise_file_limit()
+    with (
+        tailrace.LocalCluster(workers=1) as cluster,
+        applying(cluster, abs) as (ranks, _),
+        ExitStack() as stack,
+    ):
+        store = psutil.Process(cluster.workers[0].pids[0])
+        store.rlimit(resource.RLIMIT_NOFILE, (256, 256))
+        monkeypatch.setenv("TAILRACE_SIMULATION", "second")
+        for rank in range(size):
+            arrays = {"v": tailrace.Block((size,), (rank,), (1,), "f8")}
+            stack.callback(tailrace.Bridge(cluster.address, rank=rank, size=size, arrays=arrays).close, 0)
+        eventually(lambda: store.num_fds() > 110, "the ranks to wait")
+        client = stack.enter_context(tailrace.Client(cluster.address))
+        ranks.put(3)
+        ranks.close()
+        assert values(published(client.jobs()[0])["f"]) == [0, 1, 2]
 
 
 def test_a_long_error_is_cut_and_still_names_its_line(cluster):

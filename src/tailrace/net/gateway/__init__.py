@@ -10,10 +10,10 @@ import socket
 import subprocess
 import sys
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tailrace.net import contact
+from tailrace.net.threads import Pool
 from tailrace.net.waiting import logger
 
 
@@ -21,7 +21,7 @@ class Gateway:
     def __init__(self, addresses: Callable[[], Iterable[str]]) -> None:
         self.addresses = addresses
         """Returns those of the present workers. It leads nowhere else."""
-        self._thread = ThreadPoolExecutor(1, "tailrace-gateway")
+        self._thread = Pool(1, "tailrace-gateway").started()
         """Starting the child may wait for a file system, which the event loop must not."""
         self._child: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 

@@ -5,7 +5,7 @@ import os
 import select
 import signal
 import socket
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import suppress
 from importlib import import_module
 from multiprocessing.connection import Connection
@@ -14,6 +14,7 @@ import psutil
 
 from tailrace.errors import ClusterError
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity, Work
+from tailrace.net.threads import Pool
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state_machine import TICK_S
@@ -42,9 +43,9 @@ MODULE = "tailrace.executor.process"
 HELPER_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca.api"]
 
-_starter = ThreadPoolExecutor(1, "tailrace-starter")
+_starter = Pool(1, "tailrace-starter")
 """The fork server starts one process at a time, so more threads would only take the GIL from the store."""
-_counter = ThreadPoolExecutor(1, "tailrace-counter")
+_counter = Pool(1, "tailrace-counter")
 """It counts the memory of the executors' children, which would take the store's own thread too long."""
 
 
@@ -58,6 +59,8 @@ def prepare(*modules: str) -> None:
     except OSError as error:
         raise ClusterError(f"executors cannot start: {error}") from None
     first.join()
+    _starter.started()
+    _counter.started()
 
 
 def _main(module: str, store: socket.socket, arena: Connection, activity: Connection) -> None:
@@ -150,7 +153,7 @@ class Executor:
         return self._activity.work()
 
     def cpu_s(self) -> float:
-        with suppress(psutil.Error):
+        with suppress(psutil.Error, OSError):
             return sum(self._handle.cpu_times()[:2]) if self._handle else 0.0
         return 0.0
 
@@ -235,7 +238,7 @@ class Executor:
             self._last_cpu_s = cpu_s
 
     def _anonymous_bytes(self) -> int:
-        with suppress(psutil.Error):
+        with suppress(psutil.Error, OSError):
             if self._handle:
                 memory = self._handle.memory_info()
                 return memory.rss - memory.shared

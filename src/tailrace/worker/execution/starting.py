@@ -27,10 +27,19 @@ def preload(modules: Sequence[str]) -> None:
     context.set_forkserver_preload(["tailrace.worker.execution.forkserver", *modules])
 
 
+def most_files() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+def open_files() -> int:
+    with suppress(OSError):  # Counting them takes one.
+        return psutil.Process().num_fds()
+    return most_files()
+
+
 def check_files() -> None:
     """Raises OSError unless the store can spare the file descriptors for another process."""
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    if psutil.Process().num_fds() + SPARE_FILES > most:
+    if open_files() + SPARE_FILES > (most := most_files()):
         raise OSError(errno.EMFILE, f"a worker has too few of its {most} open files left. Raise `ulimit -n`")
 
 
