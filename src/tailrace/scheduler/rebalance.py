@@ -28,6 +28,7 @@ from tailrace.scheduler import unfit_workers
 from tailrace.scheduler.flow import bottlenecks
 from tailrace.scheduler.hot_ranks import HotRanks
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.overruns import Overruns
 from tailrace.scheduler.trials import CLEARLY, Trials
 
 LEAST_SPEED = 0.2
@@ -103,7 +104,7 @@ class Balance:
         self._change = _Change({})
         self._probations: dict[str, _Probation] = {}
         """By the worker's id."""
-        self._trials = Trials()
+        self._trials, self._overruns = Trials(), Overruns()
         self._unfit = frozenset[int]()
         """The workers that are to be relieved because they cannot load a job."""
         self._fitness_judged_by: object = None
@@ -122,7 +123,7 @@ class Balance:
     @property
     def is_behind(self) -> bool:
         """Whether some worker has no headroom, so that a move should not wait for a gap between steps."""
-        is_step_waiting = self._hot_ranks.is_step_waiting or bool(self._unfit)
+        is_step_waiting = self._hot_ranks.is_step_waiting or bool(self._unfit | self._overruns.relieved)
         return is_step_waiting or any(stage.full for stage in self._timings.stages.values())
 
     def watch(self, placement: Placement, ticks: int) -> None:
@@ -132,8 +133,13 @@ class Balance:
         trials.judge(stages, self._stragglers(placement), placement, ticks, is_measured=self._is_measured)
         admission.tried_elsewhere = trials.hanging_again
         self._judge_fitness(placement)
-        if self._unfit:  # Steps are waiting for this move, so any other can come later.
-            self._change = _Change(dict.fromkeys(self._unfit, NO_SPEED), moves_work=True)
+        if admission.progress:
+            overruns = admission.progress.pipelines.overruns
+            self._overruns.judge(overruns, placement, partial(self._can_spare, placement), ticks)
+            admission.declare_overdue(self._overruns.overdue)
+        # Steps are waiting for this move, so any other can come later.
+        if failing := self._unfit or self._overruns.relieved:
+            self._change = _Change(dict.fromkeys(failing, NO_SPEED), moves_work=True)
             self._planned_for, self.wants_move = (self._change.speeds, placement.revision), True
             return
         wanted = {} if trials.holds_returns(stages, ticks) else self._recovered(placement, ticks)
@@ -168,11 +174,16 @@ class Balance:
             if worker in self._unfit:
                 cause = "cannot load a job"
                 self._impose_probation(before.members[worker].id, ticks)
+            elif worker in self._overruns.relieved:  # That may be chance, so the probation does not grow.
+                cause = "is on a machine that has overrun a deadline"
+                first = _Probation(ticks + FIRST_PROBATION_TICKS, FIRST_PROBATION_TICKS)
+                self._probations[before.members[worker].id] = first
             self.news.append(f"worker {before.members[worker].name} {cause}, and gets {speed:.0%} of a share")
         self._timings, self._change, self._planned_for = TimingSummary(), _Change({}), ({}, 0)
         self._balanced_at = ticks
         self._is_measured = self._is_uneven = self.wants_move = False
         self._unfit, self._fitness_judged_by = frozenset(), None
+        self._overruns.end_epoch()
         return _with_speeds(before, speeds)
 
     def _judge_fitness(self, placement: Placement) -> None:

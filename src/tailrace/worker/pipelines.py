@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from functools import partial
 
 from tailrace.protocol.control.jobs import Timestamp
-from tailrace.protocol.control.progress_report import PipelineSummary
+from tailrace.protocol.control.progress_report import Overrun, PipelineSummary
 from tailrace.protocol.state_machine import Link, Message, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
@@ -212,6 +212,11 @@ class Pipelines:
             loading=frozenset(loading | uploading),
             load_errors={pipeline: driver.error for pipeline, driver in drivers if driver.refuses_job},
             unfit=frozenset((pipeline, self._view.me) for pipeline, driver in drivers if driver.is_unfit),
+            overruns=frozenset(
+                Overrun(pipeline, step, self._view.me)
+                for pipeline, driver in drivers
+                for step in driver.overruns
+            ),
             untried=frozenset(pipeline for pipeline, driver in drivers if driver.is_untried),
             stuck=frozenset(
                 stuck | {pipeline for pipeline, coordinator in coordinators if coordinator.is_stuck}

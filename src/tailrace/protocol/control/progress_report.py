@@ -1,5 +1,7 @@
 """The workers' answer to the run state, which is merged on its way up the relay tree."""
 
+from typing import NamedTuple
+
 from msgspec import Struct
 
 from tailrace.protocol.arrays.declaration import name_ranks
@@ -108,6 +110,14 @@ class ContractSummary(Struct, frozen=True, array_like=True):
         return (self.answered, self.adopted, self.slots) != (sent.answered, sent.adopted, sent.slots)
 
 
+class Overrun(NamedTuple):
+    """A step that has overrun its deadline on a worker, and waits for the scheduler's decision."""
+
+    pipeline: int
+    step: int
+    worker: int
+
+
 class PipelineSummary(Struct, frozen=True, array_like=True):
     """What some workers' coordinators and task drivers know of their pipelines."""
 
@@ -136,6 +146,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     """The pipelines of which some worker has yet to find out whether it can load its share in this epoch."""
     readers: frozenset[tuple[int, int]] = frozenset()
     """The streams' readers that are in touch with a worker, each as a pipeline and its own number."""
+    overruns: frozenset[Overrun] = frozenset()
 
     def merge(self, other: "PipelineSummary") -> "PipelineSummary":
         return PipelineSummary(
@@ -144,6 +155,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
             load_errors=self.load_errors | other.load_errors,
             unfit=self.unfit | other.unfit,
             untried=self.untried | other.untried,
+            overruns=self.overruns | other.overruns,
             stuck=self.stuck | other.stuck,
             lacking=self.lacking | other.lacking,
             stopped=self.stopped | other.stopped,
@@ -159,8 +171,8 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
         return (
             self.watermarks.keys() != sent.watermarks.keys()
             or (self.loading, self.stuck, self.stopped) != (sent.loading, sent.stuck, sent.stopped)
-            or self.unfit != sent.unfit
             or self.readers != sent.readers
+            or (self.unfit, self.overruns) != (sent.unfit, sent.overruns)
             or self.load_errors.keys() != sent.load_errors.keys()
             or (self.held_up, self.result_bytes) != (sent.held_up, sent.result_bytes)
             or any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())

@@ -201,6 +201,8 @@ class RunState(Message):
     """By steering name: the step of the latest value that an analysis has given it."""
     unloadable: frozenset[int] = frozenset()
     """The pipelines whose work cannot move off the workers that fail to load them. Their steps fail."""
+    overdue: dict[int, int] = {}
+    """By pipeline: the latest step that fails, and is not tried elsewhere, if it has overrun its deadline."""
 
     @property
     def has_ended(self) -> bool:

@@ -100,6 +100,10 @@ class Admission:
         if pipelines != self.run_state.unloadable:
             self._run_state = replace(self.run_state, unloadable=pipelines)
 
+    def declare_overdue(self, steps: dict[int, int]) -> None:
+        if steps != self.run_state.overdue:
+            self._run_state = replace(self.run_state, overdue=steps)
+
     def inherit_offers(self, delivered: Set[int]) -> None:
         self._steps.take_over(delivered)
 
@@ -133,6 +137,7 @@ class Admission:
             awaits_workers=False,
             rerouted=FOREVER,
             unloadable=frozenset(),
+            overdue={},
         )
         self._batcher, self.progress = Batcher(self.run_state), None
         return self.run_state

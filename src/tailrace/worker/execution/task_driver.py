@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, ResultStatus, Timestamp
-from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.placement import PEEK_PRIORITY, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.control.step_timings import OVERRAN
@@ -135,6 +135,8 @@ class TaskDriver:
         self.overrunning_s = 0.0
         """For how long in this epoch one executor after another has overrun the deadline."""
         self._first_overran_at: int | None = None
+        self.overruns: dict[int, str] = {}
+        """The steps that may yet be tried on another machine, each with the reason for failing it here."""
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
@@ -175,6 +177,11 @@ class TaskDriver:
                 if not self.error and step not in self._finished:
                     self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
         self._fail_if_unloadable()
+        for step in sorted(self.overruns):
+            if step < start:
+                del self.overruns[step]
+            elif step <= self._view.run_state.overdue.get(pipeline.id, -1):
+                self._end(step, "failed", self.overruns.pop(step))
         self._carry()
 
     def added(self, item: Item) -> None:
@@ -276,7 +283,17 @@ class TaskDriver:
         open_steps = [step for step in self._windows if step < reached and step not in self._finished]
         for step in open_steps[:1] if death.step is None else [death.step]:
             self._values.pop(step, None)
-            self._end(step, "failed", f"the analysis {death.cause}")
+            if death.cause.startswith(OVERRAN) and self._may_move(step):
+                self.overruns[step] = f"the analysis {death.cause}"
+                self._finished.add(step)
+            else:
+                self._end(step, "failed", f"the analysis {death.cause}")
+
+    def _may_move(self, step: int) -> bool:
+        view = self._view
+        is_decided = step <= view.run_state.overdue.get(self._pipeline.id, -1)
+        has_choice = len({member.machine for member in view.placement.members}) > 1
+        return has_choice and not is_decided and self.analysis.priority != PEEK_PRIORITY
 
     def restart(self) -> None:
         self.link, self.stuck = self._machine.dial(EXECUTOR), False
