@@ -289,7 +289,7 @@ class Admission:
         if not self._may_offer(progress):
             return
         if hung := self.hung:
-            self._suspend(hangs.outlasting_a_run(self._jobs, self._running))
+            self._suspend(hangs.outlasting_a_run(self.run_state, self._jobs, self._running))
             self._suspend(hangs.successors(self._jobs, hung - self.held_up))
         full = self._serve_levels(progress, now)
         if hung and (in_the_way := hangs.in_the_way(self.run_state, self._running, hung, full)):

@@ -63,11 +63,12 @@ def in_the_way(
     ]
 
 
-def outlasting_a_run(jobs: Sequence[JobEntry], running: Sequence[JobEntry]) -> list[int]:
-    """A hang that outlasts a whole run must not pile up steps in every further one, at the others' cost."""
+def outlasting_a_run(run_state: RunState, jobs: Sequence[JobEntry], running: Sequence[JobEntry]) -> list[int]:
+    """A hang that was suspended, or outlasts a whole run, must pile up no more steps at the others' cost."""
     late = _late_pipelines(jobs)
+    known = late.keys() | {pipeline for pipeline, cursor in run_state.cursors.items() if cursor.suspended}
     has_others = any(pipeline.id not in late for job in running for pipeline in job.pipelines)
-    return [pipeline for pipeline, awaited in late.items() if has_others and awaited in late]
+    return [pipeline for pipeline, awaited in late.items() if has_others and awaited in known]
 
 
 def _late_pipelines(jobs: Sequence[JobEntry]) -> dict[int, int]:
