@@ -12,12 +12,16 @@ Until the leader's next `mend`, up to 2 s later, `check_vacant` asks only the de
 
 ## Fix
 
-A scheduler never dismisses a worker whose epoch is later than its own. Without jobs of its own it takes over the worker's, as after the loss of a log. Otherwise the worker waits.
+A scheduler never dismisses a worker whose epoch is later than its own cluster's first. Without jobs of its own it takes over the worker's, as after the loss of a log. Otherwise the worker waits.
 
 ## Test
 
-`test_a_scheduler_that_starts_from_an_earlier_clusters_backup_empties_no_worker` in `tests/cluster/test_succession.py`.
+`test_a_scheduler_that_starts_from_an_earlier_clusters_backup_empties_no_worker` in `tests/cluster/test_succession.py`, and the test of `refusal_of` in `tests/unit/scheduler/test_leadership_log.py`.
 
 ## Cost
 
-None.
+Entries have one more field, `first_epoch`.
+
+## What did not work
+
+Comparing with the scheduler's present epoch. The case still emptied two workers, at its sixth try. The first worker to be taken on raises that epoch past the others'.

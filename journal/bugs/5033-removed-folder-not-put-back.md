@@ -1,6 +1,6 @@
 # 5033: A contact file that is removed with its folder never comes back, and the next scheduler erases the living cluster (rest of 4506)
 
-State: partly fixed. Harm: lost. Found by the tester `core`, a model.
+State: fixed. Harm: lost. Found by the tester `core`, a model.
 
 ## How it showed
 
@@ -14,13 +14,14 @@ After `rm -r` of the contact file's folder the cluster ran on, but the file was 
 
 The leader makes the folder again once two looks in a row have missed it, so within 4 s. One look is not enough, since `mv new run` would then move the new folder into the one just made.
 
-A scheduler that starts in the up to 4 s in which both the file and the log are missing still begins an empty cluster, which takes the workers. It has nothing that tells it of the living one.
-Closing that gap takes a wait at the start of every new cluster, or workers that refuse a cluster which knows nothing of theirs. There was no time to try either.
+A scheduler that starts before then finds nothing that tells it of the living one, and replaces it. But it has ended no cluster on purpose, so it now takes over the workers' jobs, as it already did for workers that were given `tcp://`.
 
 ## Test
 
-`test_a_leader_puts_back_a_removed_folder` in `tests/unit/scheduler/test_leadership_log.py`.
+`test_a_leader_puts_back_a_removed_folder` in `tests/unit/scheduler/test_leadership_log.py`, and `test_a_scheduler_that_finds_the_whole_folder_removed_takes_over_the_workers_jobs` in `tests/cluster/test_succession.py`.
 
 ## Cost
 
 A folder that is removed or renamed under a living cluster comes back, with the contact file and the log in it.
+Removing the whole folder no longer empties the workers that are left. Removing only the contact file still does.
+One case of a test in `tests/unit/scheduler/test_succession.py` had demanded that dismissal, and now demands that the worker be taken on.

@@ -307,3 +307,39 @@ def test_a_removed_contact_file_leaves_one_cluster_while_the_stand_ins_are_awake
     with tailrace.Client(cluster.path) as client:
         assert await_workers_jobs(client, cluster.path) == ["recipe"] * is_same
     assert second.process.poll() is None and not LogFolder(cluster.path).read().leader.is_stand_in
+
+
+def test_a_scheduler_that_finds_the_whole_folder_removed_takes_over_the_workers_jobs(cluster):
+    old, client = cluster.start_with_a_recipe()
+    with paused([old.process.pid, *eventually(cluster.stand_ins)]):  # They would put the folder back.
+        shutil.rmtree(cluster.path.parent)
+        cluster.path.parent.mkdir()
+        cluster.start_scheduler()
+    assert old.wait() == 1
+    assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
+def test_a_stop_and_the_removal_of_the_file_give_an_empty_cluster(cluster):
+    first, _ = cluster.start_with_a_recipe()
+    before = contact.read(cluster.path)
+    assert cluster.enter_context(Command("stop", cluster.path)).wait() == 0
+    assert first.wait() == cluster.workers.wait() == 0
+    os.remove(cluster.path)
+    cluster.start_scheduler()
+    cluster.enter_context(Command("worker", cluster.path, "--count", 2))
+    with tailrace.Client(cluster.path) as client:
+        assert await_workers_jobs(client, cluster.path) == []
+    assert contact.read(cluster.path).cluster != before.cluster
+
+
+def test_an_old_copy_of_a_contact_file_is_replaced_by_whoever_wakes_first(cluster):
+    stop(cluster.start_scheduler())
+    stale = contact.read(cluster.path)
+    os.remove(cluster.path)
+    scheduler, client = cluster.start_with_a_recipe()
+    own = contact.read(cluster.path)
+    with paused([*eventually(cluster.stand_ins), scheduler.process.pid]):
+        contact.write(cluster.path, stale)
+        cluster.workers.line("left over from a scheduler that has ended")
+    eventually(lambda: contact.read(cluster.path).cluster == own.cluster)
+    assert await_workers_jobs(client, cluster.path) == ["recipe"]

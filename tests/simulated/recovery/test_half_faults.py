@@ -15,9 +15,10 @@ from tests.simulated.world import World, both_ways
 
 
 @pytest.mark.parametrize("change", ["join", "retirement"])
-def test_a_change_of_workers_waits_for_room_in_the_log_and_results_go_on(change):
+@pytest.mark.parametrize("fault", ["is_full", "is_over_quota"])
+def test_a_change_of_workers_waits_for_room_in_the_log_and_results_go_on(change, fault):
     story = Story(workers=3)
-    story.world.folder.is_over_quota = True
+    setattr(story.world.folder, fault, True)
     if change == "join":
         story.cluster.add_worker()
     else:
@@ -25,7 +26,7 @@ def test_a_change_of_workers_waits_for_room_in_the_log_and_results_go_on(change)
     before = len(story.results)
     story.world.run(20)
     assert [result.status for result in story.results[before:]].count("ok") > 90
-    story.world.folder.is_over_quota = False
+    setattr(story.world.folder, fault, False)
     assert story.world.run(10, lambda: len(story.scheduler.placement.members) != 3)
     assert story.finish() == []
 

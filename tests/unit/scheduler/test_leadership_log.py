@@ -13,11 +13,13 @@ from msgspec.structs import replace
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.protocol.control.failure_groups import failure_groups
-from tailrace.protocol.control.placement import Member
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.wire.messages import Dismissed, Register
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Leader, Roster
 from tailrace.scheduler.leadership.folder import KEPT_ENTRIES, LogFolder
 from tailrace.scheduler.leadership.log import Operation
+from tailrace.scheduler.membership.applicants import refusal_of
 from tests.unit.machines import member
 
 
@@ -248,3 +250,13 @@ def test_on_a_full_disk_each_entry_takes_the_room_of_an_older_one(folder, monkey
 
     monkeypatch.setattr(folder, "link_file", link_if_there_is_room)
     assert grow(folder, 2 * KEPT_ENTRIES).number == 3 + 2 * KEPT_ENTRIES
+
+
+def test_no_worker_of_a_later_cluster_is_dismissed_even_once_another_has_raised_the_epoch(
+    folder, contact_file
+):
+    contact_file.unlink()
+    restored = succession.claim(contact_file, None, leader("restored"))
+    earlier, later = (Register(member("a"), restored.epoch + age, False, "other") for age in (-1, 1000))
+    entry = restored.next(beyond_epoch=later.epoch)
+    assert [refusal_of(register, entry, Placement()) for register in (earlier, later)] == [Dismissed(), None]

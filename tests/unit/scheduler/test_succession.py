@@ -62,9 +62,15 @@ def test_the_jobs_of_a_schedulers_own_cluster_outrank_anothers_whatever_the_epoc
 
 @pytest.mark.parametrize(
     ("has_ended_another", "cluster_in_file", "answer"),
-    [(False, "cluster", m.Dismissed), (True, "old", m.Wait), (True, "", m.Dismissed), (False, "", m.Seal)],
+    [
+        (True, "cluster", m.Dismissed),
+        (False, "cluster", m.Seal),
+        (True, "old", m.Wait),
+        (True, "", m.Dismissed),
+        (False, "", m.Seal),
+    ],
 )
-def test_a_worker_is_emptied_only_if_the_log_or_its_own_contact_file_shows_a_new_cluster(
+def test_a_worker_is_emptied_only_if_the_log_shows_that_its_cluster_was_ended(
     has_ended_another, cluster_in_file, answer
 ):
     scheduler = Driver(new_scheduler(has_ended_another=has_ended_another))

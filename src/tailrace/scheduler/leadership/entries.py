@@ -95,6 +95,8 @@ class Entry(Struct, frozen=True):
     """Whether this cluster took the place of an earlier one in the same log, which is then over for good."""
     crashes: int = 0
     """How many schedulers have ended since one last had the cluster running."""
+    first_epoch: int | None = None
+    """An epoch of this cluster that no earlier cluster has reached, and that every later one has passed."""
 
     @property
     def is_idle(self) -> bool:
@@ -123,7 +125,7 @@ class Entry(Struct, frozen=True):
     def emptied_by(self, leader: Leader, cluster: str, least_epoch: int) -> "Entry":
         """The first entry of a new cluster, which builds on nothing."""
         epoch = max(self.epoch + 1, least_epoch)
-        return Entry(self.number + 1, cluster, leader, epoch, has_ended_another=True)
+        return Entry(self.number + 1, cluster, leader, epoch, has_ended_another=True, first_epoch=epoch)
 
     def installing(self, placement: Placement, installed: Mapping[str, int]) -> "Entry":
         roster = Roster(

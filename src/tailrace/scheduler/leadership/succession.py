@@ -14,6 +14,8 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact
@@ -131,6 +133,7 @@ def claim(contact_file: Path, earlier: Contact | None, leader: Leader) -> Entry:
         if latest is None:
             epoch = max(earlier.epoch + 1 if earlier else 0, first_epoch)
             entry = Entry(1, (earlier and earlier.cluster) or new_cluster, leader, epoch)
+            entry = replace(entry, first_epoch=(earlier and earlier.epoch) or epoch)
         elif begins_empty:
             entry = latest.emptied_by(leader, new_cluster, first_epoch)
         else:

@@ -34,7 +34,7 @@ class Applicants:
 def refusal_of(register: Register, entry: Entry, placement: Placement) -> Wait | Dismissed | None:
     """Keeps out a worker of another cluster, unless its jobs are welcome because there are no others.
 
-    That is so for one that was given `tcp://`, if its scheduler has started again without any of its files.
+    That is so if this scheduler has started without any files, and so has ended no cluster on purpose.
     A later cluster's worker is never dismissed, since this scheduler has then started from an old backup.
     """
     if register.cluster in ("", entry.cluster):
@@ -45,6 +45,6 @@ def refusal_of(register: Register, entry: Entry, placement: Placement) -> Wait |
         return None
     if register.cluster_in_file not in ("", entry.cluster):
         return Wait("the scheduler at this address is not the one that wrote the contact file")
-    if register.epoch > entry.epoch:
+    if register.epoch > (entry.first_epoch or entry.epoch):
         return Wait("the contact file is an earlier cluster's") if placement.revision else None
-    return Dismissed() if entry.has_ended_another or register.cluster_in_file or placement.revision else None
+    return Dismissed() if entry.has_ended_another or placement.revision else None
