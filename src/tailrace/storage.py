@@ -7,6 +7,7 @@ import math
 import os
 import secrets
 import shutil
+import stat
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -32,6 +33,8 @@ MISTAKES = {
 
 Any other is a fault of the disk, since every network file system has numbers of its own for those.
 """
+FOLDER_MODE, FILE_MODE = 0o775, 0o664
+"""The most that is allowed, whatever the umask, so that what Tailrace makes passes `check_guarded`."""
 RETRY_S = 1.0
 LEASE_S = 10.0
 """How long a writer on another machine must have been silent before its directory is taken over."""
@@ -52,6 +55,29 @@ def exists(path: Path) -> bool:
     except FileNotFoundError:
         return False
     return True
+
+
+def check_guarded(*paths: Path) -> None:
+    """Raises ValueError if any user may have put something into one of these files or folders.
+
+    It is for those whose contents run as code, as a pickle does. One that does not exist passes.
+    """
+    for path in paths:
+        with suppress(FileNotFoundError):
+            own, above = path.stat(), path.parent.stat()
+            if own.st_mode & stat.S_IWOTH:
+                raise _unguarded(path)
+            # Without the sticky bit, anybody may exchange an entry of an open folder for one of their own.
+            is_replaceable = above.st_mode & (stat.S_IWOTH | stat.S_ISVTX) == stat.S_IWOTH
+            if is_replaceable and own.st_uid not in (0, os.getuid(), above.st_uid):
+                raise _unguarded(path.parent)
+
+
+def _unguarded(path: Path) -> ValueError:
+    return ValueError(
+        f"everybody may write to {path}, and resuming would run what it holds as code: "
+        f"if you trust its contents, run `chmod -R o-w {path}`"
+    )
 
 
 def file_name(name: str) -> str:
@@ -78,7 +104,7 @@ def unit_attributes(units: str | None) -> dict[str, str]:
 @contextmanager
 def durable(path: Path) -> Iterator[BinaryIO]:
     """Opens a new file, whose contents are on disk once the context has ended."""
-    with path.open("wb") as file:
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, FILE_MODE)) as file:
         yield file
         file.flush()
         os.fsync(file.fileno())
@@ -99,7 +125,8 @@ def sync(path: Path) -> None:
 def make_folders(path: Path) -> None:
     """Makes a folder and its parents, so that they would survive a loss of power."""
     lacking = list(takewhile(lambda folder: not exists(folder), (path, *path.parents)))
-    path.mkdir(parents=True, exist_ok=True)
+    for folder in reversed(lacking or [path]):
+        folder.mkdir(FOLDER_MODE, exist_ok=True)
     for folder in lacking:
         sync(folder.parent)
 
@@ -175,7 +202,7 @@ class WriterLock:
                 elif not wait:
                     raise LockedError(f"another process is writing to {self.directory}") from None
         try:
-            self._drafts.mkdir()
+            self._drafts.mkdir(FOLDER_MODE)
             self._fence_predecessors()
         except BaseException:
             self.release()
@@ -205,7 +232,7 @@ class WriterLock:
 
     def make_folder(self, path: Path) -> None:
         if not exists(path):
-            path.mkdir()
+            path.mkdir(FOLDER_MODE)
             self._unsynced.add(path.parent)
 
     def sync(self) -> None:

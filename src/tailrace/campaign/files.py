@@ -69,6 +69,18 @@ def await_history(directory: Path, patience_s: float = math.inf) -> History:
     return storage.despite_disk_faults(read, f"{directory} cannot be read", patience_s)
 
 
+def check_guarded(directory: Path, patience_s: float = math.inf) -> None:
+    """Raises ValueError if everybody may write to the directory, or to any state in it."""
+
+    def check() -> None:
+        storage.check_guarded(directory, directory / MANIFEST)
+        for name in _folders(directory) if storage.exists(directory) else ():
+            with suppress(FileNotFoundError, NotADirectoryError):  # A save may have dropped it meanwhile.
+                storage.check_guarded(directory / name, *(directory / name).iterdir())
+
+    storage.despite_disk_faults(check, f"{directory} cannot be read", patience_s)
+
+
 def find_state(path: Path, patience_s: float) -> Snapshot | None:
     """The state that is saved in that folder, if its directory lists one."""
     return adoption.find(await_history(path.parent, patience_s).snapshots, path.name)
@@ -140,7 +152,7 @@ def why_damaged(folder: Path) -> str:
 
 def copy_state(source: Path, folder: Path) -> None:
     """Returns once the copy is on disk."""
-    folder.mkdir()
+    folder.mkdir(storage.FOLDER_MODE)
     for path in source.iterdir():
         with path.open("rb") as original, storage.durable(folder / path.name) as copy:
             shutil.copyfileobj(original, copy)
@@ -159,6 +171,7 @@ class Excerpt(NamedTuple):
 
 
 def read_parts_near(folder: Path, own: StateMap) -> Excerpt:
+    storage.check_guarded(folder.parent, folder, folder / PARTS, folder / PAGES)
     index = _read_index(folder)
     numbers = excerpts.hulls_near(index.pages, own) if index.pages else []
     return Excerpt(excerpts.outline(index.map), _with_pages(folder, index, numbers))
@@ -229,6 +242,7 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: boo
 
 def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
     """Returns those of the slots that the file holds."""
+    storage.check_guarded(path.parent.parent, path.parent, path)
     slots = _read_checked(path, numbers)
     for number, stored in slots.items():
         if isinstance(stored, bytes):

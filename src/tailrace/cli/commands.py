@@ -442,8 +442,12 @@ def dashboard(address: str, host: str | None, interface: str | None, port: int, 
         with of_recording(directory, host, port) as (link, token_file):
             _stay_up(link, f"The page needs the token in its link, or the one in the file {token_file}.")
         return
-    with _connect(address, timeout) as client, of_cluster(client, host, port) as link:
-        _stay_up(link, "The page needs the token in its link, or the one in the contact file.")
+    with _connect(address, timeout) as client, of_cluster(client, host, port) as (link, token_file):
+        _stay_up(
+            link,
+            f"The page needs the token in its link, or the one in the file {token_file}. "
+            "From this machine, the one in the contact file works too.",
+        )
 
 
 @app.command(epilog=f"{ADDRESS} PATH is HDF5, netCDF, Zarr or openPMD, such as diags/data%T.h5.")

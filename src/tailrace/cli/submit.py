@@ -90,6 +90,10 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     was_killed = _has_lost_recorder(keep.directory.expanduser())
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
     digest, states = wanted.file.text.digest if wanted.file else "", (keep.directory / STATES).resolve()
+    storage.despite_disk_faults(
+        lambda: storage.check_guarded(keep.directory, keep.directory / RECIPES, states),
+        f"{keep.directory} cannot be read",
+    )
     with Recorder(keep.directory) as recorder:
         segments = storage.despite_disk_faults(
             lambda: _agreed_runs(recorder, states), f"{states} is not ready"

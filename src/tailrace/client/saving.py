@@ -266,7 +266,7 @@ async def _with_folders(
 
 async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:
     for state in states:
-        paths.path_of(state.folder).mkdir()
+        paths.path_of(state.folder).mkdir(storage.FOLDER_MODE)
     wanted = [resumed_states.as_workers_know_it(state, directory.placement) for state in states]
     order = Write(secrets.token_hex(8), wanted)
     workers, epoch = directory.placement.members, directory.placement.epoch

@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import ipaddress
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -65,11 +66,11 @@ def application(source: PageSource, present_token: Callable[[], str]) -> web.App
         """Returns the viewing token."""
         viewing = viewing_token(token := present_token())
         offered = request.headers.get("Authorization", "").encode(errors="replace")
-        if not any(
-            hmac.compare_digest(offered, f"Bearer {accepted}".encode()) for accepted in (viewing, token)
-        ):
+        # The cluster's own token runs code, so nobody may get used to sending it across a network in clear.
+        tokens = (viewing, token) if _is_from_loopback(request) else (viewing,)
+        if not any(hmac.compare_digest(offered, f"Bearer {accepted}".encode()) for accepted in tokens):
             raise web.HTTPUnauthorized(
-                text="Send the token in the header 'Authorization: Bearer TOKEN'.\n",
+                text="Send the viewing token in the header 'Authorization: Bearer TOKEN'.\n",
                 headers={"WWW-Authenticate": "Bearer"},
             )
         return viewing
@@ -111,6 +112,11 @@ def application(source: PageSource, present_token: Callable[[], str]) -> web.App
         app.router.add_get(route, partial(_send_file, path))
     app.on_response_prepare.append(add_headers)
     return app
+
+
+def _is_from_loopback(request: web.Request) -> bool:
+    remote = request.remote
+    return bool(remote and ipaddress.ip_address(remote.removeprefix("::ffff:")).is_loopback)
 
 
 async def _send_file(path: Path, _: web.Request) -> web.FileResponse:

@@ -18,6 +18,8 @@ from tailrace.protocol import paths
 from tailrace.protocol.state_machine import SCHEDULER
 
 TOKEN_VARIABLE = "TAILRACE_TOKEN"
+LEAST_TOKEN_LENGTH = 32
+"""Whoever has seen one handshake can test guesses of the token at leisure."""
 
 Address: TypeAlias = str | os.PathLike[str]
 
@@ -65,6 +67,17 @@ class Contact(msgspec.Struct, frozen=True):
 
     def __repr__(self) -> str:
         return f"Contact({self.address})"
+
+
+def chosen_token() -> str:
+    """The token that the user has chosen for a server, if any. Raises ValueError for a short one."""
+    token = os.environ.get(TOKEN_VARIABLE, "")
+    if 0 < len(token) < LEAST_TOKEN_LENGTH:
+        raise ValueError(
+            f"{TOKEN_VARIABLE} has fewer than {LEAST_TOKEN_LENGTH} characters, so it could be guessed: "
+            "unset it, or make one with `openssl rand -hex 32`"
+        )
+    return token
 
 
 def join(host: str, port: int) -> str:

@@ -52,6 +52,24 @@ def test_a_mistake_gets_one_line_with_the_cause(arguments, cause, tmp_path):
     assert err.splitlines()[-1].startswith("tailrace: ") and cause in err.splitlines()[-1]
 
 
+def test_a_scheduler_refuses_a_token_that_could_be_guessed(tmp_path):
+    code, _, err = run(
+        "scheduler", "--contact-file", "absent/file", cwd=tmp_path, env={"TAILRACE_TOKEN": "x" * 31}
+    )
+    assert code != 0 and "fewer than 32 characters" in err and "Traceback" not in err
+
+
+def test_nothing_resumes_from_a_directory_that_everybody_may_write(tmp_path):
+    (tmp_path / "recipe.py").write_text("def analyses(arrays):\n    return {'sum': arrays['x'].sum()}\n")
+    (tmp_path / "kept").mkdir()
+    (tmp_path / "kept").chmod(0o777)
+    with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:
+        with pytest.raises(ValueError, match="everybody may write"):
+            client.submit(lambda arrays: {}, resume=tmp_path / "kept")
+        code, _, err = run("submit", cluster.address, "recipe.py", "--keep", "kept", cwd=tmp_path)
+        assert code != 0 and "chmod -R o-w" in err and not client.jobs()
+
+
 def test_a_busy_port_is_named(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]

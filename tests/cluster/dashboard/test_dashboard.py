@@ -21,7 +21,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import tailrace
 from tailrace.dashboard.monitor import Monitor
-from tailrace.dashboard.server import link, viewing_token
+from tailrace.dashboard.server import STATIC, link, viewing_token
 from tailrace.net import contact
 from tests.cluster.browser import card, drag, hover, open_page, point, save, saved_table
 from tests.cluster.commands import Command, one_rank, run, without_scheduler
@@ -373,6 +373,27 @@ def test_a_paused_page_drops_the_values_that_a_restart_supersedes(live, page):
     assert {row[2] for row in saved_table(field.locator("figure"))[1]} == {2}
     expect(mean.locator(".when")).to_contain_text("since step 3 · step 5")
     expect(mean.locator(".reason")).to_contain_text("afresh")
+
+
+def test_a_page_from_another_machine_sends_only_a_viewing_token(page):
+    offered = []
+
+    def serve(route):
+        """Stands in for the other machine, so that no request leaves the browser."""
+        path = route.request.url.split("/", 3)[3].removeprefix("static/") or "index.html"
+        if (STATIC / path).is_file():
+            route.fulfill(path=STATIC / path)
+        else:
+            offered.append(route.request.headers.get("authorization"))
+            route.fulfill(status=401)
+
+    page.route("**/*", serve)
+    for token in ("the-clusters-own-token", viewing_token("any")):
+        page.goto("http://elsewhere.localhost/")
+        page.fill("#token", token)
+        page.press("#token", "Enter")
+        expect(page.locator("#refusal")).to_be_visible()
+    assert offered == [f"Bearer {viewing_token('any')}"]
 
 
 def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):

@@ -26,12 +26,13 @@ class RecipeText(Struct, frozen=True):
 def read(folder: Path, digest: str) -> RecipeText | None:
     """None if it is gone or damaged. An edit is then judged by the states' digests alone."""
     with suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode((folder / f"{digest}.json").read_bytes(), type=RecipeText)
+        storage.check_guarded(folder.parent, folder, path := folder / f"{digest}.json")
+        return msgspec.json.decode(path.read_bytes(), type=RecipeText)
     return None
 
 
 def write(folder: Path, text: RecipeText) -> None:
     if read(folder, text.digest) != text:
-        folder.mkdir(exist_ok=True)
+        folder.mkdir(storage.FOLDER_MODE, exist_ok=True)
         with storage.durable(folder / f"{text.digest}.json") as file:
             file.write(msgspec.json.encode(text))

@@ -43,6 +43,7 @@ def propose(
     pickled = submitted.pack(recipe)
     if resume is not None:
         path = Path(resume).expanduser().resolve()
+        files.check_guarded(path, directory.timeout_s)
         runs = [segment.run for segment in files.await_history(path, directory.timeout_s).segments]
         if not (runs or files.has_history(path)):
             raise FileNotFoundError(
@@ -95,6 +96,7 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
             continue
         if not (Path(name).is_absolute() and files.find_state(Path(name), directory.timeout_s)):
             raise ValueError(adoption.not_found(saved, analysis, name))
+        files.check_guarded(Path(name).parent, directory.timeout_s)
 
 
 class RecipeJob(ChainedJob):

@@ -12,6 +12,12 @@ export function rememberToken(text) {
 
 export const hasToken = () => sessionStorage.getItem("token") !== null;
 
+// Plain HTTP to another machine may carry only a viewing token, since the cluster's own token runs code.
+function maySend(token) {
+  const isLoopback = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(location.hostname);
+  return isLoopback || location.protocol === "https:" || /^[0-9a-f]{32}$/.test(token);
+}
+
 function decodeArrays(_key, value) {
   if (!(typeof value?.bytes === "string" && value.dtype in ARRAY_TYPES)) return value;
   const characters = atob(value.bytes);
@@ -24,6 +30,7 @@ function decodeArrays(_key, value) {
 export async function ask(path, query = {}) {
   const token = sessionStorage.getItem("token");
   if (/[^ -~]/.test(token)) throw new TokenRefused(); // A header cannot carry it, so it is not the token.
+  if (!maySend(token)) throw new TokenRefused();
   const given = new URLSearchParams(Object.entries(query).filter(([, value]) => value !== null));
   const response = await fetch(`${path}?${given}`, {
     headers: { Authorization: `Bearer ${token}` },

@@ -20,7 +20,7 @@ from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.net.calls import Caller
-from tailrace.net.contact import TOKEN_VARIABLE, Contact
+from tailrace.net.contact import Contact
 from tailrace.net.handshake import OTHER_VERSION
 from tailrace.net.locator import WATCH_S
 from tailrace.protocol import paths
@@ -110,9 +110,13 @@ async def check_vacant(contact_file: Path) -> None:
 
 def choose_token(contact_file: Path, earlier: Contact | None) -> str:
     """Returns TAILRACE_TOKEN, else the earlier scheduler's if it has stayed private, else a new one."""
-    if token := os.environ.get(TOKEN_VARIABLE):
+    if token := contact.chosen_token():
         return token
-    if earlier:
+    if earlier and len(earlier.token) < contact.LEAST_TOKEN_LENGTH:
+        logger.warning(
+            "the token in %s could be guessed, so the cluster goes on with a new one", contact_file
+        )
+    elif earlier:
         found = contact_file.stat()
         if found.st_uid == os.getuid() and not found.st_mode & 0o077:
             return earlier.token
