@@ -4,6 +4,7 @@
 With `sketch` as a second argument, the sample is of a sketched POD, with `lags` of lags and windows,
 with `float32` of states that follow float32 arithmetic, and with `rates` of maths between two derivatives.
 With `sliced` it is of partial states, which a second run takes to larger blocks.
+With `gaps` it is of an average that has left steps out.
 """
 
 import sys
@@ -123,6 +124,10 @@ def sliced_recipe(arrays, then=lambda average: average[:, 1]):
     }
 
 
+def gaps_recipe(arrays):
+    return {"average": tailrace.time_average(arrays["phi"][:, 0, 0])}
+
+
 def compress(path):
     """Nearly all the buckets of a small field are zero."""
     with zipfile.ZipFile(path) as archive:
@@ -162,6 +167,14 @@ if __name__ == "__main__":
             simulate(cluster.address, sampled, range(RESTART, SECOND_RESTART), [0, 10, 20, 24])
         else:
             simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
+        if sys.argv[2:] == ["gaps"]:  # Steps 4 and 5 are left out, and step 7 has a stray time.
+            simulate(
+                cluster.address,
+                sampled,
+                range(SECOND_RESTART, 9),
+                [0, 24],
+                lambda step: float(step * (step != 7)),
+            )
         sampled.save(sys.argv[1])
     for saved in Path(sys.argv[1]).glob("*/*.npz"):
         compress(saved)

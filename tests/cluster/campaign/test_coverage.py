@@ -141,3 +141,11 @@ def test_a_resumed_state_without_a_step_is_saved_though_its_directory_has_moved(
     job.cancel()
     (result,) = results_of(cluster, submit(client, rare, resume=tmp_path / target), range(4, 7))
     assert (result.value, result.since, result.reason) == (2, 0, "")
+
+
+def test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them(cluster, client):
+    time = [0.0, 1.0, 2.0, 3.0, 4.0, 0.0, 3.0, 6.0].__getitem__
+    job = submit(client, tailrace.time_average)
+    results_of(cluster, job, range(6), time=time)
+    results = results_of(cluster, job, range(6, 8), time=time)
+    assert [(result.value, result.since) for result in results] == [(6, 6), (6.5, 6)]

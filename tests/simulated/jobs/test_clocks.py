@@ -72,9 +72,8 @@ def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(seed, monkeypatch):
 
 
 def check_averages(seed, is_large):
-    covered, restarts = [], 0
+    covered, behind, restarts = [], [], 0
     for results in results_of(Campaign(seed), seed):
-        behind = []
         for got, weight, since in results:
             now, is_afresh = (got.step, got.time, weight), False
             if "time does not go on" in got.reason:  # The restart is taken for another simulation.
@@ -82,7 +81,7 @@ def check_averages(seed, is_large):
                 covered = []
             if not covered or got.time >= covered[-1][1]:
                 covered, behind = [*covered, now], []
-            elif behind and is_large:
+            elif behind and (is_large or got is results[0][0]):
                 covered, behind, is_afresh = [now], [], True
             elif behind and got.time >= behind[0][1]:
                 covered, behind, is_afresh = [*behind, now], [], True

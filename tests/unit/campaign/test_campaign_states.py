@@ -358,3 +358,16 @@ def test_an_old_sketch_of_unknown_shape_goes_on_only_with_the_same_input(has_ord
     old = replace(whole, sketched=(), order=whole.order if has_order else ())
     assert not why_unfit(old, whole)
     assert "did not record the shape" in why_unfit(old, half)
+
+
+def test_format_1_need_not_list_the_grid_behind_a_captured_average():
+    new = signature(lambda x: tailrace.capture(x - average(x), when=x[:, 0, 0] > 1))
+    assert not why_unfit(snapshots.Signature("", "", new.shapes), new)
+    assert "was made from" in why_unfit(snapshots.Signature("", "float64[36]", new.shapes), new)
+
+
+def test_the_sample_of_format_5_has_its_gaps_and_its_runs_ends():
+    history = files.read_history(SAMPLE.with_name("gaps-states-5"))
+    assert [segment.has_known_end for segment in history.segments] == [True, True]
+    latest = {state.analysis: state.coverage for state in history.snapshots}
+    assert latest == {"average": (((4, 5),), 7)}

@@ -16,6 +16,7 @@ The task drivers and the coordinator all ask these functions, so they agree on a
 """
 
 from collections.abc import Callable
+from math import nan
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
@@ -78,11 +79,18 @@ def starting_state(
     return watermark.new_clock.state_version if watermark.new_clock else None, []
 
 
+def _begun_before_restart(watermark: Watermark, past: RestoreSource | None) -> NewClock | None:
+    """A new clock whose first step was the last that the origin saw. That step's state was not kept."""
+    if watermark.state_version != RESUMED or not (past and past.origin) or past.coverage.stray is None:
+        return None
+    return NewClock(nan, None) if past.coverage.stray > past.origin.state_version else None
+
+
 def after_step_behind(
     watermark: Watermark, past: RestoreSource | None, states: StateMap, step: int, time: float, *, keep: bool
 ) -> tuple[Watermark, str]:
     """The watermark once such a step has made its state, and why the step fails all the same, if it does."""
-    if (first := watermark.new_clock) is None:
+    if (first := watermark.new_clock or _begun_before_restart(watermark, past)) is None:
         latest = _latest_time(watermark, past)
         assert latest is not None
         failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again"

@@ -1,5 +1,6 @@
 """Whether a state serves an analysis, to judge by the signatures of the two."""
 
+import re
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ LACKS_ELEMENTS = "only a part of its state was kept, and it now needs other part
 
 def why_unfit(old: Signature, new: Signature) -> str:
     """Why a state that was made under one signature does not serve the other. Empty if it does."""
-    if old.grid != new.grid:
+    if not _has_same_grid(old, new):
         return f"its state was made from {old.grid}, and the run has {new.grid}"
     if old.scans and old.labels != new.labels:
         return "the coordinates or the units of its input have changed"
@@ -64,6 +65,14 @@ def signature_so_far(past: RestoreSource, own_reads: bytes) -> Signature:
     """That of a running pipeline, with all that it has read. `own_reads` are those of its watermark."""
     inherited = past.origin.signature.reads if past.origin else b""
     return replace(past.signature, reads=own_reads or reads.merged(inherited, past.signature.reads))
+
+
+def _has_same_grid(old: Signature, new: Signature) -> bool:
+    """Format 1 does not list the arrays behind the scans of a captured field."""
+    if old.scans:
+        return old.grid == new.grid
+    before, now = ({*re.findall(r"\w+\[[\d, ]*\]", signature.grid)} for signature in (old, new))
+    return before <= now
 
 
 def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str, ...]]) -> bool:
