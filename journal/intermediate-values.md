@@ -46,6 +46,7 @@ These are the limits that `tailrace plan` names, at `b4ebbfcf` and now.
 | A sum, two ranks of 48 MB on two workers | 465 MB | 505 MB |
 | A spectrum of the same | 465 MB | 775 MB |
 | `apply(concurrent=4)` of a step of 31 MB | 261 MB | 720 MB |
+| A POD with `spare=60`, whose state has 398 MB, on two workers ([4410](bugs/4410-pod-passes-the-limit-at-a-redistribution.md)) | 1,630 MB | 2,150 MB |
 
 Large workers do not notice, since their margin of 1.5 GB holds all that is new. To upgrade, run `tailrace plan` again.
 

@@ -1,17 +1,31 @@
-# 4401: Large state is lost on smaller workers
+# 4401: A large state is lost on smaller workers
 
-State: open. Harm: lost. Found by the tester `backup`, a model.
+State: fixed. Harm: lost. Found by the tester `backup`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A saved state of 320 MB from one rank started afresh on 24 ranks and 12 workers, at the limit for which `plan --keep` said that it goes on.
 
-No fault. A whole saved state of 320 MB from one rank starts afresh on 24 ranks and 12 workers, at the 462 MB for which `plan --keep` says "goes on from its state". The recorder says nothing, the `warmup` rows have no `reason`, and the first word comes 40 steps later. Each worker's helper reads the whole old chunk (campaign/files.py:231), which the plan does not count, and its death for memory is taken for a damaged file (worker/execution/helpers.py:204). It held on 8 workers of 846 MB.
+## Cause
+
+Each worker's helper process read the whole old chunk to cut out its own part. No plan knows the size of old chunks, so the helper was killed for memory, and that counted as a damaged file.
 
 ## Fix
 
-None has landed.
+The helper reads up to 16 MiB of an old partition. It maps the arrays beyond that from the file, after a pass that compares their checksums, and copies out only its own elements.
+
+Three things still take an old chunk whole: a pickled object, a lag of over 2 GiB in one chunk, which is pickled too, and a state whose type an edit has widened.
+A helper that dies twice still counts as a state that cannot be read.
 
 ## Test
 
-`tests/known/cases/backup/large_state_is_lost_on_smaller_workers.py`, as an expected failure.
+`test_a_chunk_that_exceeds_the_room_is_checked_and_read_without_taking_memory` in `tests/unit/campaign/test_damaged_files.py`. The old `read_slots` lacks the parameter, so it fails there for that alone.
+The tester's case passes, at the 501 MB that the plan now names.
+
+## Cost
+
+The used elements are read twice, mostly from the page cache. A disk fault during the second read ends the helper with SIGBUS, and it is started once more. Neither was measured.
+
+## What did not work
+
+Cutting the elements out while the file streams by was rejected on paper. It needs code for records, both orders and lists of indices, all of which NumPy does for a mapped array.

@@ -10,19 +10,22 @@ Every file has checksums, and reading a damaged one raises `DamagedError` with i
 import errno
 import io
 import math
+import mmap
 import os
 import pickle
 import re
 import shutil
+import struct
 import zipfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 import tailrace
@@ -41,6 +44,8 @@ PARTS = "parts.json"
 PAGES = "pages.zip"
 PAGE_CHUNKS = 64
 READ_BYTES = 1 << 20
+_MEMBER_HEADER = struct.Struct("<26xHH")
+"""In a zip file. It ends with the lengths of the two fields that lie between it and the member's bytes."""
 _FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
 
 
@@ -240,10 +245,13 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: boo
             bytecode.Pickler(member, 5).dump(value)
 
 
-def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
-    """Returns those of the slots that the file holds."""
+def read_slots(path: Path, numbers: Iterable[int], room_bytes: float = math.inf) -> dict[int, Any]:
+    """Returns those of the slots that the file holds.
+
+    Arrays that do not fit in `room_bytes` are mapped, so that only the elements which are used take memory.
+    """
     storage.check_guarded(path.parent.parent, path.parent, path)
-    slots = _read_checked(path, numbers)
+    slots = _read_checked(path, numbers, room_bytes)
     for number, stored in slots.items():
         if isinstance(stored, bytes):
             slots[number] = _Unpickler(io.BytesIO(stored)).load()
@@ -266,7 +274,7 @@ def _opened(path: Path) -> Iterator[zipfile.ZipFile]:
         raise error if isinstance(error, MemoryError) else formats.damaged(path, error) from None
 
 
-def _read_checked(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
+def _read_checked(path: Path, numbers: Iterable[int], room_bytes: float = math.inf) -> dict[int, Any]:
     """Returns the slots as arrays, or as pickles, which must not run before they have been checked."""
     slots: dict[int, Any] = {}
     with _opened(path) as archive:
@@ -274,12 +282,38 @@ def _read_checked(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
         for number in members.keys() & set(numbers):
             with archive.open(name := members[number]) as member:
                 try:
-                    slots[number] = (
-                        np.lib.format.read_array(member) if name.endswith(".npy") else member.read()
-                    )
+                    if not name.endswith(".npy"):
+                        slots[number] = member.read()
+                    elif (entry := archive.getinfo(name)).compress_type or entry.file_size <= max(
+                        room_bytes, READ_BYTES
+                    ):
+                        slots[number] = np.lib.format.read_array(member)
+                        room_bytes -= entry.file_size
+                    else:
+                        slots[number] = _mapped(path, entry, member)
                 finally:  # The checksum is compared at the end, and a damaged array may stop short of that.
-                    member.read()
+                    while member.read(READ_BYTES):
+                        pass
     return slots
+
+
+def _mapped(path: Path, entry: zipfile.ZipInfo, member: IO[bytes]) -> NDArray[Any]:
+    """A read-only array that lies in the file, uncompressed."""
+    is_first_version = np.lib.format.read_magic(member) == (1, 0)
+    read_header = (
+        np.lib.format.read_array_header_1_0 if is_first_version else np.lib.format.read_array_header_2_0
+    )
+    shape, is_fortran, dtype = read_header(member)
+    if dtype.hasobject:
+        raise ValueError("it has an array that Tailrace cannot have written")
+    with path.open("rb") as file:
+        whole = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    start = (
+        entry.header_offset
+        + _MEMBER_HEADER.size
+        + sum(_MEMBER_HEADER.unpack_from(whole, entry.header_offset))
+    )
+    return np.ndarray(shape, dtype, whole, start + member.tell(), order="F" if is_fortran else "C")
 
 
 class _Unpickler(pickle.Unpickler):

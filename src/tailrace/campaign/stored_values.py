@@ -6,6 +6,7 @@ number of that step, and `length` counts the steps that the lag holds, or that t
 """
 
 import io
+import mmap
 import pickle
 from collections.abc import Mapping, Sequence
 from copy import copy
@@ -28,6 +29,12 @@ def is_plain(value: Any) -> bool:
     """Whether it is an array whose elements are all there is to it."""
     is_ours = type(value).__module__.startswith("tailrace.")
     return type(value) is np.ndarray or isinstance(value, np.ndarray if is_ours else np.generic)
+
+
+def in_memory(value: Any) -> Any:
+    """The value, or a copy of it if it is mapped from a file."""
+    is_mapped = isinstance(value, np.ndarray) and isinstance(value.base, mmap.mmap)
+    return value.copy("K") if is_mapped else value
 
 
 def with_classes(value: Any, classes: Sequence[type]) -> Any:

@@ -204,7 +204,7 @@ class _TaskLoop:
                 has_ended = type(outputs[-1][0]) is tasks.Finished
                 outputs.clear()
                 if runner.is_overdrawn:
-                    _stop_keeping_freed_memory()
+                    stop_keeping_freed_memory()
                 if has_ended:
                     return True
             if runner.next_step() != step or is_out_of_time() or self.activity.is_promoted():
@@ -216,7 +216,7 @@ class _TaskLoop:
         self.activity.charge(cpu_ns)
         self.limit.peaks.note_step()
         if self.activity.must_borrow(self.limit.peaks.highest_bytes):
-            _stop_keeping_freed_memory()
+            stop_keeping_freed_memory()
         if self.limit.calls_for_a_new_process():
             self.activity.mark(IDLE)
             os._exit(SPOILED_STATUS)
@@ -229,7 +229,7 @@ def _rename_process(name: str) -> None:
             Path(path).write_bytes(name.encode())
 
 
-def _stop_keeping_freed_memory() -> None:
+def stop_keeping_freed_memory() -> None:
     """An executor keeps what it frees for its next task, which no plan allows for beside large values."""
     libc = ctypes.CDLL(None)
     with suppress(AttributeError):  # Only glibc keeps it.

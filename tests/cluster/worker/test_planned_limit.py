@@ -7,6 +7,7 @@ import sys
 from contextlib import ExitStack
 
 import numpy as np
+import pytest
 
 import tailrace
 from tests.cluster.memory_sampler import sampling
@@ -59,7 +60,7 @@ def assert_runs_within_its_plan(folder, expression, shape, legs, workers):
                 assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
                 for bridge, block in zip(bridges, blocks, strict=True):
                     bridge.put({"u": rng.random(block.shape, "f4")})
-                assert (result := next(results)).status == "ok", result.reason
+                assert (result := next(results)).status in ("ok", "warmup"), result.reason
     assert sampled.peak_bytes <= limit_bytes
 
 
@@ -71,3 +72,9 @@ def test_a_spectrum_of_large_pieces(tmp_path):
 def test_concurrent_calls_on_a_joined_step(tmp_path):
     calls = "u.apply(np.max, shape=(), dtype='f4', concurrent=4)"
     assert_runs_within_its_plan(tmp_path, calls, (480, 128, 128), [((8, 1), 8)], workers=4)
+
+
+@pytest.mark.slow
+def test_a_full_pod_through_a_redistribution(tmp_path):
+    pod = "tailrace.incremental_pca(u, 4, thin=8, spare=60)"
+    assert_runs_within_its_plan(tmp_path, pod, (192, 192, 48), [((48, 1), 10), ((6, 8), 4)], workers=2)

@@ -470,3 +470,10 @@ def test_huge_values_under_a_weight_of_0_change_nothing(dtype, method):
     assert found.steps_left_out == 0
     np.testing.assert_allclose(found.explained_variance, right.explained_variance, rtol=1e-6)
     np.testing.assert_allclose(found.components, right.components, atol=1e-6)
+
+
+def test_no_chunk_of_the_basis_travels_although_many_spare_directions_make_the_record_large():
+    sim = Simulation({"phi": field(2, (400, 400), modes=3).astype("f4")}, (4,))
+    spec = sim.compile(incremental_pca(sim["phi"], 4, thin=8, spare=60))
+    sim.values(spec)
+    assert max(size_bytes for _, size_bytes in sim.last_run.sent) < spec.state_bytes.largest / 2

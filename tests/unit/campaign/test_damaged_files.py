@@ -1,12 +1,13 @@
 """Whichever byte of a saved state is damaged, reading it gives the right value or an error with its path."""
 
 import shutil
+import tracemalloc
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from tailrace.campaign import file_formats, files
+from tailrace.campaign import file_formats, files, stored_values
 from tailrace.protocol.state.formats import DamagedError
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -55,3 +56,20 @@ def test_a_damaged_shape_is_noticed_although_the_array_then_ends_before_its_chec
     path.write_bytes(path.read_bytes().replace(b"(3000,)", b"(1000,)"))
     with pytest.raises(DamagedError, match=str(path)):
         files.read_slots(path, [1])
+
+
+@pytest.mark.parametrize("form", ["C", "F", "record"])
+def test_a_chunk_that_exceeds_the_room_is_checked_and_read_without_taking_memory(tmp_path, form):
+    values = np.arange(2_000_000.0).reshape(1000, -1)
+    record = np.array((7, values), [("last", "i8"), ("values", "f8", values.shape)])
+    with files.writing(path := tmp_path / "worker.npz") as archive:
+        files.write_slot(archive, 0, SLOTS[1])
+        files.write_slot(archive, 1, chunk := record if form == "record" else values.copy(form))
+    tracemalloc.start()
+    found, (_, peak_bytes) = files.read_slots(path, [0, 1], room_bytes=0), tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert (found[1] == chunk).all() and peak_bytes < values.nbytes / 3
+    assert stored_values.in_memory(found[1]).flags.writeable
+    for _ in with_each_bit_flipped(path, [values.nbytes]):
+        with pytest.raises(DamagedError, match=str(path)):
+            files.read_slots(path, [1], room_bytes=0)

@@ -178,7 +178,10 @@ class Graph:
         """
         first = int(self.slots[-1].numbers[-1]) + 1 if self.slots else 0
         numbers, (formula, inputs) = first + np.arange(len(regions)), initial
-        partitions = np.where(field.chunked | (nbytes > SMALL_BYTES), NOWHERE, COORDINATOR)
+        # A lone record is no part of a field, whatever its size. On a rank it would draw its users there.
+        partitions = np.where(
+            field.chunked | (nbytes > max(SMALL_BYTES, field.dtype.itemsize)), NOWHERE, COORDINATOR
+        )
         details = (Varying.listed(numbers.tolist()), formula)
         recalls = self.add(RECALL, details, [*inputs, *gates], nbytes, partitions)
         lengths = np.full(len(regions), length)

@@ -86,6 +86,7 @@ class Reservations:
             self.fixed[job] += sum(self._stored(claim.spec, self.at_once[claim.pipeline]) for claim in claims)
             # A job's analyses take turns at whole steps, if their values do not fit together.
             transit = transit + np.max([self._in_transit(claim.spec) for claim in claims], axis=0)
+            transit = transit + sum(self._restored(claim.spec) for claim in claims)
             waiting = np.max([self._waiting(claim.spec) for claim in claims], axis=0)
             self.tasks = self.tasks + waiting + sum(self._in_executor(claim.spec) for claim in claims)
         self.tasks = self.tasks + _working_bytes(demand.claims) * loads.runs_tasks
@@ -94,7 +95,7 @@ class Reservations:
         copied_bytes = sum(claim.spec.executors for claim in demand.claims) * memory.EXECUTOR_COPIED_BYTES
         self.results = loads.everywhere(results_beyond(loads.results, declared.values(), loads.most_share))
         self.overhead = transit + copied_bytes + weights.stand_in_bytes(placement.members)
-        """What lies in no share: the store's copies of values, executors' copied pages, and a stand-in."""
+        """What lies in no share: passing copies of values and states, copied pages, and a stand-in."""
         for_tasks = np.minimum(self.tasks, loads.tasks) + self.overhead
         kept = np.maximum(for_tasks, loads.tasks)
         for_tasks = kept if _keeps_task_share(demand.claims) else for_tasks
@@ -200,6 +201,10 @@ class Reservations:
         """The store's copies of a step's values. Those that come for the coordinator count as results."""
         received = self.loads.of_ranks(self.demand.by_rank(spec.received_bytes), 1)
         return received + self._of_partitions(spec.sent_bytes, 1)
+
+    def _restored(self, spec: AnalysisSpec) -> Load:
+        """In the first step after a restart, an executor also holds the state that it does not renew."""
+        return (self._of_partitions(spec.state_bytes, 1) - self._renewed(spec, 1)) * bool(spec.snapshots)
 
     def _renewed(self, spec: AnalysisSpec, copies: int) -> Load:
         """The state that one step replaces.
