@@ -1,6 +1,6 @@
 # 4203: Numba empty loses a state
 
-State: open. Harm: lost. Found by the tester `operator`, a model.
+State: fixed. Harm: lost. Found by the tester `operator`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,18 @@ One Numba function that calls `np.empty`, and is compiled while the recipe runs 
 
 ## Fix
 
-None has landed.
+The function that takes the place of `np.empty` now equals the original and has its hash (`executor/replacements.py`). So Numba finds it in its tables, whether those were filled before, during or after a run of the recipe.
+
+The second cause, that one analysis' error in a trial cost another its state, is fixed with [4208](4208-states-of-two-decompositions-are-mixed.md).
 
 ## Test
 
-`tests/known/cases/operator/numba_empty_loses_a_state.py`, as an expected failure.
+`test_numba_knows_np_empty_in_each_run_of_a_recipe_and_after_it` in `tests/unit/campaign/test_identity.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+One wrapper for the whole process would pass the case, but Numba would then lack the true `np.empty` after the recipe. My first equal wrapper passed the case and failed the test on `np.empty_like`. Numba's keys are weak references where a function allows those, and `np.empty_like` does not, so its replacement must not either.

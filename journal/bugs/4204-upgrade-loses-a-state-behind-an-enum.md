@@ -1,6 +1,6 @@
 # 4204: Upgrade loses a state behind an enum
 
-State: open. Harm: lost. Found by the tester `operator`, a model.
+State: fixed. Harm: lost. Found by the tester `operator`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,12 @@ A state that 0.6.0 saved starts afresh after the upgrade ("its definition has ch
 
 ## Fix
 
-None has landed.
+The digests of earlier releases now repeat that second pass (`added_after_recipe` in `campaign/identity/earlier_releases.py`). The tester's reading was right. Once the recipe had returned, 0.5.0 and 0.6.0 digested all classes again with one memo, to catch later changes. An `Enum` and its members form a cycle, whose digest depends on where it is entered, so an untouched class looked changed, and that went into the state's name.
 
 ## Test
 
-`tests/known/cases/operator/upgrade_loses_a_state_behind_an_enum.py`, as an expected failure.
+`test_after_an_upgrade_and_a_failed_job_just_those_states_go_on_that_mean_the_same` in `tests/cluster/campaign/test_recognition.py` resumes samples that 0.6.0 and `b4ebbfcf` wrote. The analysis `member` is this bug.
+
+## Cost
+
+The classes are digested twice more, at the first restart after an upgrade.

@@ -1,6 +1,6 @@
 # 4219: Resubmit keeps old parameters
 
-State: open. Harm: wrong. Found by the tester `operator`, a model.
+State: fixed. Harm: wrong. Found by the tester `operator`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,16 @@ On a standing cluster, the same `submit --keep` after a recorder that ended well
 
 ## Fix
 
-None has landed.
+`recording.json` now keeps two digests beside that of the text: one of what the file read as it ran, and one of the values that it made. The command goes on with the running job only if one of them is the same, which is the rule for states too. Otherwise it refuses, and names `--replace`, as for an edited text.
 
 ## Test
 
-`tests/known/cases/operator/resubmit_keeps_old_parameters.py`, as an expected failure.
+`test_the_same_command_does_not_go_on_with_a_job_whose_file_has_read_something_else` in `tests/cluster/campaign/test_recognition.py`.
+
+## Cost
+
+`recording.json` has one more key. On a standing cluster, a recipe whose functions hold a value such as `SLURM_JOB_ID` now needs `--replace`.
+
+## What did not work
+
+The stored text has a digest of its inputs already. But it is written before a submit that may be refused, so a second try would have gone on in silence. The test tries twice.

@@ -1,6 +1,6 @@
 # 5067: A state of the last release starts afresh if its function calls `import_module`
 
-State: open. Harm: lost. Found by the tester `operator`, a model.
+State: fixed. Harm: lost. Found by the tester `operator`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ By reading: since `b4ebbfcf`, `searched_modules` (executor/copies/variables.py) 
 
 ## Fix
 
-None has landed.
+The digests of format 4 are now one more earlier way (`DigestsOfFormat4`). A state does not say which looked-up modules that release left out, so up to 16 sets of them are tried, all and none first. Today's marks include a constant, so that no earlier way is ever tried on a state that this release has saved. [5073](5073-upgrade-mixes-a-fallback-with-its-module.md) has the condition under which such a match counts.
 
 ## Test
 
-`tests/known/cases/backup/upgrade_loses_a_state_behind_import_module.py`, as an expected failure.
+`test_after_an_upgrade_and_a_failed_job_just_those_states_go_on_that_mean_the_same` in `tests/cluster/campaign/test_recognition.py` resumes samples that 0.6.0 and `b4ebbfcf` wrote. The analyses `on_path`, `partly_imported` and `searched` are this bug.
+
+## Cost
+
+One more run of `analyses` for each set, at the first restart after the upgrade. A state with over four looked-up modules, of which only some were also imported, may still start afresh, and can be adopted.

@@ -12,8 +12,12 @@ Format 1 lists only the arrays behind the trigger's scans. That was taken for al
 
 ## Fix
 
-For format 1, each array that it lists must be among the new ones. The state's own shape and type must still match.
+A state of format 1 fits if each array that it lists is among those of the run (`whole_grid` in `protocol/restarts/changes.py`). `adopt` goes by the same rule. The state's own shape and type are compared as before.
 
 ## Test
 
-`test_format_1_need_not_list_the_grid_behind_a_captured_average` in `tests/unit/campaign/test_campaign_states.py`.
+`test_a_state_of_format_1_need_not_list_the_arrays_behind_a_captured_field` in `tests/unit/campaign/test_identity.py`, and `test_format_1_need_not_list_the_grid_behind_a_captured_average` in `test_campaign_states.py` beside it.
+
+## Cost
+
+An edit that adds an array of another shape no longer resets a state of format 1. No other edit did, and its `reason` says that it is taken up by name, shape and type.

@@ -1,6 +1,6 @@
 # 5069: A recipe of 0.6.0 with a relative `import_module` fails every step
 
-State: open. Harm: stops. Found by the tester `operator`, a model.
+State: fixed. Harm: stops. Found by the tester `operator`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ By reading: `_looked_up` (executor/copies/names.py) ignores the call's second ar
 
 ## Fix
 
-None has landed.
+A function that imports by a call now takes along each loaded module of the analyst's that its strings may spell: one that a string names, those inside such a package, and, if a string begins with a dot, those inside its own package and the packages that it uses. Strings in its variables count too. A relative name with a literal package is imported for the copy, as a whole name is.
 
 ## Test
 
-`tests/known/cases/backup/relative_import_module_fails_every_step.py`, as an expected failure.
+`test_a_submodule_that_a_function_looks_up_is_copied_whole` in `tests/unit/campaign/test_identity.py`. It has five spellings.
+
+## Cost
+
+An edit to any loaded module of such a package resets the function's state.
+
+## What did not work
+
+Reading the call's second argument covers only the first of the five spellings.

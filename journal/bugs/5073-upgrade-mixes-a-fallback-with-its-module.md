@@ -1,6 +1,6 @@
 # 5073: After the upgrade a state mixes a function's fallback with the module that it now finds
 
-State: open. Harm: wrong. Found by the tester `operator`, a model.
+State: fixed. Harm: wrong. Found by the tester `operator`, a model.
 
 ## How it showed
 
@@ -8,12 +8,22 @@ A function tries `import_module("model")`, which lies beside the recipe, and fal
 
 ## Cause
 
-Not traced. The state passes as unchanged by 0.6.0's digest, which leaves out a module that is only looked up, and format 3 does not say which imports failed.
+The digest of 0.6.0 leaves out a module that is only looked up, and format 3 does not say which imports failed. So the state matched, although sending the module had changed what the function does.
 
 ## Fix
 
-None has landed.
+An earlier release's digest counts only if its steps could import each module that they look up (`could_import` in `campaign/identity/earlier_releases.py`). That is so if the module lies on the workers' own path or was sent along, or, for format 4, lay beside a module that the analysis copied. Otherwise the state starts afresh, and `adopt` is offered.
+
+The workers' path is taken to be what it was before the upgrade. A name that the function works out is not covered, since no digest knows it.
 
 ## Test
 
-`tests/known/cases/backup/upgrade_mixes_a_fallback_with_its_module.py`, as an expected failure.
+`test_after_an_upgrade_and_a_failed_job_just_those_states_go_on_that_mean_the_same` in `tests/cluster/campaign/test_recognition.py` resumes samples that 0.6.0 and `b4ebbfcf` wrote. The analysis `beside` is this bug.
+
+## Cost
+
+None.
+
+## What did not work
+
+At first the folders of all of the recipe's modules counted. A sample that I wrote by mistake without the workers' path then gave a mean of 1/6 for a value that was 0 or 1. Each analysis has its own executors, so only its own modules had added folders.

@@ -1,7 +1,7 @@
 """Batch jobs of a recipe whose states hang on an analyst's own functions, classes, modules and files.
 
 `python tests/cluster/own_code_samples.py NAME` writes the sample NAME.tar.xz with the Tailrace that runs it.
-Version 0.5.0 needs the recipe's folder on `PYTHONPATH`.
+Version 0.5.0 needs the recipe's folder on `PYTHONPATH`. A name that begins with `lookups` gets that recipe.
 """
 
 import os
@@ -18,6 +18,7 @@ import numpy as np
 import tailrace
 
 RECIPE_FOLDER = Path(__file__).resolve().parents[1] / "unit/samples/own-code-recipe"
+LOOKUPS_FOLDER = RECIPE_FOLDER.with_name("lookups-recipe")
 RESTART = 3
 
 
@@ -53,5 +54,10 @@ def batch_job(folder, steps, workers=1, recipe="edge.py", **variables):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        batch_job(shutil.copytree(RECIPE_FOLDER, Path(scratch, "recipe")), range(RESTART))
+        folder = Path(scratch, "recipe")
+        if Path(sys.argv[1]).name.startswith("lookups"):
+            sys.path.append(str(shutil.copytree(LOOKUPS_FOLDER, folder) / "library"))
+            batch_job(folder, range(RESTART), PYTHONPATH=sys.path[-1])
+        else:
+            batch_job(shutil.copytree(RECIPE_FOLDER, folder), range(RESTART))
         shutil.make_archive(os.path.abspath(sys.argv[1]), "xztar", Path(scratch, "recipe/kept"))

@@ -118,8 +118,10 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
                 "end it with `tailrace cancel`, or use another directory"
             )
         over: list[str] = []
+        marks = wanted.file.marks if wanted.file else ()
         if active and _goes_on_with(active, wanted, before, digest):
             job, over = active, _ended_runs(client, active)
+            marks = before.recipe_marks if active.id == before.job_id else marks
         elif active and was_killed and not wanted.replace:
             # The file may have been edited for the next batch job, and this one's results must not be lost.
             logger.warning(
@@ -128,6 +130,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
                 active.name,
             )
             job, over, digest = active, _ended_runs(client, active), before.recipe
+            marks = before.recipe_marks
         else:
             recorder.note(job=wanted.name)
             try:
@@ -141,6 +144,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         recorder.note(
             job=wanted.name,
             recipe=digest,
+            recipe_marks=marks,
             states=paths.text_of(states),
             job_id=job.id,
             replaced_id=earlier[0].id if earlier else 0,
@@ -271,7 +275,9 @@ def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest
     if wanted.replace or not state_names(wanted.adopt).items() <= job.campaign().adopt.items():
         return False
     if job.id == contents.job_id and contents.recipe:
-        return (contents.recipe, job.campaign().priority) == (digest, wanted.priority)
+        marks = set(contents.recipe_marks)
+        has_new_inputs = marks and wanted.file and marks.isdisjoint(wanted.file.marks)
+        return (contents.recipe, job.campaign().priority) == (digest, wanted.priority) and not has_new_inputs
     logger.warning(
         "Job %r was submitted by another command, and goes on as it is. To submit %s, pass --replace.",
         job.name,

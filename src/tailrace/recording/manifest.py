@@ -76,6 +76,8 @@ class Contents(formats.Versioned, frozen=True):
     """Where the states lay when the job was last recorded. That tells a renamed directory from a copy."""
     definitions: dict[str, snapshots.Named] = {}
     """By analysis: the definition that was last recorded, with its marks."""
+    recipe_marks: tuple[str, ...] = ()
+    """Digests of what the job's source file had read, and of the values that it made."""
 
 
 def older_rows(attributes: Mapping[Any, Any], rows: int) -> int:

@@ -9,7 +9,7 @@ import pytest
 import tailrace
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.commands import Command, run
-from tests.cluster.own_code_samples import RECIPE_FOLDER, RESTART, batch_job
+from tests.cluster.own_code_samples import LOOKUPS_FOLDER, RECIPE_FOLDER, RESTART, batch_job
 from tests.system import wait_to_join
 
 RECIPE = '''import os
@@ -103,6 +103,11 @@ def test_the_earlier_text_does_not_overwrite_what_the_edited_one_writes(cluster,
     assert sums_of(cluster, tmp_path, [head % 1, head % 10]) == [1, 10]
 
 
+def test_a_state_starts_afresh_if_a_tuple_becomes_a_list(cluster, tmp_path):
+    head = "PROBE = %s\ngain = lambda: np.ones((4, 4))[PROBE].sum()"
+    assert sums_of(cluster, tmp_path, [head % "1, 2", head % "[1, 2]"]) == [1, 8]
+
+
 def test_a_recipe_finds_its_own_folder_wherever_the_workers_began(cluster, client, tmp_path):
     (tmp_path / "gain").write_text("8")
     (tmp_path / "edge.py").write_text(
@@ -170,6 +175,49 @@ def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, rel
     mean = 19 / 6
     assert rows["file_beside"].value.item() == pytest.approx(3 * (9 if release == "format-4" else mean))
     assert rows["helper_setting"].value.item() == pytest.approx(4 * (6 + 4 * mean))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("release", ["0.6.0", "format-4"])
+def test_after_an_upgrade_and_a_failed_job_just_those_states_go_on_that_mean_the_same(
+    tmp_path, monkeypatch, release
+):
+    folder = shutil.copytree(LOOKUPS_FOLDER, tmp_path / "recipe")
+    sample = LOOKUPS_FOLDER.with_name(f"lookups-{release}.tar.xz")
+    shutil.unpack_archive(sample, folder / "kept", filter="data")
+    monkeypatch.setenv("PYTHONPATH", str(folder / "library"))
+    monkeypatch.syspath_prepend(folder / "library")
+    with (
+        tailrace.LocalCluster(1) as unused,
+        Command("submit", unused.address, "edge.py", "--keep=kept", cwd=folder) as command,
+    ):
+        command.line("Recording job")
+        command.process.terminate()
+        command.wait()
+    rows = batch_job(folder, [RESTART])
+    assert {name: (row.value.item(), row.since.item()) for name, row in rows.items()} == {
+        "member": (1, 0),
+        "listed": (2, 0),
+        "on_path": (3, 0),
+        "partly_imported": (3, 0),
+        "searched": (1, 0),
+        "remembered": (1, 0),
+        "beside": (100, RESTART),  # That release's workers did not find its module.
+    }
+
+
+def test_the_same_command_does_not_go_on_with_a_job_whose_file_has_read_something_else(cluster, tmp_path):
+    (tmp_path / "gain").write_text("1")
+    assert sums_of(cluster, tmp_path, ["GAIN = Path('gain').read_text()\ngain = lambda: GAIN"]) == [1]
+    arguments = "submit", cluster.address, "edge.py", "--keep=kept"
+    (tmp_path / "gain").write_text("1000")
+    for _ in range(2):
+        with Command(*arguments, cwd=tmp_path) as command:
+            command.line("pass --replace")
+            assert command.wait() == 1
+    (tmp_path / "gain").write_text("1")
+    with Command(*arguments, cwd=tmp_path) as command:
+        command.line("Recording job")
 
 
 def test_a_restart_is_not_refused_for_random_numbers_and_never_mixes_them(cluster, client):

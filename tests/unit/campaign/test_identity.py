@@ -3,9 +3,12 @@
 import dataclasses
 import inspect
 import linecache
+import pickle
 import runpy
 import sys
+from contextlib import nullcontext
 from functools import partial
+from importlib import import_module
 from types import FunctionType
 from unittest import mock
 
@@ -16,12 +19,13 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import earlier_lags, recipes
-from tailrace.campaign.identity import digests, packages, sources
+from tailrace.campaign.identity import digests, packages, sources, work_arrays
 from tailrace.executor.copies import ownership
+from tailrace.executor.copies.taking import Copy
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
-from tailrace.protocol.restarts import reads
-from tailrace.protocol.state.snapshots import History, Segment, Snapshot
+from tailrace.protocol.restarts import adoption, changes, reads
+from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs import restore_sources
@@ -410,6 +414,59 @@ def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks():
 
 def summed(x, **options):
     return tailrace.scan(lambda a, b: (a + b,) * 2, 0.0, x, **options)
+
+
+def test_a_state_of_format_1_need_not_list_the_arrays_behind_a_captured_field():
+    new = compiled(lambda x: tailrace.capture(x - tailrace.time_average(x), when=x[:, 0, 0] > 9)).analyses[0]
+
+    def saved_with(grid):
+        return history_of(Signature("", grid, new.states.signature.shapes))
+
+    assert restore_sources.restore_source_of(2, new, saved_with(""), None, 5).origin
+    assert "float32[3]" in restore_sources.restore_source_of(2, new, saved_with("float32[3]"), None, 5).note
+    adopted = adoption.as_made_by(saved_with("").snapshots[0], "x", new.states.signature)
+    assert not changes.why_unfit(adopted.signature, new.states.signature)
+
+
+def test_numba_knows_np_empty_in_each_run_of_a_recipe_and_after_it():
+    numba = pytest.importorskip("numba")
+    for surroundings in work_arrays.zeroed, work_arrays.zeroed, nullcontext:
+        with surroundings():
+            assert numba.njit(lambda: len(np.empty_like(np.empty(3))))() == 3
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "import_module('.model', 'physics')",
+        "import_module('.model', package=physics.__name__)",
+        "import_module('.' + NAME, 'physics')",
+        "import_module(f'physics.{NAME}')",
+        "__import__('physics', fromlist=['model']).model",
+    ],
+)
+def test_a_submodule_that_a_function_looks_up_is_copied_whole(tmp_path, monkeypatch, call):
+    (tmp_path / "physics").mkdir()
+    (tmp_path / "physics/__init__.py").touch()
+    (tmp_path / "physics/model.py").write_text("MASS = 1")
+    monkeypatch.syspath_prepend(tmp_path)
+    variables = {"NAME": "model", "import_module": import_module}
+    with mock.patch.dict(sys.modules):
+        exec(f"import physics.model\nphysics.model.MASS = 2\ndef f(): return {call}.MASS", variables)
+        pickled = pickle.dumps(Copy([variables["f"]], "f"))
+    with mock.patch.dict(sys.modules), (opened := pickle.loads(pickled)).entered():
+        assert opened.value(0)() == 2
+
+
+def test_a_list_is_no_tuple_in_a_function_but_is_one_as_an_axis(tmp_path):
+    head = "PROBE = %s\ndef f(x): return np.outer(x, x)[PROBE].sum()"
+    rows, cell = (submitted(tmp_path / repr(probe), head % (probe,)) for probe in ([1, 2], (1, 2)))
+    assert "its definition has changed" in restart(rows, cell).note
+    listed, paired = (
+        compiled(lambda x, axes=axes: tailrace.time_average(x.sum(axis=axes))).analyses[0]
+        for axes in ([1, 2], (1, 2))
+    )
+    assert restart(listed, paired).origin
 
 
 def test_a_state_of_format_1_covers_no_step_that_its_analysis_leaves_out():

@@ -46,7 +46,8 @@ class Definition:
     """What was read while the calls were made that `declared` stands for, packed for each call."""
     modules: frozenset[str] = frozenset()
     variables: frozenset[tuple[str, str]] = frozenset()
-    """These two are as in `Digests`, for the same calls."""
+    looked_up: frozenset[str] = frozenset()
+    """These three are as in `Digests`, for the same calls."""
     fed_by: str = ""
     """The exact digest of the virtual arrays that its call was given."""
     order: Mapping[int, tuple[str, ...]] = field(default_factory=dict)
@@ -104,6 +105,18 @@ class Definitions:
 
     def of(self, x: VirtualArray | Reaction) -> Definition:
         return self._made[id(x)][1] if id(x) in self._made else self._unknown
+
+    def after_recipe(self, x: VirtualArray | Reaction) -> Definition:
+        """Its definition once the recipe has returned, which differs only in the ways of earlier releases."""
+
+        def completed(made: Definition) -> Definition:
+            if not (added := self._digests(self._texts).added_after_recipe(made.classes)):
+                return made
+            declared = made.declared if made.is_versioned else digest(made.declared, added, None)
+            return replace(made, exact=digest(made.exact, added), declared=declared)
+
+        whole = self.of(x)
+        return replace(completed(whole), states={n: completed(state) for n, state in whole.states.items()})
 
     def add_source(self, x: VirtualArray, layout: Layout) -> str:
         """Returns a digest of all that a recipe can see of the array.
@@ -175,6 +188,7 @@ class Definitions:
             is_versioned=False,
             reads=frozenset().union(*(x.reads for x in inputs)),
             modules=frozenset(met.modules).union(*(x.modules for x in inputs)),
+            looked_up=frozenset(met.looked_up).union(*(x.looked_up for x in inputs)),
             variables=met.variables().union(*(x.variables for x in inputs)),
         )
 

@@ -32,6 +32,7 @@ from dask.delayed import Delayed
 
 from tailrace.campaign.identity.sources import SourceFile, Text
 from tailrace.executor.copies import caches, compiled, jitted
+from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.ownership import is_compiled, is_library
 from tailrace.executor.copies.pickler import LOCKS, can_be_copied, made_by_workers
 from tailrace.executor.copies.variables import searched_modules
@@ -84,6 +85,7 @@ class Digests:
 
     has_functions = False
     """Whether the values are for the analyst's functions, which may use any part of them."""
+    tells_lists_from_tuples = True
 
     def __init__(self, texts: Texts, of_virtual: Callable[[VirtualArray], str] | None = None) -> None:
         """`of_virtual` gives the digest of each virtual array that is met."""
@@ -94,6 +96,8 @@ class Digests:
         """Why the digests so far may have missed a change."""
         self.modules: set[str] = set()
         """The modules of all functions and classes that it has met, and those that are used as such."""
+        self.looked_up: set[str] = set()
+        """The analyst's modules that its functions ask for by a call, as in `import_module("helper")`."""
         self.classes: list[type] = []
         self._variables: list[tuple[str, Any]] = []
         self._known: dict[object, tuple[Any, str]] = {}
@@ -127,6 +131,10 @@ class Digests:
         """The name and the digest of each variable with data that the functions so far have used."""
         return frozenset((name, self.of(value)) for name, value in self._variables)
 
+    def added_after_recipe(self, classes: Iterable[type]) -> list[str]:
+        """What a definition with these classes gains once its recipe has returned. See `earlier_releases`."""
+        return []
+
     def parts(self, value: Any) -> Iterable[Any]:
         match value:
             case VirtualArray() if self._of_virtual:
@@ -134,7 +142,7 @@ class Digests:
             case np.ndarray() | np.generic():
                 return _parts_of_array(value)
             case np.dtype():
-                return "dtype", value.descr
+                return "dtype", tuple(value.descr)
             case da.Array() if not value.nbytes <= COMPUTED_BYTES:
                 return "dask", value.name
             case da.Array() | Delayed():
@@ -145,9 +153,18 @@ class Digests:
                     for name, coordinate in value.coords.items()
                 )
                 attributes = self._attributes(value.attrs)
-                return "labelled", value.values, value.dims, coords, attributes, *self._other_labels(value)
+                return (
+                    "labelled",
+                    value.values,
+                    value.dims,
+                    tuple(coords),
+                    attributes,
+                    *self._other_labels(value),
+                )
             case Labels():
                 return "labels", value.dims, sorted(value.coords.items()), value.units, value.coord_units
+            case _ if type(value) is list and self.has_functions and self.tells_lists_from_tuples:
+                return "list", *value  # As an index, a list picks rows where a tuple picks one element.
             case _ if type(value) in (tuple, list):
                 return "sequence", *value
             case _ if type(value) in (dict, MappingProxyType):
@@ -247,10 +264,22 @@ class Digests:
 
     def _searched(self, function: FunctionType) -> dict[str, Any]:
         """All variables of the modules that travel whole with the function."""
+        searched = [
+            found for found in searched_modules(function) if self._counts_whole(found.__name__, function)
+        ]
+        asked_for = [statement.module for statement in names_in(function.__code__).looked_up]
+        endings = tuple(f".{name.lstrip('.')}" for name in asked_for)
+        self.looked_up |= {module.__name__ for module in searched if f".{module.__name__}".endswith(endings)}
         return {
-            f"all of {module.__name__}": sorted(x for x in vars(module).items() if not x[0].startswith("__"))
-            for module in searched_modules(function)
+            f"all of {module.__name__}": tuple(
+                sorted(x for x in vars(module).items() if not x[0].startswith("__"))
+            )
+            for module in searched
         }
+
+    def _counts_whole(self, module: str, function: FunctionType) -> bool:
+        """Whether a module counts that travels whole with the function. Each does."""
+        return True
 
     def _counted(self, code: CodeType, variables: dict[str, Any]) -> dict[str, Any]:
         """What counts of a function's variables, which is all of them."""
@@ -262,7 +291,7 @@ class Digests:
     def _text_of(self, code: CodeType) -> Any:
         if text := self._look_up(code):
             return self._digest_of(text)
-        return pythons.VERSION, [*map(_parts_of_bytecode, nested_code(code))]
+        return pythons.VERSION, tuple(map(_parts_of_bytecode, nested_code(code)))
 
     def _look_up(self, code: CodeType) -> Text | None:
         if code not in self.texts and (text := self._file(code.co_filename).text_of(code)):
@@ -311,7 +340,7 @@ class Digests:
             own = {key: item for key, item in state.items() if not isinstance(item, np.random.RandomState)}
             return "distribution", type(value), own
         states = [self._without_random_ids(value, state) for state in reduced[2:3]]
-        return "object", *reduced[:2], *states, *(list(items or ()) for items in reduced[3:5])
+        return "object", *reduced[:2], *states, *(tuple(items or ()) for items in reduced[3:5])
 
     def _parts_of_transient(self, value: Any) -> Iterable[Any] | None:
         """What an object stands for that belongs to one process, such as a lock or an open file."""
@@ -320,7 +349,7 @@ class Digests:
         if self.is_for_steps and isinstance(value, ctypes.CDLL):
             return _parts_of_uncopied(value)
         if type(value) is caches.CACHE and (entries := caches.entries_of(value)):
-            return "cache", value.__wrapped__, [*map(tuple, entries)]
+            return "cache", value.__wrapped__, tuple(map(tuple, entries))
         if _package(type(value)) == "xarray" and type(value).__name__ == "CachingFileManager":
             _, arguments, _, options, *_ = value.__getstate__()
             return "open file", Fingerprints().of(Subject("file", str(arguments[0]))), arguments, options
@@ -347,7 +376,7 @@ class Digests:
     def _other_labels(self, array: Any) -> Iterable[Any]:
         """A function may also use a DataArray's name, and the attributes of its coordinates."""
         coords = sorted((str(name), self._attributes(coord.attrs)) for name, coord in array.coords.items())
-        return (array.name, coords) if self.has_functions else ()
+        return (array.name, tuple(coords)) if self.has_functions else ()
 
     def _units_and_numbers(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
         return {
@@ -378,7 +407,7 @@ def _parts_of_bytecode(code: CodeType) -> Iterable[Any]:
     ]
     arguments = code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags
     names = code.co_names, code.co_varnames, code.co_cellvars, code.co_freevars
-    return code.co_code, code.co_exceptiontable, constants, arguments, names
+    return code.co_code, code.co_exceptiontable, tuple(constants), arguments, names
 
 
 def _parts_of_array(value: Any) -> Iterable[Any]:
@@ -395,7 +424,7 @@ def _parts_of_class(kind: type) -> Iterable[Any]:
         return "library", _public_name(kind)
     written = sorted((name, item) for name, item in vars(kind).items() if _is_written(kind, name, item))
     defaults = [(f.name, f.default, f.default_factory) for f in fields(kind)] if is_dataclass(kind) else []
-    return "class", kind.__name__, kind.__bases__, written, defaults
+    return "class", kind.__name__, kind.__bases__, tuple(written), tuple(defaults)
 
 
 def _is_named_in_library(item: Any) -> bool:

@@ -1,18 +1,85 @@
-"""The digests that Tailrace 0.5.0 and 0.6.0 made, by which their states and rows are known again."""
+"""The digests that went into states of formats 2 to 4, by which those and their rows are known again."""
 
 import os
-from collections.abc import Iterable
+import sys
+from collections.abc import Iterable, Iterator, Set
 from dataclasses import MISSING, is_dataclass
+from functools import cache
+from importlib.machinery import PathFinder
+from itertools import combinations, islice
+from pathlib import Path
 from types import CodeType, FunctionType
 from typing import Any
 
 from tailrace.campaign.identity import unread_in_0_6
 from tailrace.campaign.identity.digests import Digests, is_own_class
-from tailrace.campaign.identity.sources import Text
+from tailrace.campaign.identity.sources import Text, own_texts
+from tailrace.executor.copies.names import names_in
+from tailrace.executor.copies.ownership import with_parents
 from tailrace.executor.namespaces import nested_code
+from tailrace.executor.own_modules import OwnModules
+
+MOST_GUESSES = 16
+"""How many sets of modules are tried as those that format 4 left out. Each takes one run of the recipe."""
+_WORKERS_PATH = [*sys.path]
+"""Where this process finds modules before any recipe has added its own folders."""
+
+
+class DigestsOfFormat4(Digests):
+    tells_lists_from_tuples = False
+    left_out: tuple[str, ...] = ()
+    """The modules that were not copied, since they were looked up and nothing else had imported them."""
+
+    def _counts_whole(self, module: str, function: FunctionType) -> bool:
+        names, home = names_in(function.__code__), function.__globals__.get("__name__", "")
+        if names.words & {"import_module", "__import__", "modules"}:
+            return module in {*names.strings, *with_parents(home)} and module not in self.left_out
+        return module == home and bool(names.words & {"globals", "eval", "exec"})
+
+
+def ways_of_format_4(looked_up: Set[str]) -> Iterator[type[Digests]]:
+    """A state does not say which of these modules were left out. All and none are the likeliest."""
+    sizes = sorted(range(len(looked_up) + 1), key=lambda size: min(size, len(looked_up) - size))
+    guesses = (names for size in sizes for names in combinations(sorted(looked_up), size))
+    return map(_leaving_out, islice(guesses, MOST_GUESSES))
+
+
+@cache
+def _leaving_out(modules: tuple[str, ...]) -> type[Digests]:
+    return type(DigestsOfFormat4.__name__, (DigestsOfFormat4,), {"left_out": modules})
+
+
+def could_import(way: type[Digests], module: str, used: Set[str], copied: Set[str]) -> bool:
+    """Whether that release's steps found a module that they looked up. If not, they did something else.
+
+    `used` has the modules that the digests have met in the whole recipe. Their texts were sent along.
+    `copied` has those that travelled with this analysis.
+    """
+    folders, top = [*_WORKERS_PATH], module.partition(".")[0]
+    if module in copied or module in own_texts(used):
+        return True
+    if issubclass(way, DigestsOfFormat4):  # Its workers also looked beside each module that was copied.
+        for name, text in own_texts(copied).items():
+            folders.append(str(Path(text.file).parents[name.count(".") + text.is_package(name)]))
+    return any(
+        finder.find_spec(top, folders if finder is PathFinder else None)
+        for finder in sys.meta_path
+        if not isinstance(finder, OwnModules)
+    )
 
 
 class _EarlierDigests(Digests):
+    """What 0.5.0 and 0.6.0 have in common."""
+
+    tells_lists_from_tuples = False
+
+    def added_after_recipe(self, classes: Iterable[type]) -> list[str]:
+        """They digested all classes again in one go, and added each digest that came out differently.
+
+        That happens to an unchanged class that is part of a cycle, as an `Enum` is with its members.
+        """
+        return [again for kind in classes if (again := self.of(kind)) != type(self)(self.texts).of(kind)]
+
     def _counted(self, code: CodeType, variables: dict[str, Any]) -> dict[str, Any]:
         """They counted the environment variables whose names a function held."""
         codes = list(nested_code(code))
@@ -28,8 +95,8 @@ class _EarlierDigests(Digests):
     def _other_labels(self, array: Any) -> Iterable[Any]:
         return ()
 
-    def _searched(self, function: FunctionType) -> dict[str, Any]:
-        return {}
+    def _counts_whole(self, module: str, function: FunctionType) -> bool:
+        return False
 
     def _parts_of_transient(self, value: Any) -> Iterable[Any] | None:
         return None

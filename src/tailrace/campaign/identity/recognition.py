@@ -12,7 +12,7 @@ of the recipe have agreed.
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from tailrace import storage
 from tailrace.campaign.identity.definitions import Definition
 from tailrace.campaign.identity.digests import Digests, digest
-from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS
+from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS, could_import, ways_of_format_4
 from tailrace.campaign.identity.tracing import Trace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.executor import own_modules
@@ -35,12 +35,15 @@ from tailrace.protocol.wire.documents import Run
 READ_PATIENCE_S = 20.0
 """A file counts as unreadable once the disk has failed for this long. Its job waits meanwhile."""
 
+_AFTER_FORMAT_4 = "format 5"
+"""This is among all marks that today's digests have made, so that no earlier way is tried on those."""
+
 _Measure: TypeAlias = Callable[[Trace], str]
 """Gives one of the digests of one analysis."""
 
 
 def definition_in(trace: Trace, analysis: str) -> Definition:
-    return trace.definitions.of(trace.analyses[analysis])
+    return trace.definitions.after_recipe(trace.analyses[analysis])
 
 
 def behind_state(whole: Definition, has_scans: bool) -> list[Definition]:
@@ -71,6 +74,7 @@ class Recognition:
     def __init__(self, submitted: Submitted, run: Run, order: Compile) -> None:
         self._submitted, self._run, self._order = submitted, run, order
         self._tracer = Tracer(order)
+        self._in_earlier_way: Callable[..., list[Trace]] = cache(self._trace_in_earlier_way)
         self.present = self.traced_for(run)
 
     def traced_for(self, run: Run) -> Trace:
@@ -102,7 +106,7 @@ class Recognition:
         return replace(
             signature,
             **{part: name for part, (name, _) in named.items()},
-            marks=tuple(mark for _, marks in named.values() for mark in marks),
+            marks=tuple(dict.fromkeys(mark for _, marks in named.values() for mark in marks)),
             text=self._submitted.text,
             changed_reads=storage.despite_disk_faults(
                 partial(self._changed_reads, earlier), "A file cannot be read", READ_PATIENCE_S
@@ -130,18 +134,22 @@ class Recognition:
             is_sure = not definition_in(self.present, analysis).doubt
             return is_sure and any(mark in old.marks for trace in alike for mark in marks(trace.inputs))
 
+        def was_made_by(old: Named, trace: Trace) -> bool:
+            found = measure(trace)
+            return old.name == found or any(mark in old.marks for mark in marks(found, trace.inputs))
+
         own = name = measure(self.present)
-        both = marks(own, self.present.inputs)
+        both = (*marks(own, self.present.inputs), _AFTER_FORMAT_4)
         for old in (old for old in earlier if old.name):
             if any(mark in old.marks for mark in marks(self.present.inputs)):
                 return Named(old.name, both)
             if old.name == own or both[0] in old.marks or (old.marks and is_untouched_by_edit(old)):
                 name = old.name
                 break
-            if not old.marks and old.name in map(measure, having_it(self._as_earlier_releases)):
+            if any(was_made_by(old, trace) for trace in self._as_its_release(analysis, part, old)):
                 return Named(old.name, both)
         is_repeatable = [*map(measure, having_it(self._repeated))] == [own]
-        return Named(name, both if is_repeatable else marks(own))
+        return Named(name, both if is_repeatable else (*marks(own), _AFTER_FORMAT_4))
 
     def _varies(self, analysis: str, measure: _Measure) -> bool:
         others = (measure(trace) for trace in self._repeated if analysis in trace.analyses)
@@ -190,10 +198,23 @@ class Recognition:
         """An earlier text must not overwrite what the present one has written."""
         return [trace for copy in self._submitted.before_edit for trace in self._tried(copy, may_write=False)]
 
-    @cached_property
-    def _as_earlier_releases(self) -> list[Trace]:
+    def _as_its_release(self, analysis: str, part: str, old: Named) -> Iterator[Trace]:
+        """The traces that an earlier release may have made, if its steps then did what they do now."""
+        if _AFTER_FORMAT_4 in old.marks:
+            return
+        whole = definition_in(self.present, analysis)
+        measured = behind_state(whole, part == "scans" and bool(whole.states))
+        looked_up = {name for definition in measured for name in definition.looked_up}
+        for way in ways_of_format_4(looked_up) if old.marks else EARLIER_DIGESTS:
+            for trace in (trace for trace in self._in_earlier_way(way) if analysis in trace.analyses):
+                then = definition_in(trace, analysis)
+                used, copied = trace.definitions.modules, then.modules | then.looked_up
+                if all(could_import(way, name, used, copied) for name in looked_up):
+                    yield trace
+
+    def _trace_in_earlier_way(self, way: type[Digests]) -> list[Trace]:
         copies = self._submitted.present, *self._submitted.as_before
-        return [trace for copy in copies for way in EARLIER_DIGESTS for trace in self._tried(copy, way)]
+        return [trace for copy in copies for trace in self._tried(copy, way)]
 
     def _tried(
         self, copy: RecipeCopy, digests: type[Digests] = Digests, may_write: bool = True

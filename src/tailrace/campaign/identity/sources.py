@@ -32,7 +32,7 @@ class Text(NamedTuple):
     """These two serve `earlier_releases`."""
 
 
-def own_texts(names: Iterable[str]) -> dict[str, own_modules.Text]:
+def own_texts(names: Iterable[str], *, follows_calls: bool = True) -> dict[str, own_modules.Text]:
     """Those of the modules that are the analyst's own, with all such that they may import. None is run."""
     found: dict[str, own_modules.Text] = {}
     waiting, seen = [*names], {"", "__main__"}
@@ -43,12 +43,17 @@ def own_texts(names: Iterable[str]) -> dict[str, own_modules.Text]:
         waiting.append(parent := name.rpartition(".")[0])
         if text := _own_text(name):
             found[name] = text
-            waiting += imported_by(text.source, name if text.is_package(name) else parent)
+            waiting += imported_by(
+                text.source, name if text.is_package(name) else parent, follows_calls=follows_calls
+            )
     return found
 
 
-def imported_by(source: bytes, package: str) -> list[str]:
-    """All that may be a module among the names that a text imports, at its top or inside its functions."""
+def imported_by(source: bytes, package: str, *, follows_calls: bool = True) -> list[str]:
+    """All that may be a module among the names that a text imports, at its top or inside its functions.
+
+    Unless it `follows_calls` such as `import_module("helper")`, only statements count.
+    """
     names = []
     with suppress(SyntaxError, ValueError):  # Whoever imports it hears of that.
         for node in ast.walk(ast.parse(source)):
@@ -58,7 +63,7 @@ def imported_by(source: bytes, package: str) -> list[str]:
                 with suppress(ImportError):
                     base = resolve_name("." * node.level + (node.module or ""), package)
                     names += [base, *(f"{base}.{alias.name}" for alias in node.names)]
-            elif isinstance(node, ast.Call) and _called_name(node) in IMPORT_FUNCTIONS:
+            elif follows_calls and isinstance(node, ast.Call) and _called_name(node) in IMPORT_FUNCTIONS:
                 names += [str(first.value) for first in node.args[:1] if isinstance(first, ast.Constant)]
     return names
 

@@ -67,7 +67,7 @@ class Tracer:
             stack.enter_context(work_arrays.zeroed())
             stack.enter_context(self._inputs.watcher)
             recipe = OpenRecipe(copy.pickled)
-            given = copy.inputs or _captured(recipe, copy.texts)
+            given = copy.inputs or _captured(recipe, copy.texts, digests)
             with observed_by(definitions):
                 analyses = recipe.run(arrays)
         read = self._inputs.digest()
@@ -77,8 +77,10 @@ class Tracer:
         return self._inputs.watcher.packed(self._inputs.take())
 
 
-def _captured(recipe: OpenRecipe, texts: Texts) -> str:
+def _captured(recipe: OpenRecipe, texts: Texts, way: type[Digests]) -> str:
     """Where nobody has seen how a recipe's variables were made, their values are its inputs."""
+    digests = CapturedValues(texts)
+    digests.tells_lists_from_tuples = way.tells_lists_from_tuples
     with recipe.opened.entered():
-        found = (digests := CapturedValues(texts)).of(recipe.opened.values)
+        found = digests.of(recipe.opened.values)
     return "" if digests.doubt else found

@@ -29,6 +29,8 @@ class Request(NamedTuple):
 class Loaded(NamedTuple):
     submitted: Submitted
     text: RecipeText
+    marks: tuple[str, ...]
+    """Digests of what the file has read and of the values that it made. It has changed only if both have."""
 
 
 def load(requests: list[Request]) -> list[Loaded]:

@@ -105,7 +105,8 @@ def _load(request: Request, first: _FirstRun) -> Loaded:
     if request.is_upgrade and path != file:
         as_before.append(if_different(tried(as_typed)))
     # An imported helper lacks what the file sets in it, so that stands only for the text that 0.6.0 had.
-    if request.text_in_0_6 == text.digest and (imported := tried(partial(as_typed, imports_helpers=True))):
+    imported = tried(partial(as_typed, imports_helpers=True)) if request.text_in_0_6 else None
+    if imported and imported.text.digest == request.text_in_0_6:
         as_before.append(imported.copy)
     submitted = Submitted(
         present=copy,
@@ -114,7 +115,8 @@ def _load(request: Request, first: _FirstRun) -> Loaded:
         before_edit=tuple(replay.copy for replay in replays if replay),
         as_before=tuple(filter(None, as_before)),
     )
-    return Loaded(submitted, replace(text, repeatable_inputs="" if repeated else copy.inputs))
+    text = replace(text, repeatable_inputs="" if repeated else copy.inputs, text_in_0_6=request.text_in_0_6)
+    return Loaded(submitted, text, tuple(filter(None, (copy.inputs, present.values))))
 
 
 @work_arrays.zeroed()
@@ -123,7 +125,7 @@ def _run(
 ) -> _Outcome:
     """Runs the file, or a stored text in its place. Its imports find its neighbours, as a script's do.
 
-    With `imports_helpers`, only those neighbours are copied that version 0.6.0 copied.
+    With `imports_helpers`, the text and the copy have only those modules that version 0.6.0 gave them.
     """
     folder, inputs = path.resolve().parent, Inputs()
     sys.path.insert(0, str(folder))
@@ -138,7 +140,9 @@ def _run(
             recipe: Recipe | None = _execute(source, file).get("analyses")
     if not callable(recipe):
         raise ValueError(f"{path} must define a function `analyses(arrays)` that returns a dict of analyses")
-    own = sources.own_texts([*sources.imported_by(source, ""), *inputs.imported()])
+    named = sources.imported_by(source, "", follows_calls=not imports_helpers)
+    own = sources.own_texts([*named, *inputs.imported()], follows_calls=not imports_helpers)
+    function = recipe
     # The texts of the neighbours go along for a worker that has to import one.
     if neighbours := {name: text for name, text in own.items() if _is_found_in(folder, name, text.file)}:
         recipe = partial(own_modules.with_modules, OwnModules(neighbours), recipe)
@@ -153,7 +157,7 @@ def _run(
     )
     read = inputs.digest()
     copy = copy._replace(inputs=read and digest(text.digest, file, read))
-    return _Outcome(copy, text, CapturedValues(copy.texts).of(recipe))
+    return _Outcome(copy, text, CapturedValues(copy.texts).of(function))
 
 
 def _execute(source: bytes, file: str) -> Mapping[str, Recipe]:

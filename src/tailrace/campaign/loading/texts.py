@@ -16,6 +16,8 @@ class RecipeText(Struct, frozen=True):
     """By name: the file and the source of each of the analyst's own modules that it imports."""
     repeatable_inputs: str = ""
     """A digest of inputs with which two runs of the file have given the same."""
+    text_in_0_6: str = ""
+    """The digest of the last text that 0.6.0 submitted for this recording. Each text hands it on."""
 
     @property
     def digest(self) -> str:

@@ -2,9 +2,11 @@
 
 import dis
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import lru_cache
-from itertools import pairwise, takewhile
+from importlib.util import resolve_name
+from itertools import takewhile
 from types import CodeType
 from typing import NamedTuple
 
@@ -94,9 +96,14 @@ def _imports(steps: list[dis.Instruction]) -> Iterator[Import]:
 
 
 def _looked_up(steps: list[dis.Instruction]) -> Iterator[Import]:
-    for function, argument in pairwise(step for step in steps if step.opname != "PUSH_NULL"):
+    steps = [step for step in steps if step.opname != "PUSH_NULL"]
+    for function, argument, package in zip(steps, steps[1:], steps[2:], strict=False):
         if argument.opname == "LOAD_CONST" and function.argval in IMPORT_FUNCTIONS:
-            yield Import(str(argument.argval), None, binds_top=False, variable="", is_local=True)
+            module = str(argument.argval)
+            if package.opname == "LOAD_CONST" and type(package.argval) is str:
+                with suppress(ImportError):  # The function will hear of that when it makes the call.
+                    module = resolve_name(module, package.argval)
+            yield Import(module, None, binds_top=False, variable="", is_local=True)
 
 
 def _variables_of(step: dis.Instruction) -> tuple[str, ...]:

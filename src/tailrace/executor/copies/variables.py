@@ -151,10 +151,22 @@ def searched_modules(function: FunctionType) -> list[ModuleType]:
     if names.words & _REACH_ANY_MODULE:
         for statement in names.looked_up:
             _own_import(statement, function.__globals__.get("__package__"))
-        searched = {*names.strings, *with_parents(home)}
+        searched = {*with_parents(home), *_spelled_modules(function, home)}
     elif any(read.is_global and read.variable in _REACH_ANY_GLOBAL for read in names.reads):
         searched = {home}
     return [sys.modules[name] for name in sorted(searched - {"__main__"}) if is_own(sys.modules.get(name))]
+
+
+def _spelled_modules(function: FunctionType, home: str) -> set[str]:
+    """The names that its strings may spell, whole or as in `import_module("." + name, "package")`."""
+    names = names_in(function.__code__)
+    values = [function.__globals__.get(read.variable) for read in names.reads if read.is_global]
+    values += closure_of(function).values()
+    strings = names.strings | {value for value in values if type(value) is str}
+    packages = {text.removesuffix(".") for text in strings}
+    if any(text.startswith(".") for text in strings):
+        packages |= {*with_parents(home), *(vars(value)["__name__"] for value in values if is_own(value))}
+    return {name for name in sys.modules.copy() if not packages.isdisjoint(with_parents(name))}
 
 
 def dotted_names(function: FunctionType, with_globals: bool = True) -> Iterator[tuple[Any, tuple[str, ...]]]:

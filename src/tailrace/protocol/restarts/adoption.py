@@ -7,7 +7,7 @@ from os.path import basename
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.restarts.changes import why_unfit
+from tailrace.protocol.restarts.changes import whole_grid, why_unfit
 from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, usable
 
 MOST_LISTED = 8
@@ -61,7 +61,7 @@ def as_made_by(state: Snapshot, analysis: str, new: Signature) -> Snapshot:
     old = state.signature
     signature = replace(
         new,
-        grid=old.grid,
+        grid=whole_grid(old, new),
         shapes=old.shapes,
         sketched=old.sketched,
         optional=old.optional,

@@ -14,7 +14,7 @@ LACKS_ELEMENTS = "only a part of its state was kept, and it now needs other part
 
 def why_unfit(old: Signature, new: Signature) -> str:
     """Why a state that was made under one signature does not serve the other. Empty if it does."""
-    if not _has_same_grid(old, new):
+    if whole_grid(old, new) != new.grid:
         return f"its state was made from {old.grid}, and the run has {new.grid}"
     if old.scans and old.labels != new.labels:
         return "the coordinates or the units of its input have changed"
@@ -50,6 +50,12 @@ def why_unfit(old: Signature, new: Signature) -> str:
     return "" if holds_all(old, new) or is_padded_for_it else LACKS_ELEMENTS
 
 
+def whole_grid(old: Signature, new: Signature) -> str:
+    """The old state's grid. Format 1 left out the arrays behind a captured field, which are added here."""
+    is_part = not old.scans and all(array in new.grid for array in re.findall(r"\w+\[.*?\]", old.grid))
+    return new.grid if is_part else old.grid
+
+
 def holds_all(old: Signature, new: Signature) -> bool:
     """Whether the old state is known to have the true value of every element that the new one carries."""
     needed = next((kept for kept in new.kept if kept != UNKNOWN_CHUNKS), None)
@@ -65,14 +71,6 @@ def signature_so_far(past: RestoreSource, own_reads: bytes) -> Signature:
     """That of a running pipeline, with all that it has read. `own_reads` are those of its watermark."""
     inherited = past.origin.signature.reads if past.origin else b""
     return replace(past.signature, reads=own_reads or reads.merged(inherited, past.signature.reads))
-
-
-def _has_same_grid(old: Signature, new: Signature) -> bool:
-    """Format 1 does not list the arrays behind the scans of a captured field."""
-    if old.scans:
-        return old.grid == new.grid
-    before, now = ({*re.findall(r"\w+\[[\d, ]*\]", signature.grid)} for signature in (old, new))
-    return before <= now
 
 
 def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str, ...]]) -> bool:
