@@ -2,8 +2,10 @@
 
 import gc
 import os
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -86,7 +88,7 @@ def gate(tmp_path):
 
 @pytest.fixture
 def pool():
-    yield (pool := ThreadPoolExecutor())
+    yield (pool := ThreadPoolExecutor(64))
     pool.shutdown(wait=False)
 
 
@@ -369,3 +371,79 @@ def test_an_analysis_that_would_change_its_meaning_fails_alone(client, rank, tmp
         results = list(job.results(name, timeout=30))
         assert [result.status for result in results] == ["ok", "ok", "failed", "failed"]
         assert ("PROBE_GAIN" if name == "missing" else "has built something else") in results[-1].reason
+
+
+def growth_after(compile_s, arrays):
+    """Its value is the step's number less that of its first step, whichever steps are skipped between."""
+    time.sleep(compile_s)
+    x = arrays["u"][:, 0]
+    return {"x": running_sum(x - x.lag(1))}
+
+
+def check_growth(results, end):
+    steps = [result.step for result in results]
+    assert steps == [*range(min(steps, default=0), max(steps, default=-1) + 1)]
+    assert not steps or steps[-1] == end - 1
+    taken = [result for result in results if result.status != "skipped"]
+    assert [result.status for result in taken[:1]] == ["warmup"] * bool(taken)
+    for result in taken[1:]:
+        value = result.value["x"] if isinstance(result.value, dict) else result.value
+        assert (result.status, value, result.reason) == ("ok", result.step - taken[0].step, ""), result
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(12))
+def test_each_reader_gets_each_step_once_whatever_analysts_do_at_the_borders(client, rank, pool, seed):
+    def submit(analyses, name, **options):
+        with suppress(tailrace.JobRefused):
+            job = client.submit(analyses, name, **options)
+            readers.append((job, pool.submit(list, job.results("x", timeout=120))))
+
+    def act(leg):
+        compile_s = rng.choice([0, 0.3, 1])
+        choices = [
+            partial(submit, partial(growth_after, compile_s), "recipe", replace=True),
+            partial(submit, lambda arrays: growth_after(compile_s, arrays)["typo"], "recipe", replace=True),
+            partial(submit, lambda arrays: growth_after(compile_s, arrays)["typo"], "dict", replace=True),
+            partial(submit, plain, "dict", replace=True),
+            partial(submit, growth, f"late{leg}", priority=rng.choice([0, 1])),
+            partial(client.steer, "gain", leg),
+            lambda: client.submit(plain).cancel(),
+        ]
+        return pool.submit(rng.choice(choices))
+
+    rng, readers = random.Random(seed), []
+    plain, growth = first(client.arrays()), growth_after(0, client.arrays())
+    submit(growth, "alert", priority=1)
+    submit(partial(growth_after, 0.2), "recipe")
+    submit(plain, "dict")
+    streamed, actions = pool.submit(list, client.stream(growth, timeout=120)), []
+    rank.put(3)
+    for leg in range(10):
+        for is_border in True, False:
+            if all(action.done() for action in actions):
+                actions.append(act(leg))
+            for _ in range(rng.choice([0, 1, 4, 12])):
+                rank.put(waits=False)
+                time.sleep(0.05)
+            if is_border:
+                rank.redistribute()
+            else:
+                rank.put(rng.choice([0, 2]))
+    eventually(lambda: rank.put() or actions[-1].done())
+    for action in actions:
+        action.result()
+    rank.bridge.close()
+    eventually(lambda: all(job.ending for job in client.jobs() if job.runs()))
+    client.job("recipe").cancel()
+    by_name = {}
+    for job, reader in readers:
+        live = reader.result()
+        assert [(got.step, got.status) for got in live] == statuses(job)
+        by_name.setdefault(job.name, []).extend(live)
+    of_dicts = by_name.pop("dict")
+    assert [result.step for result in of_dicts] == [*range(rank.step)]
+    assert all(result.status == "skipped" or result.value == result.step for result in of_dicts)
+    for name, results in (by_name | {"stream": streamed.result()}).items():
+        assert name.startswith("late") or results[0].step == 0
+        check_growth(results, rank.step)
