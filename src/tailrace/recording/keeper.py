@@ -21,9 +21,9 @@ from tailrace.client.recipes.runs import POLL_S
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
-from tailrace.protocol.control import endings
+from tailrace.protocol.control import chains, endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
-from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement, Span
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Segment
@@ -70,6 +70,8 @@ class _Follower:
     reading: Reading
     task: _Task | None = None
     """None while the same analysis of an earlier job is still being recorded."""
+    gap: Span | None = None
+    """Set if it records a later leg that had no program. The job then only describes the rows."""
 
     @property
     def is_done(self) -> bool:
@@ -193,7 +195,7 @@ class Keeper:
     def _positions(self) -> dict[int, tuple[int, int]]:
         """As in `Recorded`. Analyses that share a pipeline have come as far as the slowest of them."""
         positions: dict[int, tuple[int, int]] = {}
-        for follower in self._followers:
+        for follower in (follower for follower in self._followers if not follower.gap):
             rows, _ = positions.get(follower.pipeline.id, (FOREVER, 0))
             captures = self._captures.next_steps.get((follower.job.id, follower.pipeline.name), 0)
             positions[follower.pipeline.id] = (min(rows, follower.reading.next_step), captures)
@@ -289,6 +291,7 @@ class Keeper:
                 is_new = attempt.job not in followed and attempt.job in listed
                 if is_new and (job := self._recipes[campaign.id].job_of(attempt)):
                     self._add(job, listed[attempt.job])
+            self._add_gaps(campaign)
         busy = set()
         for follower in self._followers:
             if follower.task is None and follower.pipeline.name not in busy:
@@ -304,12 +307,26 @@ class Keeper:
         self._followers += [_Follower(job, pipeline, Reading(on_progress=wake)) for pipeline in pipelines]
         self._capturing[job.id] = _Task(lambda: self._persist(job, lambda: self._captures.follow(job)))
 
+    def _add_gaps(self, campaign: Campaign) -> None:
+        known = {(follower.job.id, follower.gap.number) for follower in self._followers if follower.gap}
+        for program, gap in chains.of_campaign(campaign).gaps():
+            if gap.is_closed and (program, gap.number) not in known:
+                self._followers += [
+                    _Follower(follower.job, follower.pipeline, Reading(), gap=gap)
+                    for follower in self._followers
+                    if follower.job.id == program and not follower.gap
+                ]
+
     def _start(self, follower: _Follower) -> None:
         job, analysis = follower.job, follower.pipeline.name
 
         def record() -> None:
             self._note()
             asked: Steps = job.spec.by_name()[analysis].steps
+            if follower.gap:
+                if self._recorder.has_runs([follower.gap.run]):  # The cluster forgets old legs.
+                    self._recorder.record(job, analysis, asked, follower.reading, follower.gap)
+                return
             self._recorder.note_definitions(job)
             with suppress(ClusterError):  # The results must not wait for a scheduler that is away.
                 self._recorder.note_arrays(loops.call(self._directory.run(job.run)))
@@ -404,7 +421,7 @@ class Keeper:
                 FOREVER if follower.is_done else follower.reading.next_step,
             )
             for follower in self._followers
-            if follower.job.id in listed
+            if follower.job.id in listed and not follower.gap
         ]
         for warning in self._announcer.announce(analyses, self._run_state):
             self._say(warning)
@@ -468,7 +485,9 @@ class Keeper:
         own = [follower for follower in self._followers if follower.job.run not in later]
         for run in {follower.job.run for follower in own}:
             self._name_stalled(run)
-        return all(map(self._is_written, own))
+        gaps = (gap for campaign in self._campaigns() for _, gap in chains.of_campaign(campaign).gaps())
+        is_open = any(not gap.is_closed and legs.is_same_run(gap.run, last_run or "") for gap in gaps)
+        return all(map(self._is_written, own)) and not is_open
 
     def _name_stalled(self, run: str) -> None:
         if self._has_ended(run):

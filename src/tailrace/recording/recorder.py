@@ -21,6 +21,7 @@ from tailrace.client.job import Results
 from tailrace.client.streams import with_gaps
 from tailrace.errors import ResultsMissed
 from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.placement import Span
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import Named, Segment
 from tailrace.protocol.wire.documents import Run
@@ -156,13 +157,16 @@ class Recorder:
 
         self._persist(write)
 
-    def record(self, job: Job, analysis: str, asked: Steps, reading: Reading) -> None:
+    def record(
+        self, job: Job, analysis: str, asked: Steps, reading: Reading, gap: Span | None = None
+    ) -> None:
         """Adds what is not yet recorded of the analysis, and returns once its results end.
 
         The job's run must be noted. If a later job is recorded first, the steps between are marked as
         missed, as far as that job asks for them. This fills those rows in, and adds the others.
+        Given the `gap` of a later leg that had no program, it adds that leg's steps as skipped instead.
         """
-        run, labels, definition = job.run, job.labels(analysis), job.definition(analysis)
+        run, labels, definition = (gap or job).run, job.labels(analysis), job.definition(analysis)
         schema = job.schema(analysis)
 
         def add(lock: storage.WriterLock, batch: list[Result]) -> None:
@@ -209,6 +213,11 @@ class Recorder:
                 reading.set_waiting(True)
             return True
 
+        if gap:
+            steps = asked.between(max(gap.first, self._persist(begin)), gap.end)[:MOST_GAP_ROWS]
+            rows = [Result(step, None, "skipped", reason=gap.why_skipped, run=run) for step in steps]
+            self._persist(partial(add, batch=rows))
+            return
         while not follow():
             logger.warning("%s has lost rows of %r, which are read again.", self.directory, analysis)
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.client.directory import Directory
 from tailrace.client.run_job import RunJob
+from tests.cluster.commands import Command
 from tests.system import eventually
 
 LENGTH = 8
@@ -373,6 +374,33 @@ def test_an_analysis_that_would_change_its_meaning_fails_alone(client, rank, tmp
         assert ("PROBE_GAIN" if name == "missing" else "has built something else") in results[-1].reason
 
 
+def test_a_recording_has_skipped_rows_for_the_legs_that_had_no_program(cluster, client, rank, tmp_path):
+    shut, kept = tmp_path / "shut", tmp_path / "kept"
+    (path := tmp_path / "edge.py").write_text(
+        "import os, time\n"
+        "def analyses(arrays):\n"
+        f"    while os.path.exists({str(shut)!r}):\n"
+        "        time.sleep(0.02)\n"
+        "    return {'x': arrays['u'][:, 0]}\n"
+    )
+    client.submit(first, "alert", priority=1)
+    with Command("submit", cluster.address, path, "--keep", kept) as command:
+        command.line("Recording job")
+        for is_last in False, True:
+            rank.put(2)
+            shut.touch()
+            rank.redistribute(client)
+            rank.put(2, waits=False)
+            if not is_last:
+                rank.redistribute(client)
+                shut.unlink()
+        rank.bridge.close()
+        assert command.wait() == 0
+    table = tailrace.open_results(kept)["x"]
+    assert list(table.step) == [*range(8)]
+    assert list(table.status.values) == ["ok", "ok", "skipped", "skipped"] * 2
+
+
 def growth_after(compile_s, arrays):
     """Its value is the step's number less that of its first step, whichever steps are skipped between."""
     time.sleep(compile_s)
@@ -388,7 +416,9 @@ def check_growth(results, end):
     assert [result.status for result in taken[:1]] == ["warmup"] * bool(taken)
     for result in taken[1:]:
         value = result.value["x"] if isinstance(result.value, dict) else result.value
-        assert (result.status, value, result.reason) == ("ok", result.step - taken[0].step, ""), result
+        assert (result.status, value, result.since) == ("ok", result.step - taken[0].step, taken[0].step), (
+            result
+        )
 
 
 @pytest.mark.slow
@@ -434,7 +464,7 @@ def test_each_reader_gets_each_step_once_whatever_analysts_do_at_the_borders(cli
     for action in actions:
         action.result()
     rank.bridge.close()
-    eventually(lambda: all(job.ending for job in client.jobs() if job.runs()))
+    eventually(lambda: all(job.ending for job, _ in readers if job.runs()))
     client.job("recipe").cancel()
     by_name = {}
     for job, reader in readers:

@@ -131,10 +131,6 @@ class RecipeJob(ChainedJob):
         """As `Campaign.is_older_copy`, from what the scheduler said last."""
         return self.known_campaign().is_older_copy(runs)
 
-    def is_compiling(self) -> bool:
-        """Whether a run is open that it has yet to be compiled for."""
-        return any(span.is_awaited for span in self.chain().spans[-1:])
-
     def job_of(self, attempt: Attempt) -> RunJob | None:
         return self.program(attempt.job)
 
@@ -169,11 +165,10 @@ class RecipeJob(ChainedJob):
         """
         deadline = time.monotonic() + self._directory.timeout_s
         while time.monotonic() < deadline:
-            is_compiling, attempts = self.is_compiling(), self.campaign().attempts
-            if attempts and attempts[-1].error:
-                raise self.refusal(attempts[-1])
-            is_loading = bool(attempts) and loops.call(self._is_loading(attempts[-1].job))
-            if not (is_compiling or is_loading):
+            span = next(reversed(self.chain().spans), None)
+            if span and span.refusal:
+                raise self.refusal_in(span.run, span.refusal)
+            if span is None or not (span.is_awaited or (span.job and loops.call(self._is_loading(span.job)))):
                 return
             time.sleep(TICK_S)
         logger.warning("Job %r has yet to start, and may still be refused: see `tailrace status`.", self.name)
