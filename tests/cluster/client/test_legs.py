@@ -187,6 +187,18 @@ def test_a_dict_goes_on_if_its_replacement_is_refused_after_a_redistribution(cli
     assert statuses(old) == all_ok(range(4))
 
 
+def test_a_dict_goes_on_if_its_replacement_was_refused_before_a_redistribution(client, rank):
+    old = client.submit(first(client.arrays()), "watch")
+    rank.put(2)
+    with pytest.raises(tailrace.JobRefused, match="typo"):
+        client.submit(lambda arrays: arrays["typo"], "watch", replace=True)
+    client.submit(first(client.arrays()))
+    rank.redistribute()
+    rank.put(2)
+    rank.bridge.close()
+    assert statuses(old) == all_ok(range(4))
+
+
 def test_a_leg_that_ends_before_a_job_is_compiled_is_skipped_and_keeps_its_lags(client, rank, gate):
     def growth(passed, arrays):
         x = passed(arrays)["u"][:, 0]
@@ -313,6 +325,24 @@ def test_a_replacement_that_was_loading_as_its_leg_ended_has_missed_no_results(c
     rank.put()
     rank.bridge.close()
     assert statuses(old) + statuses(new) == all_ok(range(rank.step))
+
+
+def test_a_reader_is_told_of_the_steps_of_a_program_that_was_replaced_as_it_loaded(client, rank, gate):
+    client.submit(first, "alert", priority=1)
+    old = client.submit(partial(slow_to_load, gate.passage()), "watch")
+    rank.put()
+    reader = old.results("x", timeout=30)
+    assert next(reader).step == 0
+    gate.shut()
+    rank.redistribute(client)
+    eventually(gate.is_reached)
+    rank.put(2, waits=False)
+    assert list(reader.so_far()) == []
+    new = client.submit(first(client.arrays()), "watch", replace=True)
+    gate.open()
+    rank.put(20)
+    rank.bridge.close()
+    assert [result.step for result in reader] + [step for step, _ in statuses(new)] == [*range(1, 23)]
 
 
 def test_a_stream_passes_over_a_program_that_is_withdrawn_as_it_comes_to_it(client, rank, monkeypatch):

@@ -8,7 +8,7 @@ from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
 from tailrace.scheduler.jobs import submission
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
-from tests.simulated.campaign import LENGTH, Asker
+from tests.simulated.campaign import LENGTH, Asker, Edition, expected
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
 
@@ -178,3 +178,20 @@ def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(s
     assert story.finish(story.run) == ["ok"] * 18
     left_out = [step for step, got, _ in story.followed("edge", "lagged") if "there is no room" in got.reason]
     assert left_out == [*range(9, 15)]
+
+
+def test_a_state_with_one_checkpoint_outlives_a_leg_without_a_program(story):
+    """A dict keeps only one, as does a recipe whose states are large."""
+    story.submit_dict(job := 100_000)
+    put(story, 12)
+    story.world.compile_s[job] = 5
+    open_next_leg(story)
+    put(story, 2, waits=False)
+    open_next_leg(story)
+    put(story, 1)
+    story.finish(story.run)
+    spans = story.final.campaign(job).spans
+    assert [bool(span.job) for span in spans] == [True, False, True]
+    results = story.results("total", [story.final.job(span.job) for span in spans[::2]])
+    weights = [story.run.weights[result.step] for result in results]
+    assert results[-1].value == expected("total", weights, Edition())

@@ -158,11 +158,20 @@ class ChainResults(Results):
         """The next result of the span's program. Returns None at its end, or if the program is gone."""
         assert unread.results
         if (result := self._take(unread, unread.results)) is None and unread.results:
+            if self._was_void(unread):
+                unread.results = None
+                return None
             self._unread.remove(unread)
             program = self._opened[legs.whole_run(unread.span.run)]
             is_last = not program.steps_of(self._analysis).between(max(0, unread.start))
             self._has_all_steps = is_last and self._job.known_chain().is_dict
         return result
+
+    def _was_void(self, unread: _Unread) -> bool:
+        """Whether the span's program was cancelled before it started, so that its steps remain."""
+        self._job.refresh()
+        span = self._job.known_chain().from_number(unread.span.number)
+        return span is not None and span.number == unread.span.number and span.job != unread.span.job
 
     def _take(self, unread: _Unread, source: Iterator[Result]) -> Result | None:
         assert unread.results

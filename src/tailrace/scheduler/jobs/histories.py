@@ -165,12 +165,18 @@ class Histories:
         jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
         latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
         kept = self._over_gaps(campaign.history.snapshots, campaign)
+        # A leg that had no program counts as served here, once a state has been carried across it.
+        crossed = {state.run for state in kept}
+        served = History(
+            [replace(leg, unserved=False) if leg.run in crossed else leg for leg in whole.segments],
+            whole.snapshots,
+        )
         # While it is not known which run the latest follows, any of the states may be the right ones.
         for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             idle = {pipeline.name for pipeline in job.pipelines if pipeline.left_out}
             worthy = [
-                s for n, past in pasts.items() for s in side_states.worth_keeping(whole, n, past.checkpoints)
+                s for n, past in pasts.items() for s in side_states.worth_keeping(served, n, past.checkpoints)
             ]
             kept = [state for state in dict.fromkeys(kept) if state in worthy or state.analysis in idle]
         return History(whole.segments, kept)

@@ -50,7 +50,8 @@ def undo(registry: JobRegistry, name: str, refused: int) -> None:
     new = table.active_campaign(name)
     if old is None or run is None or (new.id if new else 0) != refused:
         return
-    if new and any(attempt.run == run.id and attempt.error for attempt in old.attempts):
+    is_refused = any(attempt.run == run.id and attempt.error for attempt in old.attempts)
+    if new and is_refused and not old.goes_on_in(run.id):
         return
     if new:
         table.retire_campaign(name, "replaced")

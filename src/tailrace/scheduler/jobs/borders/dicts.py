@@ -12,7 +12,7 @@ from tailrace.protocol.restarts.dicts import signature_of
 from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.state.snapshots import History, RestoreSource
 from tailrace.scheduler.jobs.registry import JobRegistry
-from tailrace.scheduler.jobs.replacements import has_been_cut_short
+from tailrace.scheduler.jobs.replacements import has_been_cut_short, undo
 
 
 def hand_over(registry: JobRegistry) -> None:
@@ -25,9 +25,11 @@ def hand_over(registry: JobRegistry) -> None:
         replacements = namesakes[[other.id for other in namesakes].index(job.id) + 1 :]
         if any(map(registry.has_started, replacements)) or has_been_cut_short(registry, job):
             continue
-        is_being_replaced = bool(replacements or registry.table.active_campaign(job.name))
+        recipe = registry.table.active_campaign(job.name)
         if registry.specs[job.id].transcript:
-            _make_recipe(registry, job, is_being_replaced)
+            _make_recipe(registry, job, is_being_replaced=bool(replacements or recipe))
+            if recipe and any(attempt.run == job.run and attempt.error for attempt in recipe.attempts):
+                undo(registry, job.name, recipe.id)
         else:
             registry.leave_behind(job, endings.left_behind(end))
 
