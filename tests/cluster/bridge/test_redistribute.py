@@ -305,6 +305,39 @@ def test_readers_meet_although_they_come_in_different_legs_and_one_that_leaves_e
         assert "halves" not in [job.name for job in client.jobs()]
 
 
+def test_a_stream_goes_on(cluster, client):
+    with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        stream = client.stream({"phi": client.array("phi")[:, ::2]}, timeout=60)
+        steps = pool.submit(lambda: [result.value["phi"].copy() for result in stream])
+        ranks.put_all()
+    assert_array_equal(steps.result(), PHI[:, ::2])
+
+
+def test_the_readers_of_a_stream_meet_again_although_they_rejoin_in_different_legs(cluster, client):
+    with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        quick, slow = halves(client)
+        upper = pool.submit(list, quick)
+        ranks.put(2)
+        ranks.redistribute(1)
+        await_leg(client, 1)
+        ranks.redistribute(2)
+        eventually(lambda: client.status().run.id.endswith("+2"))
+        lower = pool.submit(list, slow)
+        ranks.put(2)
+    parts = [[result.value["phi"] for result in half.result()] for half in (upper, lower)]
+    assert_array_equal(np.concatenate(parts, axis=1), PHI[:4])
+
+
+def test_a_stream_ends_with_its_run_while_one_reader_waits_for_another_to_rejoin(cluster, client):
+    with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        quick, slow = halves(client)
+        upper = pool.submit(list, quick)
+        ranks.put(2)
+        ranks.redistribute(1)
+        await_leg(client, 1)
+    assert [result.step for result in upper.result()] == [result.step for result in slow] == [0, 1]
+
+
 def test_the_legs_of_finished_dicts_do_not_push_each_other_out(cluster, client):
     with simulation(cluster) as ranks:
         peak = client.array("phi").max(axis=(1, 2))
