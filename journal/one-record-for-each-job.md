@@ -39,6 +39,20 @@ A replacement whose compile outlasts every leg would never start, so ranks that 
 - A replacement that was itself replaced, and then returned, was given a gap for steps that the incumbent had served. They had two results. That gap is deleted.
 - A leg that ended at a checkpoint left only the checkpoint's state, which was not carried across a following gap. So 4110 was still there if the regrid and the checkpoint fell together.
 
+## What the comparison found on real processes
+
+`test_each_reader_gets_each_step_once_whatever_analysts_do_at_the_borders` has dicts, recipes and a stream in two priorities, each with a live reader. A submit, a replacement, a typo, a steer or a cancel comes at each border.
+After all the testers' cases that we had run passed, 6 of its 12 runs still failed. The first three rows are their causes. We found the others by reading, or by putting an older test back. Each has a test that failed before its fix.
+
+| Fault | Cause and fix |
+|---|---|
+| A dict's or stream's state started afresh after a leg without a program. | The state was carried into that leg, and pruning passes over legs that were never served. Recipes with room for several checkpoints kept it as a side state, which hid this from the simulator. Such a leg now counts as served there. |
+| A dict ended at the next redistribution if a recipe had failed to replace it earlier. | The refused recipe stayed active, so the dict counted as replaced. The handover now undoes that replacement. |
+| A live reader lacked the skipped steps of a program that was replaced before it had started. | It took that program's end for the span's. It now looks at the span again. |
+| A restart lost its lags if its first leg ended before a lower job was ready. | Only states of the same run were carried across a gap. |
+| A recording had `missed` rows for a leg without a program, and none at all at a run's end. | The recorder followed only programs. It now writes each gap's steps as `skipped`. |
+| The next leg was held for 30 s while a stream's reader had yet to read the last. | A leg waits until its jobs have started, and a stream starts only once it is read. It no longer waits for that. |
+
 ## Cost
 
 A placement has up to 256 more small entries for each job. Spans before the last 48 are merged once their programs are forgotten, and a reader then misses all their steps, even those that were only skipped.

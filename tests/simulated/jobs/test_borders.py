@@ -195,3 +195,24 @@ def test_a_state_with_one_checkpoint_outlives_a_leg_without_a_program(story):
     results = story.results("total", [story.final.job(span.job) for span in spans[::2]])
     weights = [story.run.weights[result.step] for result in results]
     assert results[-1].value == expected("total", weights, Edition())
+
+
+def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(story):
+    put(story, 6)
+    story.run.end(killed=False)
+    weights = [story.run.weights[step] for step in range(8)]
+    story.world.compile_s[story.placement.campaigns[-1].id] = 8
+    story.run = MovingRun(story.world, "restart", 8, 0.1, edges=[0, 6, LENGTH])
+    assert story.world.run(30, story.run.is_admitted)
+    put(story, 2, waits=False)
+    open_next_leg(story)
+    put(story, 1)
+    story.run.end(killed=False)
+    assert story.world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
+    *_, gap, served = story.placement.campaigns[-1].spans
+    (result,) = story.results("lagged", [story.placement.job(served.job)])
+    assert gap.why_skipped
+    assert (result.value, result.reason) == (
+        expected("lagged", [*weights, story.run.weights[10]], Edition()),
+        "",
+    )

@@ -80,3 +80,9 @@ def over_gaps(states: Iterable[Snapshot], spans: Sequence[Span]) -> list[Snapsho
         # A leg may end at a checkpoint, whose state must still serve a restart from there.
         carried += [state, later] if state.is_checkpoint and later is not state else [later]
     return [*dict.fromkeys(carried)]
+
+
+def after_restart(state: Snapshot, gaps: Sequence[Span]) -> Snapshot:
+    """As `over_gaps`, for the state from which a run goes on whose first legs had no program."""
+    (carried,) = over_gaps([replace(state, run=gaps[0].run, is_checkpoint=False)], gaps)
+    return carried

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control import chains
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import (
     RESUMED,
@@ -16,7 +17,7 @@ from tailrace.protocol.control.placement import (
     Pipeline,
     Watermark,
 )
-from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.state import legs, lineage, snapshots
 from tailrace.protocol.state.snapshots import FIRST_STEP, FIRST_TIME, History, RestoreSource, Snapshot
 from tailrace.protocol.wire import documents
 from tailrace.scheduler.jobs import restore_sources
@@ -108,6 +109,11 @@ class Origins:
     ) -> list[RestoreSource | None]:
         """Where each pipeline of the campaign's new job takes its state from."""
         admission, segment = self._registry.admission, history.segments[-1]
+        if (gaps := campaign.earlier_legs(segment.run)) and not campaign.goes_on_in(segment.run):
+            usable = (state for own in spec.analyses for state in snapshots.usable(history, own.name))
+            carried = [chains.after_restart(state, gaps) for state in usable if state.step == gaps[0].first]
+            history = History(history.segments, [*history.snapshots, *carried])
+            adopted = {name: chains.after_restart(state, gaps) for name, state in adopted.items()}
         replaced = {  # A pipeline that is stuck is not waited for, so its present state has to do.
             pipeline.name: restore_sources.with_reads(pipeline, self._histories.watermark(pipeline))
             for job, pipeline in self._histories.live_pipelines(campaign)

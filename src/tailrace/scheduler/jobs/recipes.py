@@ -5,6 +5,7 @@ has it.
 """
 
 import hashlib
+from collections import Counter
 from math import inf
 from typing import NamedTuple
 
@@ -313,12 +314,14 @@ class Campaigns:
     def holds_leg(self, ticks: int) -> bool:
         """Whether the present leg should last until a recipe has started in it. That holds up no higher job.
 
-        A recipe that had no job in some leg would have no results there, and its lags would warm up again.
+        It does not wait for a stream's readers, which may read on only once the next leg has begun.
         """
         registry, admission = self._registry, self._registry.admission
         own = registry.own_jobs()
         highest = max((job.priority for job in own if registry.has_started(job)), default=-inf)
-        unready = admission.newcomers.unready(admission.run_state, own)
+        unready = Counter(admission.newcomers.unready(admission.run_state, own))
+        streams = (c for c in self._table.campaigns.values() if c.is_active and dicts.is_unread(registry, c))
+        unready -= Counter(stream.priority for stream in streams)
         return self._may_wait(ticks) and any(priority >= highest for priority in unready)
 
     def open(self, run: Run) -> None:
