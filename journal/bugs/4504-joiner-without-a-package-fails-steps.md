@@ -9,7 +9,7 @@ This is the tester's report. The cause comes from reading, and the lines are tho
 No fault. A third worker joins without an installed package of my job, and 40 of 45 accepted steps are `failed` for good and missing from the sum, while two workers that can run them serve on. With `recipe` it joins between two runs, and the next run gets 0 of 40 steps analysed. Bug 901 is back and still says `fixed`: 0.6.0 passes the first form. A load error fails the step, and the worker keeps its ranks (worker/execution/task_driver.py:373).
 
 A worker that cannot load a pipeline fails no step by itself. It reports that it is unfit, and the scheduler relieves it like a hung one (`scheduler/unfit_workers.py`).
-It keeps second copies, and is tried again after its probation. Steps fail only once the scheduler has declared the pipeline unloadable, because no other worker is left or the others lack the memory.
+It keeps second copies if they need it, and is tried again after its probation. Steps fail only once the scheduler has declared the pipeline unloadable, because no other worker is left or the others lack the memory.
 A dict that has yet to start is still refused, since its analyst is there to hear of it. A recipe is not.
 
 ## Test

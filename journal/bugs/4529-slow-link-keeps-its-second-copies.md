@@ -1,6 +1,6 @@
 # 4529: Slow link keeps its second copies
 
-State: open. Harm: promise. Found by the tester `core`, a model.
+State: fixed. Harm: promise. Found by the tester `core`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,13 @@ A worker with a slow link is "relieved", but stays a standby, so a large state s
 
 ## Fix
 
-None has landed.
+Second copies leave a worker that gets no work, as long as the others hold them just as far apart and the jobs still fit (`_sparing_the_relieved` in `scheduler/placement/assignment.py`).
+In the case 40 of 40 steps are now accepted. A worker that keeps a part of its share also keeps its second copies, and so does one of only two machines.
 
 ## Test
 
-`tests/known/cases/core/slow_link_keeps_its_second_copies.py`, as an expected failure.
+`test_a_worker_with_a_very_slow_link_gives_up_its_second_copies_too` in `tests/simulated/placement/test_capacity.py`.
+
+## Cost
+
+A placement does not say why a worker was relieved. So second copies also move off one whose tasks hang, and back afterwards.

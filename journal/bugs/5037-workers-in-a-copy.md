@@ -1,6 +1,6 @@
 # 5037: Workers that start in a copy of the folder before its scheduler serve the original cluster for good (rest of 4501)
 
-State: open. Harm: promise. Found by the tester `core`, a model.
+State: partly fixed. Harm: promise. Found by the tester `core`, a model.
 
 ## How it showed
 
@@ -12,8 +12,14 @@ Only a scheduler checks `is_copy` (scheduler/leadership/succession.py). A worker
 
 ## Fix
 
-None has landed.
+A worker whose contact file was copied with its log waits until a scheduler has started in the copy, and says so.
+
+Ranks and analysts that start in the copy before its scheduler still reach the original. The same check would have every rank look at two more folders, and was not tried there.
 
 ## Test
 
-`tests/known/cases/core/workers_in_a_copy_join_the_original.py`, as an expected failure.
+`test_workers_in_a_copy_of_the_folder_wait_for_its_own_scheduler` in `tests/cluster/test_succession.py`.
+
+## Cost
+
+A worker can no longer be added through a copy of the whole folder on a machine that sees the original. A copy of the contact file alone still serves.

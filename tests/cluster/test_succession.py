@@ -343,3 +343,14 @@ def test_an_old_copy_of_a_contact_file_is_replaced_by_whoever_wakes_first(cluste
         cluster.workers.line("left over from a scheduler that has ended")
     eventually(lambda: contact.read(cluster.path).cluster == own.cluster)
     assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
+def test_workers_in_a_copy_of_the_folder_wait_for_its_own_scheduler(cluster, tmp_path_factory):
+    cluster.start_with_a_recipe()
+    eventually(lambda: contact.read_workers(contact.read(cluster.path)))
+    copy, drafts = tmp_path_factory.mktemp("trial") / "copy", shutil.ignore_patterns("draft-*", "workers?*")
+    with Cluster(shutil.copytree(cluster.path.parent, copy, ignore=drafts) / cluster.path.name) as trial:
+        assert trial.enter_context(Command("worker", trial.path, "--count", 2)).line("lies in a copy")
+        trial.start_scheduler()
+        with tailrace.Client(trial.path) as client:
+            assert await_workers_jobs(client, trial.path) == []

@@ -124,6 +124,26 @@ def log_folder(contact_file: Path) -> Path:
     return contact_file.with_name(f".{contact_file.name}.log")
 
 
+def is_same_folder(own: Path, other: Path) -> bool:
+    """Two mounts of one folder may have different device numbers, so this looks for a mark of its own."""
+    if own.samefile(other):
+        return True
+    try:
+        with tempfile.NamedTemporaryFile(dir=own, prefix="draft-") as mark:
+            return (other / Path(mark.name).name).exists()
+    except OSError as error:
+        raise ClusterError(f"the log {own} cannot be written: {error.strerror}") from None
+
+
+def lies_in_a_copy(address: str) -> bool:
+    """Whether the contact file is seen to have been copied with its log, as for a cluster of its own."""
+    with suppress(ClusterError, OSError):
+        found, own = read(address), Path(address)
+        if found.path and read_workers(replace(found, path=paths.text_of(own))):
+            return not is_same_folder(log_folder(own), log_folder(paths.path_of(found.path)))
+    return False
+
+
 def write_workers(own: Contact, addresses: list[str]) -> None:
     write(_workers_file(own), (own.cluster, addresses))
 

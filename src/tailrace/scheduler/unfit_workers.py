@@ -1,7 +1,7 @@
 """Keeping a job's work off the workers that cannot load it, as when they lack one of its packages.
 
 Such a worker fails no step by itself. It reports that it is *unfit*, and is relieved like one that hangs: it
-keeps second copies, and is tried again after a probation. Only if the others cannot take its work is the
+stays a member, and is tried again after a probation. Only if the others cannot take its work is the
 pipeline declared *unloadable*, and its steps fail.
 """
 

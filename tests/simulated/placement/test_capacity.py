@@ -113,6 +113,18 @@ def test_a_slow_worker_is_relieved_once_and_gets_its_ranks_back(run, part, rate,
     assert not run.finish()
 
 
+def test_a_worker_with_a_very_slow_link_gives_up_its_second_copies_too(run):
+    def standbys():
+        placement = run.scheduler.placement
+        return {placement.members[worker].id for worker in placement.standbys}
+
+    run.links["worker1"] = 5
+    assert run.world.run(18, lambda: "worker1" not in standbys())
+    run.links.clear()
+    assert run.world.run(40, lambda: "worker1" in standbys())
+    assert not run.finish()
+
+
 def test_nothing_moves_for_small_differences_or_for_ranks_that_send_slowly(run):
     run.links |= {"worker0": 0.85 * ORDINARY, "worker2": 1.2 * ORDINARY}
     run.senders[5] = PIECE_BYTES / (2 * PERIOD_S)

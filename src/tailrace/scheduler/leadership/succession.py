@@ -9,7 +9,6 @@ import logging
 import os
 import secrets
 import socket
-import tempfile
 import time
 from contextlib import closing, suppress
 from pathlib import Path
@@ -66,16 +65,7 @@ def is_copy(contact_file: Path, earlier: Contact) -> bool:
     folder, original = LogFolder(contact_file), _original_log(earlier)
     if original is None or (latest := folder.read()) is None:
         return False
-    return latest.cluster == earlier.cluster and not _is_same_folder(folder.path, original)
-
-
-def _is_same_folder(own: Path, other: Path) -> bool:
-    """Two mounts of one folder may have different device numbers, so this looks for a mark of its own."""
-    try:
-        with tempfile.NamedTemporaryFile(dir=own, prefix="draft-") as mark:
-            return storage.exists(other / Path(mark.name).name)
-    except OSError as error:
-        raise ClusterError(f"the log {own} cannot be written: {error.strerror}") from None
+    return latest.cluster == earlier.cluster and not contact.is_same_folder(folder.path, original)
 
 
 def _original_log(earlier: Contact) -> Path | None:

@@ -192,6 +192,8 @@ def _arrange_by(
     groups = failure_groups(members)
     elsewhere = _in_a_second_group(members, groups, able) or _beside_the_largest(groups, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
+    if demand and (spared := _sparing_the_relieved(apart, before, demand, barred, weights)):
+        return spared
     optional = elsewhere | {worker for worker in able - {roomiest[0]} if weights[worker] < 1}
     if not (optional and demand):
         return apart
@@ -201,6 +203,23 @@ def _arrange_by(
     together = _spread(before, members, demand, barred, weights, able - optional or {roomiest[0]})
     other = memory_plan.plan(together, demand)
     return together if other.fits or (other.runs and not budget.runs) else apart
+
+
+def _sparing_the_relieved(
+    usual: Placement, before: Placement, demand: Demand, barred: Mapping[str, Set[int]], weights: list[float]
+) -> Placement | None:
+    """Keeps second copies off the workers that get no work, if that is just as safe.
+
+    Their links may be what is slow, and each step waits for the second copy of its state.
+    """
+    able = {worker for worker in usual.standbys if usual.speeds[worker] > NO_SPEED}
+    if not able or able == set(usual.standbys):
+        return None
+    spared = _spread(before, usual.members, demand, barred, weights, able)
+    if exposure(spared) > exposure(usual):
+        return None
+    budget = memory_plan.plan(spared, demand)
+    return spared if budget.fits and budget.is_covered >= memory_plan.plan(usual, demand).is_covered else None
 
 
 def exposure(placement: Placement) -> int:
