@@ -8,16 +8,23 @@ a worker that it has long been waiting for, whose stand-in can then take over.
 """
 
 from collections.abc import Set
+from typing import Protocol
 
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Leading
 from tailrace.scheduler.leadership.log import Log
-from tailrace.scheduler.state_machine import Scheduler
+
+
+class Watched(Protocol):
+    """What the heartbeats read of their scheduler."""
+
+    ticks: int
+    unheard_workers: frozenset[str]
 
 
 class Heartbeats(Machine):
-    def __init__(self, scheduler: Scheduler, log: Log, contact_file: str) -> None:
+    def __init__(self, scheduler: Watched, log: Log, contact_file: str) -> None:
         """It only reads values that the scheduler replaces whole, and so needs no lock."""
         super().__init__()
         self._scheduler, self._log = scheduler, log
