@@ -22,7 +22,7 @@ They are in `native/engine/iterations.py` and `Feed.put`.
 
 - An output is regular if it is a whole number of intervals after the last regular one, or after the last output of all. Its number is the one that it had before, so stored campaigns go on.
 - The step before an irregular output is marked as a checkpoint. So is a step whose interval holds one of `CheckpointInterval`. Timestamps could already name earlier checkpoints, for the sake of skipped steps.
-- If a run's first iteration is no multiple of `Interval`, it may begin a beat of its own, as with `35::10`, or be the repeated last output of the run before. It is held until two outputs agree.
+- If a run's first iteration is no multiple of `Interval`, it may begin a beat of its own, as with `35::10`, or be the repeated last output of the run before. It is held until two outputs agree. The bridge was at first opened only then, which could be at the program's exit. On Python 3.12.1, which starts no threads there, no run then formed. Opening the bridge at once was not enough either: it must also wait for its run then.
 - A pause in the outputs must use up numbers. The ranks have voted for those steps, so giving them up would make them `lost`. The engine redistributes to the same blocks instead, which voids the votes, and the steps are `skipped`.
 
 ## On WarpX
@@ -33,7 +33,7 @@ The recording and a running sum held each of WarpX's 51 regular files once. That
 
 ## What is left
 
-- Two outputs alone cannot always tell the beat. A run with only 95 and 100 looks like one with 35 and a stop at 40, so 95 takes the place of 100. Nor can a run with one irregular output tell a beat that is off the multiples.
+- Two outputs alone cannot always tell the beat. A run with only 95 and 100 looks like one with 35 and a stop at 40, so 95 takes the place of 100. Nor can a run with one irregular output tell a beat that is off the multiples. If such a run begins with an irregular output, it may be numbered one step early. That costs a step only if the step before was a checkpoint too.
 - The mark for a checkpoint out of turn reaches the cluster with the next step. If the whole batch job is killed before that, its state is not saved.
 - The engine drops unread values as they are put, before it knows the iteration. After a pause the output may turn out to be a step that reads them, as with `x[::2]`. That step is given up, and was never accepted.
 

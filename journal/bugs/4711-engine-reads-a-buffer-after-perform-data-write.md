@@ -20,4 +20,4 @@ Every block that a job reads is copied at its `Put`. The code for borrowing is g
 
 ## Cost
 
-A deferred `Put` now costs what a sync one does.
+A deferred `Put` now costs what a sync one does. For 48 MiB that is 7.3 ms in place of 3.9, in one run each of `benchmarks.engine.cost` on a busy machine.

@@ -35,6 +35,7 @@ STORIES = {
     "outputs that begin late": (100, [[35, 45, 55, 60], [65, 75]], range(35, 76, 10)),
     "a single late output": (100, [[35, 40], [45]], [35, 45]),
     "an irregular output that is repeated": (50, [[0, 10, 20, 25], [25, 30, 40]], range(0, 41, 10)),
+    "the same off the multiples": (50, [[5, 15, 18], [18, 25, 35]], [5, 15, 25, 35]),
     "a repeated output": (20, [[0, 10, 20, 30], [20, 30], [20, 30, 40]], range(0, 41, 10)),
     "a repeated last output": (100, [[0, 10, 20], [20], [20, 30], [30, 40]], range(0, 41, 10)),
     "a checkpoint's output after a stop": (30, [[0, 10, 20, 25], [30, 40]], range(0, 41, 10)),

@@ -114,7 +114,7 @@ class Engines:
             raise ValueError("a step ended in the middle of an earlier one: close each file before the next")
         series.settings = engine.settings
         engine.steps += series.take(output, call.is_explicit)
-        if series.holds_values:
+        if series.feed and series.feed.holds_first_outputs:
             engine.staging = Staging()
         engine.staging.clear()
 

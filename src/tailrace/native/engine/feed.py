@@ -8,7 +8,7 @@ from typing import Any
 from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
 from tailrace.native.engine.bridge import EngineBridge
-from tailrace.native.engine.iterations import steps_ahead
+from tailrace.native.engine.iterations import first_regular, number_of, steps_ahead
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
@@ -26,8 +26,10 @@ class Feed:
         self.latest_iteration: int | None = None
         """The program's own number for its latest output."""
         self._settings, self._report = settings, report
-        self._regular_iteration = 0
-        """That of the latest output which was a step."""
+        self._regular_iteration = number if first.iteration is None else first.iteration
+        """That of the latest output which was a step, or else of the first."""
+        self._first_outputs: dict[int, Step] = {}
+        """By iteration: the run's first outputs, while they do not show which are regular."""
         self._extra: Step | None = None
         """The latest output, if it is not regular. It becomes a step only if no other follows."""
         self._dropped: set[str] = set()
@@ -69,6 +71,11 @@ class Feed:
         """Whether this rank must put something on every step."""
         return bool(self._boxes)
 
+    @property
+    def holds_first_outputs(self) -> bool:
+        """Whether it needs the values of the latest output even after the next has been written."""
+        return bool(self._first_outputs)
+
     def begin_output(self) -> None:
         """The program is writing another output, so the one before was not its last."""
         if self._extra:
@@ -81,7 +88,11 @@ class Feed:
     def may_read(self, variable: str) -> bool:
         """Whether the next step needs this ADIOS2 variable's values. A no holds until that step is put."""
         name = self._arrays.get(without_iteration(variable))
-        if name is None or self._settings.may_redistribute_next(self._regular_iteration):
+        if (
+            name is None
+            or self._first_outputs
+            or self._settings.may_redistribute_next(self._regular_iteration)
+        ):
             return True
         if is_wanted := name in self._boxes or name in self._species:  # Others are ignored, or static.
             self._wait_once(self._settings.step_wait)
@@ -90,39 +101,62 @@ class Feed:
             self._dropped.add(name)
         return is_wanted
 
-    def put(self, step: Step, is_first: bool = False) -> None:
-        """Takes one output. `is_first` holds for all those that the run begins with at once."""
-        self.begin_output()
-        settings, latest, ahead = self._settings, self.latest_iteration, 1
+    def put(self, step: Step) -> None:
+        """Takes one output."""
+        latest, interval = self.latest_iteration, self._settings.interval
         iteration = self.bridge.position if step.iteration is None else step.iteration
-        if latest is None:
-            latest = self._regular_iteration = iteration
-        elif iteration <= latest:
+        if latest is not None and iteration <= latest:
             raise ValueError(
                 f"iteration {iteration} comes after iteration {latest}: "
                 "give the engine one series, and close its iterations in order"
             )
-        elif settings.interval:
-            ahead = steps_ahead(iteration, self._regular_iteration, latest, settings.interval)
         self.latest_iteration = iteration
-        if not ahead:
-            self._extra = step
+        if latest is not None and not self._first_outputs:
+            self._follow(step, iteration, latest, is_patient=False)
             return
-        regular = self._regular_iteration
-        is_new_leg = self._go_to(step, iteration, ahead - 1)
-        # A code adds an output where it writes a checkpoint out of turn.
-        if latest != regular or settings.has_checkpoint(regular, iteration):
-            self.bridge.mark_step_before()
-        is_checkpoint = settings.has_checkpoint(iteration, iteration + (settings.interval or 1))
-        self._put(step, is_first or is_new_leg, is_checkpoint)
+        self._first_outputs[iteration] = step
+        if (place := first_regular([*self._first_outputs], interval or 1)) is not None:
+            self._put_first_outputs(place)
+        elif latest is None:  # The put may come as Python ends, when it is too late to join a run.
+            self.is_flowing = self.bridge.wait_for_analysis(self._patience_s(is_patient=True))
 
-    def put_last(self) -> None:
-        """Puts a last output that is not regular. A restart goes on from the step before, and replaces it."""
+    def put_held(self) -> None:
+        """The run is ending. A restart replaces a last output that is not regular."""
+        if self._first_outputs:
+            self._put_first_outputs(0)
         step, self._extra = self._extra, None
         if step and step.iteration is not None:
             self._go_to(step, step.iteration, 0)
             self.bridge.mark_step_before()
             self._put(step, is_patient=True, is_checkpoint=False)
+
+    def _put_first_outputs(self, place: int) -> None:
+        """Begins with the one at this place. They come at once, so each waits as a first step does."""
+        (latest, first), *later = [*self._first_outputs.items()][place:]
+        self._first_outputs, interval = {}, self._settings.interval or 1
+        for _ in range(number_of(self._regular_iteration, interval), number_of(latest, interval)):
+            self.bridge.give_up_step()  # The run before has had this step, so a recipe takes it for a repeat.
+        self._go_to(first, latest, 0)
+        self._put(first, is_patient=True, is_checkpoint=self._is_checkpoint(latest))
+        for iteration, step in later:
+            self._follow(step, iteration, latest, is_patient=True)
+            latest = iteration
+
+    def _follow(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
+        """Takes the output that comes after the one at the iteration `latest`."""
+        self.begin_output()
+        regular, interval = self._regular_iteration, self._settings.interval
+        if not (ahead := steps_ahead(iteration, regular, latest, interval) if interval else 1):
+            self._extra = step
+            return
+        is_new_leg = self._go_to(step, iteration, ahead - 1)
+        # A code adds an output where it writes a checkpoint out of turn.
+        if latest != regular or self._settings.has_checkpoint(regular, iteration):
+            self.bridge.mark_step_before()
+        self._put(step, is_patient or is_new_leg, self._is_checkpoint(iteration))
+
+    def _is_checkpoint(self, iteration: int) -> bool:
+        return self._settings.has_checkpoint(iteration, iteration + (self._settings.interval or 1))
 
     def _go_to(self, step: Step, iteration: int, skipped_steps: int) -> bool:
         """Brings the bridge to the output's step and blocks. Returns whether that has begun a new leg."""
@@ -137,8 +171,8 @@ class Feed:
         return is_new_leg
 
     def _put(self, step: Step, is_patient: bool, is_checkpoint: bool) -> None:
-        settings, bridge = self._settings, self.bridge
-        self._wait_once(max(settings.step_wait, settings.first_wait if is_patient and self.is_flowing else 0))
+        bridge = self.bridge
+        self._wait_once(self._patience_s(is_patient))
         fields = {name: field for name, field in (step.fields | self._statics).items() if bridge.wants(name)}
         arrays = {name: _unlisted(field.values()) for name, field in fields.items()}
         arrays |= {
@@ -153,6 +187,10 @@ class Feed:
         else:  # The output came after a pause, so its values were sorted out for another step.
             bridge.give_up_step(is_checkpoint)
         self._dropped, self._has_waited = set(), False
+
+    def _patience_s(self, is_patient: bool) -> float:
+        settings = self._settings
+        return max(settings.step_wait, settings.first_wait if is_patient and self.is_flowing else 0)
 
     def _wait_once(self, timeout_s: float) -> None:
         """A second wait in one step would take back the answers of `wants`, whose values are gone by then."""

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable
 
 from tailrace.bridge import exits
-from tailrace.native.engine import iterations, openpmd, plain
+from tailrace.native.engine import openpmd, plain
 from tailrace.native.engine.feed import Feed
 from tailrace.native.engine.settings import Settings
 from tailrace.native.engine.steps import Output, Step
@@ -25,15 +25,8 @@ class Series:
         """Whether the program begins or ends steps, instead of only closing files."""
         self._blank: Output | None = None
         """A first file in which this rank has put nothing. The next one tells whether it was a step."""
-        self._first_outputs: dict[int, Step] = {}
-        """By iteration: those of a run that do not yet show which are regular."""
         self._forget_exit: Callable[[], None] = lambda: None
         self._pid = os.getpid()
-
-    @property
-    def holds_values(self) -> bool:
-        """Whether it needs the values of the latest output even after the next has been put."""
-        return bool(self._first_outputs)
 
     def take(self, output: Output, is_explicit: bool) -> bool:
         """Returns whether the output was a step. It is explicit unless only its file's end has ended it."""
@@ -41,17 +34,16 @@ class Series:
         if not openpmd.is_openpmd(output):
             return self._take_plain(output, is_explicit, has_puts)
         step = openpmd.read_step(output, self.settings)
-        latest = self.feed.latest_iteration if self.feed else max(self._first_outputs, default=None)
         # As it closes, openPMD may add a step that has only the attributes of the one before.
-        if step is None or (step.iteration == latest and not has_puts):
+        if step is None or (self.feed and step.iteration == self.feed.latest_iteration and not has_puts):
             return False
         self._put(step)
         return True
 
     def end_run(self, failure: str = "") -> None:
         try:
-            if not failure:
-                self._put_held()
+            if self.feed and not failure:
+                self.feed.put_held()
         except BaseException as error:
             failure = str(error) or type(error).__name__
             raise
@@ -84,45 +76,19 @@ class Series:
             )
 
     def _put(self, step: Step) -> None:
-        interval = self.settings.interval
-        if self.feed:
-            self.feed.put(step)
-        elif step.iteration is None or interval is None:
-            self._begin_run([step])
-        else:
-            self._first_outputs[step.iteration] = step
-            self._put_held_at_exit()
-            if (place := iterations.first_regular([*self._first_outputs], interval)) is not None:
-                self._begin_run([*self._first_outputs.values()][place:])
+        if self.feed is None:
+            number = self.settings.first_number(step.iteration, self._next_number)
+            self.feed = Feed(self.settings, step, number, self._was_flowing, self._report)
+            # In a Python program the bridge closes as Python ends. A later handler runs before that.
+            self._forget_exit = exits.call_at_exit(self._put_held_at_exit)
+        self.feed.put(step)
 
-    def _begin_run(self, steps: list[Step]) -> None:
-        self._first_outputs = {}
-        number = self.settings.first_number(steps[0].iteration, self._next_number)
-        self.feed = Feed(self.settings, steps[0], number, self._was_flowing, self._report)
-        self._put_held_at_exit()
-        for step in steps:
-            self.feed.put(step, is_first=True)
-
-    def _put_held(self) -> None:
-        if self._first_outputs:
-            self._begin_run([*self._first_outputs.values()])
-        if self.feed:
-            self.feed.put_last()
-
-    def _put_held_at_exit(self) -> None:
-        """A program in Python closes its bridges as Python ends. The latest handler runs before theirs."""
-        self._forget_exit()
-        self._forget_exit = exits.call_at_exit(self._leave_at_exit)
-
-    def _leave_at_exit(self, error: BaseException | None) -> None:
-        if os.getpid() != self._pid:  # A forked child passes here too, on its way out.
-            return
-        self._put_held()
-        if self.feed:
-            self.feed.bridge._leave_at_exit(error)
+    def _put_held_at_exit(self, error: BaseException | None) -> None:
+        if self.feed and not error and os.getpid() == self._pid:  # A forked child passes here too.
+            self.feed.put_held()
 
     def _close(self, failure: str) -> None:
-        feed, self.feed, self._first_outputs = self.feed, None, {}
+        feed, self.feed = self.feed, None
         self._forget_exit()
         if feed is None:
             return
