@@ -2,7 +2,9 @@
  *
  * It is preloaded, so its functions stand in for the C library's, whether Python, HDF5 or Fortran calls them.
  * Each passes the call on, and appends an event to the file `tailrace_event_log`, if there is one.
- * `executor/reads/events.py` explains the events, and reads them. */
+ * `executor/reads/events.py` explains the events, and reads them.
+ *
+ * A program that is started while events are noted gets this library too. It notes only the paths that it uses. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -10,15 +12,24 @@
 #include <limits.h>
 #include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 int tailrace_event_log = -1;
 /* While this is set, no file can be opened for writing. */
 int tailrace_is_read_only = 0;
+
+#define PRELOAD "LD_PRELOAD"
+#define PARENT_LOG "TAILRACE_PARENT_LOG"
+/* The paths of this library and of the log, for the programs that this process starts. */
+static char library_path[256], log_path[64];
+/* Whether this process is such a program, and whether that is a Python. */
+static int is_followed, is_python;
 
 /* Begins the function that is exported as `name`. In C it has another name, which no header can rewrite. */
 #define STAND_IN(type, name, parameters)                               \
@@ -39,14 +50,22 @@ static int is_refused(int writes) {
 static void note(char kind, const char *context, const char *name) {
     struct iovec parts[] = {{&kind, 1}, {(char *)context, strlen(context) + 1}, {(char *)name, strlen(name) + 1}};
     int error = errno;
-    ssize_t written = writev(tailrace_event_log, parts, 3);
+    /* A program may close any descriptor that it does not know, and use its number for a file of its own. */
+    int log = is_followed ? syscall(SYS_openat, AT_FDCWD, log_path, O_WRONLY | O_APPEND | O_CLOEXEC) : tailrace_event_log;
+    ssize_t written = writev(log, parts, 3);
     (void)written;
+    if (is_followed && log >= 0) close(log);
     errno = error;
 }
 
 /* A relative path is noted with the folder that it starts from, since the process may soon leave that. */
 static void note_path(char kind, int folder, const char *path) {
-    if (tailrace_event_log < 0 || !path || !path[0]) return;
+    if ((tailrace_event_log < 0 && !is_followed) || !path || !path[0]) return;
+    /* Python lists its script's folder for its imports, and a program has no hook that tells those apart. */
+    if (is_followed && is_python && kind == 'l') return;
+    /* It only asks about a module whose bytecode is cached. */
+    const char *ending = strrchr(path, '.');
+    if (is_followed && is_python && strchr("re", kind) && ending && !strcmp(ending, ".py")) kind = 'm';
     char start[PATH_MAX] = "", link[32];
     int error = errno, is_known = 1;
     if (path[0] != '/' && folder == AT_FDCWD) {
@@ -208,6 +227,18 @@ STAND_IN(int, connect, (int socket, const struct sockaddr *address, socklen_t si
     return ORIGINAL(connect)(socket, address, size);
 }
 
+/* The value in an entry of an environment, if the entry has this name. */
+static char *value_of(char *entry, const char *name) {
+    size_t length = strlen(name);
+    return !strncmp(entry, name, length) && entry[length] == '=' ? entry + length + 1 : NULL;
+}
+
+static char *value_in(char *const *entries, const char *name) {
+    char *value = NULL;
+    for (; entries && *entries && !value; entries++) value = value_of(*entries, name);
+    return value;
+}
+
 /* It searches the environment itself, since a memory allocator may call it before `dlsym` can work. */
 STAND_IN(char *, getenv, (const char *name)) {
     if (tailrace_event_log >= 0) {
@@ -215,9 +246,105 @@ STAND_IN(char *, getenv, (const char *name)) {
         snprintf(caller, sizeof caller, "%p", CALLER);
         note('c', caller, name);
     }
-    size_t length = strlen(name);
-    for (char **entry = environ; entry && *entry; entry++) {
-        if (!strncmp(*entry, name, length) && (*entry)[length] == '=') return *entry + length + 1;
+    return value_in(environ, name);
+}
+
+/* From now on, programs that are started while events are noted append theirs to the file at this path. */
+void tailrace_follow_programs(const char *log) {
+    Dl_info own;
+    if (!dladdr(library_path, &own)) return;
+    snprintf(library_path, sizeof library_path, "%s", own.dli_fname);
+    snprintf(log_path, sizeof log_path, "%s", log);
+    is_followed = 0;
+}
+
+static int follows_programs(void) { return library_path[0] && (tailrace_event_log >= 0 || is_followed); }
+
+static size_t count_of(char *const *entries) {
+    size_t count = 0;
+    while (entries && entries[count]) count++;
+    return count;
+}
+
+/* Returns the environment for a new program. If it is to be followed, that is built in `room` and `texts`. */
+static char *const *followed(char *const *given, char **room, char texts[2][PATH_MAX]) {
+    const char *others = value_in(given, PRELOAD);
+    if (!follows_programs() || (others && strstr(others, library_path) && value_in(given, PARENT_LOG))) return given;
+    if (snprintf(texts[0], PATH_MAX, PRELOAD "=%s %s", others ? others : "", library_path) >= PATH_MAX) return given;
+    snprintf(texts[1], PATH_MAX, PARENT_LOG "=%s", log_path);
+    char **next = room;
+    *next++ = texts[0];
+    *next++ = texts[1];
+    for (; given && *given; given++) {
+        if (!value_of(*given, PRELOAD) && !value_of(*given, PARENT_LOG)) *next++ = *given;
     }
-    return NULL;
+    *next = NULL;
+    return room;
+}
+
+/* The room is on the stack, since a child of `vfork` must not allocate. */
+#define FOLLOW(given)                                       \
+    char *room[count_of(given) + 3], texts[2][PATH_MAX];    \
+    char *const *environment = followed(given, room, texts)
+
+#define EXEC_FUNCTIONS(plain, with_environment, spawn)                                                  \
+    STAND_IN(int, with_environment, (const char *path, char *const *arguments, char *const *given)) {   \
+        FOLLOW(given);                                                                                  \
+        note_program(path);                                                                             \
+        return ORIGINAL(with_environment)(path, arguments, environment);                                \
+    }                                                                                                   \
+    STAND_IN(int, plain, (const char *path, char *const *arguments)) {                                  \
+        return observed_##with_environment(path, arguments, environ);                                   \
+    }                                                                                                   \
+    STAND_IN(int, spawn, (pid_t *child, const char *path, void *actions, void *attributes,              \
+                          char *const *arguments, char *const *given)) {                                \
+        FOLLOW(given);                                                                                  \
+        note_program(path);                                                                             \
+        return ORIGINAL(spawn)(child, path, actions, attributes, arguments, environment);               \
+    }
+
+static void note_program(const char *path) {
+    if (strchr(path, '/') && !faccessat(AT_FDCWD, path, F_OK, 0)) note_path('r', AT_FDCWD, path);
+}
+
+EXEC_FUNCTIONS(execv, execve, posix_spawn)
+EXEC_FUNCTIONS(execvp, execvpe, posix_spawnp)
+
+/* The C library starts a shell where no stand-in is called. This command makes that shell start a followed one.
+ * It is NULL if programs are not followed, and else the caller frees it. */
+static char *in_followed_shell(const char *command) {
+    char *text = NULL;
+    size_t size;
+    FILE *stream = command && follows_programs() && !is_followed ? open_memstream(&text, &size) : NULL;
+    if (!stream) return NULL;
+    fprintf(stream, "export " PRELOAD "=\"$" PRELOAD " %s\" " PARENT_LOG "=%s; ", library_path, log_path);
+    fputs("exec /bin/sh -c '", stream);
+    for (; *command; command++) *command == '\'' ? fputs("'\\''", stream) : fputc(*command, stream);
+    fputs("' sh", stream);
+    fclose(stream);
+    return text;
+}
+
+STAND_IN(int, system, (const char *command)) {
+    char *wrapped = in_followed_shell(command);
+    int status = ORIGINAL(system)(wrapped ? wrapped : command);
+    free(wrapped);
+    return status;
+}
+
+STAND_IN(FILE *, popen, (const char *command, const char *mode)) {
+    char *wrapped = in_followed_shell(command);
+    FILE *stream = ORIGINAL(popen)(wrapped ? wrapped : command, mode);
+    free(wrapped);
+    return stream;
+}
+
+__attribute__((constructor)) static void begin(void) {
+    /* A child of `vfork` must not look these up. */
+    ORIGINAL(execve), ORIGINAL(execvpe);
+    const char *log = value_in(environ, PARENT_LOG);
+    if (!log) return;
+    tailrace_follow_programs(log);
+    is_followed = 1;
+    is_python = dlsym(RTLD_DEFAULT, "Py_Initialize") != NULL;
 }

@@ -108,6 +108,21 @@ def test_a_state_starts_afresh_if_a_tuple_becomes_a_list(cluster, tmp_path):
     assert sums_of(cluster, tmp_path, [head % "1, 2", head % "[1, 2]"]) == [1, 8]
 
 
+@pytest.mark.parametrize(("name", "sums"), [("all/%04d.txt", [1, 2, 100]), ("%04d/gain.txt", [1, 1, 100])])
+def test_the_last_of_very_many_files_is_compared_or_else_taken_for_unknown(cluster, tmp_path, name, sums):
+    paths = [tmp_path / (name % number) for number in range(1300)]
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("1")
+
+    def heads():
+        for gain in "1", "1", "100":
+            paths[-1].write_text(gain)
+            yield f"gain = lambda: [Path('{tmp_path / name}' % n).read_text() for n in range(1300)][-1]"
+
+    assert sums_of(cluster, tmp_path, heads()) == sums
+
+
 def test_a_recipe_finds_its_own_folder_wherever_the_workers_began(cluster, client, tmp_path):
     (tmp_path / "gain").write_text("8")
     (tmp_path / "edge.py").write_text(

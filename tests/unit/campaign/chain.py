@@ -39,6 +39,8 @@ class Chain:
         self._history, self.step = History(), 0
         self.remark = ""
         """What the latest run's first value would say of its state."""
+        self.others = {}
+        """Further analyses of the recipe, by name. They are compiled, but not run."""
 
     def run(self, analysis, split, steps=3):
         """Returns the results of the next steps, and saves the state after them."""
@@ -48,7 +50,7 @@ class Chain:
         before = self._history.segments
         segments = [*before, Segment(run.id, first, self.step, before[-1].run if before else "")]
         job, saved = self._compiled(analysis, run)
-        (spec,) = job.analyses
+        spec = job.analyses[0]
         past = restore_sources.restore_source_of(first, spec, History(segments, saved.snapshots), None, first)
         seeds, self.remark = {}, past.remark
         for partition in spec.state_bytes if past.origin else ():  # Each has a worker of its own.
@@ -94,7 +96,8 @@ class Chain:
 
     def _compiled(self, analysis, run):
         order = campaign_messages.Compile(1, "job", run.id, None, str(self.directory), 1 << 30, 1)
-        recipe = recipes.pack(lambda arrays: {"x": analysis(arrays["u"])})
+        written = {"x": analysis} | self.others
+        recipe = recipes.pack(lambda arrays: {name: build(arrays["u"]) for name, build in written.items()})
         *_, (compiled, job) = answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
         assert not compiled.error, compiled.error
         return documents.unpack(job, JobSpec), compiled.saved

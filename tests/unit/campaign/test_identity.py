@@ -30,6 +30,7 @@ from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs import restore_sources
 from tests.unit.campaign.test_campaign_states import compiled
+from tests.unit.graph.test_particles import simulation
 
 RECIPE = """import dataclasses, functools, typing
 import dask.array as da, numpy as np, tailrace
@@ -338,13 +339,18 @@ def test_the_body_of_a_local_class_finds_the_recipes_imports():
 
 
 @pytest.mark.parametrize("head", ["from lab import f", "def f(x):\n    import lab\n    return lab.f(x)"])
-def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_path, monkeypatch, head):
+@pytest.mark.parametrize("notes", [["INSTALLER"], ["INSTALLER", "direct_url.json"], []])
+def test_an_installed_helper_counts_by_its_text_unless_an_index_has_a_new_version(
+    tmp_path, monkeypatch, head, notes
+):
     def installed(gain, version):
         (info := tmp_path / f"{gain} {version}" / "site-packages" / f"lab-{version}.dist-info").mkdir(
             parents=True
         )
         (info / "METADATA").write_text(f"Name: lab\nVersion: {version}\n")
         (info / "RECORD").write_text("lab.py,,\n")
+        for note in notes:
+            (info / note).write_text("{}")
         (info.parent / "lab.py").write_text(f"def f(x): return {gain} * x.sum()")
         packages._distributions.cache_clear()
         with monkeypatch.context() as patches, mock.patch.dict(sys.modules):
@@ -353,7 +359,8 @@ def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_pa
 
     old = installed(1, "1.0")
     assert "the installed package 'lab' has changed" in restart(old, installed(2, "1.0")).note
-    assert restart(old, installed(2, "1.1")).origin
+    assert bool(restart(old, installed(2, "1.1")).origin) == (notes == ["INSTALLER"])
+    assert restart(old, installed(1, "1.1")).origin
 
 
 @pytest.mark.parametrize(
@@ -389,18 +396,29 @@ def test_what_counts_of_a_large_package_that_was_built_from_source(tmp_path, fil
     assert (described("before") != described("after")) == counts
 
 
-def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks():
+@pytest.mark.parametrize("other_block", [0, 1])
+def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks(other_block):
+    """An analysis of the second block makes the recipe raise on a single one."""
+
     def after(f, cut, earlier=None):
         spans = (0, cut), (cut, 8 - cut)
         blocks = [{"phi": tailrace.Block((8,), (start,), (n,), "float64")} for start, n in spans]
         run = Run("run", assemble(blocks), ["", ""], [None, None], 0.2)
         states = history_of(earlier.states.signature).snapshots if earlier else []
         order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=states)
-        recipe = recipes.pack(lambda arrays: {"x": tailrace.time_average(f(arrays["phi"]))})
+        recipe = recipes.pack(
+            lambda arrays: {
+                "x": tailrace.time_average(f(arrays["phi"])),
+                "y": sums(arrays["phi"])[:, other_block],
+            }
+        )
         return recipes.compile_recipe(recipe, run, order).analyses[0]
 
     def sums(x):
         return x.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
+
+    def second_sum(x):
+        return sums(x)[:, 1]
 
     def two_points(x):
         return x[:, ::7]
@@ -408,8 +426,22 @@ def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks():
     old = after(sums, 4)
     assert restart(old, after(sums, 4, old)).origin
     assert "each of the simulation's blocks" in restart(old, after(sums, 7, old)).note
+    old = after(second_sum, 4)
+    assert "each of the simulation's blocks" in restart(old, after(second_sum, 7, old)).note
     old = after(two_points, 4)
     assert restart(old, after(two_points, 7, old)).origin
+
+
+def test_a_state_of_particles_serves_any_number_of_ranks():
+    recipe = recipes.pack(lambda arrays: {"x": tailrace.time_average(arrays["e"]["w"].sum())})
+
+    def on(ranks, earlier):
+        run = Run("run", simulation(ranks=ranks).layouts, [""] * ranks, [None] * ranks, 0.2)
+        order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=earlier)
+        return recipes.compile_recipe(recipe, run, order).analyses[0]
+
+    old = on(2, [])
+    assert restart(old, on(3, history_of(old.states.signature).snapshots)).origin
 
 
 def summed(x, **options):

@@ -9,7 +9,7 @@ import pytest
 
 import tailrace
 from tailrace.campaign.rechunk import fills
-from tests.unit.campaign.chain import Chain
+from tests.unit.campaign.chain import DATA, Chain
 from tests.unit.campaign.test_campaign_states import compiled
 from tests.unit.campaign.test_earlier_lags import assert_as_if_never_stopped, restarted
 from tests.unit.campaign.test_identity import restart, summed
@@ -33,6 +33,19 @@ def test_a_versioned_scan_whose_output_moves_does_not_go_on_from_a_partial_state
     if not () != old.states.signature.kept != new.states.signature.kept:
         pytest.fail("the two must keep different parts of the state")
     assert not restart(old, new).origin
+
+
+def test_an_analysis_that_raises_on_the_old_blocks_costs_no_other_its_state(tmp_path):
+    def edge(x):
+        return summed(x)[:, :2]
+
+    def of_one_block(x):
+        return x.map(lambda field: field.reshape(field.numblocks[0], 36, 6)).sum(axis=(1, 2, 3))
+
+    chain = Chain(tmp_path)
+    chain.run(edge, (4, 1))
+    chain.others = {"other": of_one_block}
+    np.testing.assert_allclose(chain.run(edge, (1, 1))[-1].value, DATA[:6, :2].sum(axis=0))
 
 
 def spec(analysis, edit, split=(8, 1)):

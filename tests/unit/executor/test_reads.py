@@ -12,7 +12,7 @@ from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, Subject
 
 PROGRAM = """import contextlib, glob, json, multiprocessing, os, pkgutil, sys, tempfile, threading
-import ctypes, filecmp, fsspec, pickle, shutil
+import ctypes, filecmp, fsspec, pickle, shutil, linecache, subprocess
 from importlib import metadata
 from pathlib import Path
 import numpy as np
@@ -49,6 +49,16 @@ COMPARED = {
     "open(b'\\xb5')": ["file \udcb5"],
     "os.path.exists('missing')": ["presence missing"],
     "os.path.islink('missing')": ["presence missing"],
+    "os.path.exists('local.py')": ["presence local.py"],
+    "Path('beside.py').is_file()": ["presence beside.py"],
+    "os.access('local.py', os.R_OK)": ["presence local.py"],
+    "linecache.getlines('local.py')": [],
+    "assert os.stat in os.supports_fd": [],
+    "assert subprocess.check_output(['cat', 'gain']) == b'1'": ["file gain"],
+    "subprocess.check_output(['/bin/cat', 'gain'], env={}, close_fds=False)": ["file gain"],
+    "subprocess.check_output('/bin/cat gain | /bin/cat', shell=True)": ["file gain"],
+    "assert os.system(\"read x < 'gain'; exit $x\") == 256": ["file gain"],
+    "subprocess.check_call([sys.executable, '-Sc', 'import json; open(\"gain\")'], env={})": ["file gain"],
     "os.path.getsize('gain')": ["presence gain", "size gain"],
     "os.path.getsize('missing')": ["presence missing"],
     "os.path.getmtime('tables')": ["mtime tables"],
@@ -163,6 +173,27 @@ def test_a_large_file_counts_by_its_contents_and_not_by_its_date(tmp_path, monke
     assert fingerprint("12345", 1) == fingerprint("12345", 2) != fingerprint("54321", 3)
 
 
+def test_each_byte_of_a_large_file_counts_and_the_sample_of_format_4_still_agrees(tmp_path, monkeypatch):
+    monkeypatch.setattr(fingerprints, "HASHED_BYTES", 2)
+    subject = Subject("file", str(path := tmp_path / "table"))
+
+    def read(last, **options):
+        path.write_bytes(bytes(fingerprints.BLOCK_BYTES) + bytes([last]))
+        os.utime(path, (last, last))
+        return reads.pack({subject: Fingerprints().of(subject, **options)})
+
+    assert reads.first_changed(read(1), read(2)) == subject
+    sample = read(1, is_sampled=True)
+    assert reads.first_changed(sample, read(1)) is None
+    assert reads.merged(sample, read(1)) == reads.merged(read(1), sample) == read(1)
+
+
+def test_a_link_that_leads_nowhere_is_not_the_same_as_none(tmp_path):
+    before = Fingerprints().of(subject := Subject("presence", str(tmp_path / "flag")))
+    (tmp_path / "flag").symlink_to("nowhere")
+    assert Fingerprints().of(subject) != before
+
+
 def test_a_file_under_the_old_starting_folder_is_looked_for_under_the_new_one_first(tmp_path, monkeypatch):
     (tmp_path / "new").mkdir()
     (tmp_path / "gain").write_text("1")
@@ -182,4 +213,5 @@ def test_a_state_keeps_only_so_many_reads_and_says_so_once():
         remarks.append(reads.remark(before, known))
     known = reads.merged(known, reads.pack({Subject("file", f"step {n}"): DATA for n in range(100)}))
     assert len(reads.unpack(known)) == reads.MOST_COMPARED + reads.MOST_UNCOMPARED
-    assert ["has read 1,000 files" in remark for remark in remarks if remark] == [True]
+    assert reads.has_overflowed(reads.merged(b"", known))
+    assert ["more files than can be compared" in remark for remark in remarks if remark] == [True]

@@ -7,6 +7,7 @@ import os
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 
 from tailrace.campaign.identity import packages, sources
 from tailrace.campaign.identity.digests import digest
@@ -45,7 +46,8 @@ class Inputs:
 
     def _parts(self) -> Iterator[object]:
         yield self._start
-        fingerprint = self.watcher.fingerprints.of
+        # A large file's date counts here, so it need not be read whole.
+        fingerprint = partial(self.watcher.fingerprints.of, is_sampled=True)
         texts = sources.own_texts(imported := self.imported())
         with_text = {os.path.abspath(text.file) for text in texts.values()}
         for subject in sorted(self._subjects):

@@ -6,12 +6,13 @@ import sys
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import cache
-from importlib.metadata import distribution, distributions, packages_distributions
+from importlib.metadata import Distribution, distribution, distributions, packages_distributions
 from importlib.util import find_spec
 
 from tailrace.campaign.identity.digests import digest
 from tailrace.campaign.identity.sources import SourceFile
 from tailrace.executor.copies.ownership import files_of_small_package, is_library
+from tailrace.protocol.state.snapshots import FROM_NO_INDEX
 
 _BUILT_BY_SITES = {"matplotlib", "numba", "numpy", "pandas", "scipy", "skimage", "sklearn", "tailrace"}
 """Sites build these for each of their processors. Any other package from no index may be an analyst's."""
@@ -25,7 +26,22 @@ def describe(modules: Iterable[str]) -> tuple[tuple[str, str, str], ...]:
     """The name, the version and digests of the contents of each such package that those modules lie in."""
     tops = {name.partition(".")[0] for name in modules} - {"tailrace"} - sys.stdlib_module_names
     code = (entry for name in sorted(tops) for entry in [*_entries(name)] or _recorded([name], _CODE))
-    return *code, *_recorded(tops, _DATA)
+    entries = *code, *_recorded(tops, _DATA)
+    own = sorted(filter(_is_from_no_index, {name for name, _, _ in entries}))
+    return *entries, *((name, FROM_NO_INDEX, "") for name in own)
+
+
+def _is_from_no_index(name: str) -> bool:
+    """Whether it was built from a folder or a repository, or put in its place with no installer."""
+    installed = map(distribution, _distributions().get(name, ()))
+    return any(_is_built_here(package) or not package.read_text("INSTALLER") for package in installed)
+
+
+def _is_built_here(package: Distribution) -> bool:
+    """Conda's packages come from an index, though they name the folder in which they were built."""
+    return bool(package.read_text("direct_url.json")) and "conda" not in (
+        package.read_text("INSTALLER") or ""
+    )
 
 
 def built_from_source(modules: Iterable[str]) -> list[tuple[str, str, str]]:
@@ -44,8 +60,7 @@ def _source_records() -> dict[str, dict[tuple[str, str], list[str]]]:
     """By part, package and version: the installer's lines with the names and hashes of the files."""
     records: dict[str, dict[tuple[str, str], list[str]]] = {_CODE: {}, _DATA: {}}
     for package in distributions():
-        # Conda's packages come from an index, though they name the folder in which they were built.
-        if not package.read_text("direct_url.json") or "conda" in (package.read_text("INSTALLER") or ""):
+        if not _is_built_here(package):
             continue
         version = package.version
         for line in sorted((package.read_text("RECORD") or "").splitlines()):

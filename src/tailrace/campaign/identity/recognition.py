@@ -71,14 +71,14 @@ def _wiring(analysis: str, trace: Trace) -> str:
 class Recognition:
     """Traces a submitted recipe for one run, and its other copies only when they can tell something."""
 
-    def __init__(self, submitted: Submitted, run: Run, order: Compile) -> None:
-        self._submitted, self._run, self._order = submitted, run, order
-        self._tracer = Tracer(order)
+    def __init__(self, submitted: Submitted, run: Run, order: Compile, alone: str = "") -> None:
+        self.submitted, self._run, self._order = submitted, run, order
+        self._tracer = Tracer(order, alone)
         self._in_earlier_way: Callable[..., list[Trace]] = cache(self._trace_in_earlier_way)
         self.present = self.traced_for(run)
 
     def traced_for(self, run: Run) -> Trace:
-        return self._tracer.trace(self._submitted.present, run)
+        return self._tracer.trace(self.submitted.present, run)
 
     def signed(self, analysis: str, signature: Signature, has_scans: bool) -> Signature:
         """Fills in the names and marks, and what has changed of the earlier states' reads."""
@@ -107,7 +107,7 @@ class Recognition:
             signature,
             **{part: name for part, (name, _) in named.items()},
             marks=tuple(dict.fromkeys(mark for _, marks in named.values() for mark in marks)),
-            text=self._submitted.text,
+            text=self.submitted.text,
             changed_reads=storage.despite_disk_faults(
                 partial(self._changed_reads, earlier), "A file cannot be read", READ_PATIENCE_S
             ),
@@ -115,7 +115,7 @@ class Recognition:
 
     def for_rows(self, analysis: str, signature: Signature | None) -> Named:
         """The definition that the analysis' results carry."""
-        if (recorded := self._submitted.recorded) is None:
+        if (recorded := self.submitted.recorded) is None:
             return Named(signature.whole if signature else _whole(analysis, self.present))
         earlier = [recorded[analysis]] if analysis in recorded else []
         return self._named(analysis, "whole", partial(_whole, analysis), earlier)
@@ -180,23 +180,25 @@ class Recognition:
             (subject, fingerprint) for subject, fingerprint in before if reads.is_compared(fingerprint)
         ]
         now = {subject: self._present_fingerprint(subject) for subject, _ in compared}
-        return reads.pack({subject: now[subject] for subject, old in compared if now[subject] != old})
+        changed = {subject: now[subject] for subject, old in compared if not reads.agrees(old, now[subject])}
+        return reads.pack(changed | {subject: old for subject, old in before if subject == reads.OVERFLOW})
 
     def _present_fingerprint(self, subject: reads.Subject) -> str:
         """If a path may mean either of two files and those differ, the result matches no earlier read."""
         names, old_place = {subject.name}, subject.name.replace(FROM_START, "/")
         if subject.kind == "file" and os.path.isfile(old_place):
             names.add(old_place)
-        return " ".join(sorted({self._tracer.fingerprints.of(subject._replace(name=name)) for name in names}))
+        found, *others = {self._tracer.fingerprints.of(subject._replace(name=name)) for name in names}
+        return "ambiguous" if others else found
 
     @cached_property
     def _repeated(self) -> list[Trace]:
-        return self._tried(self._submitted.repeated or self._submitted.present)
+        return self._tried(self.submitted.repeated or self.submitted.present)
 
     @cached_property
     def _before_edit(self) -> list[Trace]:
         """An earlier text must not overwrite what the present one has written."""
-        return [trace for copy in self._submitted.before_edit for trace in self._tried(copy, may_write=False)]
+        return [trace for copy in self.submitted.before_edit for trace in self._tried(copy, may_write=False)]
 
     def _as_its_release(self, analysis: str, part: str, old: Named) -> Iterator[Trace]:
         """The traces that an earlier release may have made, if its steps then did what they do now."""
@@ -213,7 +215,7 @@ class Recognition:
                     yield trace
 
     def _trace_in_earlier_way(self, way: type[Digests]) -> list[Trace]:
-        copies = self._submitted.present, *self._submitted.as_before
+        copies = self.submitted.present, *self.submitted.as_before
         return [trace for copy in copies for trace in self._tried(copy, way)]
 
     def _tried(

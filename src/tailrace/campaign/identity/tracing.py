@@ -9,11 +9,13 @@ from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.campaign.identity.inputs import Inputs
+from tailrace.campaign.identity.shadows import Shadows
 from tailrace.campaign.recipe_modules import OpenRecipe
 from tailrace.campaign.submitted import RecipeCopy
 from tailrace.executor.reads.events import read_only
 from tailrace.graph import Analysis, VirtualArray
 from tailrace.graph.api.sources import sources as run_sources
+from tailrace.protocol.restarts import kept_blocks
 from tailrace.protocol.state.public_calls import observed_by
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
@@ -49,8 +51,9 @@ class Tracer:
     Each trace's inputs include what the earlier ones have read, since libraries do not read everything again.
     """
 
-    def __init__(self, order: Compile) -> None:
-        self._order, self._inputs = order, Inputs()
+    def __init__(self, order: Compile, alone: str = "") -> None:
+        """If `alone` names an analysis, a trace has only that one, and no other sees the kept blocks."""
+        self._order, self._alone, self._inputs = order, alone, Inputs()
         self.fingerprints = self._inputs.watcher.fingerprints
 
     def trace(
@@ -59,7 +62,7 @@ class Tracer:
         definitions = Definitions(
             digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
         )
-        arrays = _Arrays(run_sources(run.id, run.layouts))
+        arrays = _Arrays(run_sources(run.id, run.layouts, fixed_axes := set[str]()))
         sources = [definitions.add_source(arrays[name], run.layouts[name]) for name in arrays]
         with ExitStack() as stack:
             if not may_write:
@@ -69,7 +72,13 @@ class Tracer:
             recipe = OpenRecipe(copy.pickled)
             given = copy.inputs or _captured(recipe, copy.texts, digests)
             with observed_by(definitions):
-                analyses = recipe.run(arrays)
+                if self._alone:
+                    with kept_blocks.keeping(kept_blocks.NONE), observed_by(None):
+                        own = run_sources(run.id, run.layouts, fixed_axes)
+                    shadows = Shadows(own, arrays)
+                    analyses = {self._alone: shadows.of(shadows.run(recipe.run)[self._alone])}
+                else:
+                    analyses = recipe.run(arrays)
         read = self._inputs.digest()
         return Trace(analyses, definitions, given and read and digest(given, read, sources))
 

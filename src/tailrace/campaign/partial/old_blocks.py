@@ -38,24 +38,28 @@ def keep_where_needed(
     job: JobSpec,
     earlier: Mapping[str, Sequence[OldState]],
     layouts: Mapping[str, Layout],
-    compile_again: Callable[[], JobSpec],
+    compile_again: Callable[[str], JobSpec],
 ) -> JobSpec:
-    """`earlier` has the states that each analysis may go on from. The scheduler chooses among them later."""
-    compiled: dict[str, list[AnalysisSpec]] = {}
+    """`earlier` has the states that each analysis may go on from. The scheduler chooses among them later.
 
-    def compiled_on(blocks: KeptBlocks) -> list[AnalysisSpec]:
-        if (key := repr(blocks)) not in compiled:
+    `compile_again` compiles the named analysis alone, or all of them if the name is empty.
+    """
+    compiled: dict[tuple[str, str], list[AnalysisSpec]] = {}
+
+    def compiled_on(blocks: KeptBlocks, alone: str = "") -> list[AnalysisSpec]:
+        if (key := (repr(blocks), alone)) not in compiled:
             compiled[key] = []
-            # An edited recipe may raise on the old blocks. The scheduler then says what its state lacks.
+            # If even the analysis alone raises on its old blocks, the scheduler says what its state lacks.
             with suppress(Exception), kept_blocks.keeping(blocks):
-                compiled[key] = compile_again().analyses
+                compiled[key] = compile_again(alone).analyses
         return compiled[key]
 
     def best_fitting(own: AnalysisSpec) -> AnalysisSpec:
         best, states = own, earlier.get(own.name, ())
         fewest = _misses(states, own.states)
         for blocks in _blocks_to_try(states, layouts) if any(fewest) else ():
-            for other in (spec for spec in compiled_on(blocks) if spec.name == own.name):
+            others = compiled_on(blocks) or compiled_on(blocks, own.name)
+            for other in (spec for spec in others if spec.name == own.name):
                 if (misses := _misses(states, (other := _in_place_of(own, other)).states)) < fewest:
                     best, fewest = other, misses
             if not any(fewest):

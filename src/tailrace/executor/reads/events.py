@@ -5,7 +5,7 @@ environment, the pattern of a `glob`, a failed import, which fields of a `stat` 
 Asking for the working folder counts as reading the variable `PWD`.
 
 An event is a letter for its kind, a context and a name, each of the last two ending with a zero byte.
-Threads and forked children write to the same log.
+Threads and forked children write to the same log, and the programs that they start add their paths to it.
 """
 
 import ctypes
@@ -26,6 +26,7 @@ from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 from tailrace.executor.copies.ownership import is_library
+from tailrace.executor.replacements import replacement
 from tailrace.net.system.memfd import memfd
 
 
@@ -37,6 +38,8 @@ class Kind(StrEnum):
     UPDATE = "u"
     """It has opened a file in a mode such as "r+". The name is its inode, and the context its date then."""
     EXISTS = "e"
+    SCRIPT_EXISTS = "p"
+    """An EXISTS of this Python file comes from the analyst's code, and not from an import or a traceback."""
     FIELD = "f"
     """It has used a size or a date from a `stat`. The context is the file of the code that did.
 
@@ -59,7 +62,7 @@ class Kind(StrEnum):
     VARIABLE_IN_C = "c"
     """Its context is the address of the code that asks."""
     EXTERNAL = "x"
-    """The process has asked what is not observed: another program, a server, or the name of its host."""
+    """The process has asked what is not fully observed: another program, a server, or its host's name."""
 
 
 class Event(NamedTuple):
@@ -72,6 +75,7 @@ _HOUSEKEEPERS = {"importlib", "importlib_metadata", "pkgutil", "tokenize", "zipi
 _MODULE_PATTERNS = "*.py", "*.so", "*/__init__.py"
 _STAT_FIELDS = {stat.ST_SIZE: "size", stat.ST_MTIME: "mtime", stat.ST_CTIME: "ctime"}
 _GLOBBERS = {"glob", "pathlib"}
+_PATH_TESTERS = {"genericpath", "posixpath", "pathlib"}
 _VARIABLE_GETTERS = {"os", "posixpath", "pathlib", "collections"}
 _STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn"}
 _HAS_EFFECTS = {*_STARTS_A_PROGRAM, "os.remove", "os.rename", "os.rmdir", "os.symlink", "socket.connect"}
@@ -89,6 +93,8 @@ class EventLog:
         self.is_read_only = is_read_only
         self._switch, self._file = switch, memfd("tailrace-events")
         fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_APPEND)
+        path = f"{os.path.realpath('/proc/self')}/fd/{self._file}"
+        ctypes.CDLL(None).tailrace_follow_programs(path.encode())
         environ, log, self._getcwd = type(os.environ), self, os.getcwd
 
         class ObservedEnviron(environ):  # type: ignore[misc, valid-type]
@@ -108,6 +114,8 @@ class EventLog:
         os.environ.__class__ = ObservedEnviron
         os.getcwd = posix.getcwd = self._observed_getcwd(os.getcwd)
         os.getcwdb = posix.getcwdb = self._observed_getcwd(os.getcwdb)
+        for name in "stat", "lstat", "access":
+            vars(os)[name] = vars(posix)[name] = replacement(getattr(os, name), self._ask_about_file)
         self._observe_stat_fields()
         sys.addaudithook(audit)
         sys.meta_path.append(self)
@@ -120,6 +128,17 @@ class EventLog:
             return getcwd()
 
         return observed
+
+    def _ask_about_file(
+        self, ask: Callable[..., Any], start: FrameType | None, /, path: Any, *arguments: Any, **options: Any
+    ) -> Any:
+        if self._switch.value >= 0 and start and str(path).endswith(".py"):
+            with self.turned(on=False):
+                if (caller := _first_outside(_PATH_TESTERS, start)) and not is_library(
+                    caller.f_code.co_filename
+                ):
+                    self._note_path(Kind.SCRIPT_EXISTS, path)
+        return ask(path, *arguments, **options)
 
     def _observe_stat_fields(self) -> None:
         """Every way to ask for a size or a date ends at `os.stat_result`, so the hooks go on that class."""

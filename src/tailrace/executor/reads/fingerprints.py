@@ -10,13 +10,15 @@ import stat
 from functools import lru_cache
 from typing import NamedTuple
 
+import xxhash
+
 from tailrace import storage
 from tailrace.executor import own_modules
 from tailrace.executor.reads import syntax
-from tailrace.protocol.restarts.reads import MOST_COMPARED, Subject
+from tailrace.protocol.restarts.reads import MOST_COMPARED, WHOLE, Subject
 
 HASHED_BYTES = 256 << 20
-"""Of a file of twice this size or more, about this much counts, in evenly spread blocks."""
+"""The sample of a file of twice this size or more has about this much, in evenly spread blocks."""
 BLOCK_BYTES = 1 << 20
 DIGITS = 12
 FROM_START = "/./"
@@ -47,12 +49,18 @@ class Fingerprints:
         self._variables = dict(os.environ, PWD=os.getcwd())
         """As they were before the analyst's code could set any."""
 
-    def of(self, subject: Subject) -> str:
-        """It raises OSError only while a disk fails."""
+    def of(self, subject: Subject, *, is_sampled: bool = False) -> str:
+        """Raises OSError only while a disk fails. With `is_sampled`, only parts of a large file count."""
         if subject.kind == "variable":
             return _digest(self._variables.get(subject.name))
         if subject.kind == "listing":
             return _digest(_listed(subject.name))
+        if subject.kind == "files":
+            folder, pattern = os.path.split(subject.name)
+            names = sorted(
+                glob.glob(pattern, root_dir=locate(f"{folder or os.curdir}/."), include_hidden=True)
+            )
+            return _digest([(name, self.of(Subject("file", os.path.join(folder, name)))) for name in names])
         try:
             if subject.kind == "link":
                 return _digest(os.readlink(locate(subject.name)))
@@ -63,10 +71,16 @@ class Fingerprints:
                 return _digest(getattr(status, STAT_ATTRIBUTES[subject.kind]))
             if subject.kind == "presence" or not stat.S_ISREG(status.st_mode):
                 return "present"
-            return _contents(path, status.st_size, (status.st_ino, status.st_mtime_ns, status.st_ctime_ns))
+            stamp = status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+            sample = _contents(path, status.st_size, stamp)
+            if is_sampled or status.st_size < 2 * HASHED_BYTES:
+                return sample
+            return sample + WHOLE + _all_contents(path, stamp)
         except OSError as error:
             if storage.is_passing_fault(error):
                 raise
+            if subject.kind == "presence" and os.path.islink(locate(subject.name)):
+                return "dangling"
             return errno.errorcode[error.errno or errno.EINVAL]
 
 
@@ -109,3 +123,12 @@ def _contents(path: str, size_bytes: int, stamp: object) -> str:
             block = os.pread(file.fileno(), BLOCK_BYTES, start)
             contents.update(block if start else _HDF5_HEADER.sub(b"", block, count=1))
     return contents.hexdigest()[:DIGITS]
+
+
+@lru_cache(MOST_COMPARED)
+def _all_contents(path: str, stamp: object) -> str:
+    with open(path, "rb") as file:
+        contents = xxhash.xxh3_64(_HDF5_HEADER.sub(b"", file.read(BLOCK_BYTES), count=1))
+        while block := file.read(BLOCK_BYTES):
+            contents.update(block)
+    return contents.hexdigest()

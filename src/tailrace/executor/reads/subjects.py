@@ -3,6 +3,7 @@
 import ctypes
 import glob
 import os
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
@@ -21,7 +22,7 @@ from tailrace.protocol.restarts.reads import Subject
 _MACHINE_FOLDERS = "/proc/", "/sys/", "/etc/", "/dev/"
 _SYSTEM_FOLDERS = (
     *_MACHINE_FOLDERS,
-    *("/lib/", "/lib64/", "/var/cache/"),
+    *("/bin/", "/sbin/", "/lib/", "/lib64/", "/usr/sbin/", "/usr/libexec/", "/var/cache/"),
     *(
         os.path.join(prefix, part, "")
         for prefix in ("/usr", sys.prefix, sys.base_prefix)
@@ -29,6 +30,8 @@ _SYSTEM_FOLDERS = (
     ),
     *(os.path.expanduser(f"~/{part}/") for part in (".cache", ".config/dask", ".config/matplotlib")),
 )
+_PYTHONS_LANDMARK = re.compile(r"pyvenv\.cfg|python\d+t?\.zip|os\.pyc?")
+"""A Python that a step starts looks for these to find its own installation."""
 _FORTRAN_RUNTIMES = "libgfortran", "libifcore", "libflang"
 """These ask for an environment variable in the name of the code that calls them."""
 _FORTRAN_SETTINGS = "GFORTRAN_", "FOR_", "FORT"
@@ -54,7 +57,7 @@ class Observed:
     incidental: set[Subject] = field(default_factory=set)
     """What may matter too, but seldom does: variables that libraries ask for, and installed data files."""
     is_complete: bool = True
-    """False if the code has asked another program, whose reads are not seen."""
+    """False if the code has asked another program, of which only the paths are seen."""
 
 
 class Picker:
@@ -96,7 +99,8 @@ class Picker:
         observed.incidental |= {self._subject("listing", event) for event in listings}
         for path in by_kind[Kind.EXISTS].keys() - by_kind[Kind.READ].keys() - by_kind[Kind.WRITE].keys():
             # Python looks for modules and their sources, and any code for folders on its way to a file.
-            if not (path.suffix == ".py" or path.name.startswith("<") or os.path.isdir(path)):
+            is_pythons = path.suffix == ".py" and path not in by_kind[Kind.SCRIPT_EXISTS]
+            if not (is_pythons or path.name.startswith("<") or os.path.isdir(path)):
                 observed.subjects.add(self._subject("presence", by_kind[Kind.EXISTS][path]))
         if uses:
             self._add_fields(observed, uses, by_kind)
@@ -166,7 +170,8 @@ def _analysts_path(event: Event) -> Path | None:
     is_systems = f"{path}/".startswith(_SYSTEM_FOLDERS) and not path.is_relative_to("/dev/shm")
     is_installed = path.name and is_library(str(path))
     is_pythons = "__pycache__" in path.parts or (event.kind is not Kind.LIST and event.name in sys.path)
-    return None if is_systems or is_installed or is_pythons else path
+    is_landmark = _PYTHONS_LANDMARK.fullmatch(path.name)
+    return None if is_systems or is_installed or is_pythons or is_landmark else path
 
 
 def _may_be_data(path: str) -> bool:

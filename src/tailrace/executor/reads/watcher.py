@@ -1,5 +1,6 @@
 """Gathers the reads of the code that feeds a state."""
 
+import glob
 import os
 import time
 from collections.abc import Callable
@@ -25,6 +26,10 @@ class Watcher:
         """By inode, the fingerprints so far of each file from before the run that was opened for updating."""
         self._held: set[Subject] = set()
         """Those of them that the code keeps open, and so may write to with no further event."""
+        self._files: set[Subject] = set()
+        """The files that count one by one."""
+        self._folders: dict[Subject, str] = {}
+        """The fingerprints that stand for all further files."""
         self.fingerprints = Fingerprints()
 
     def __enter__(self) -> None:
@@ -52,14 +57,27 @@ class Watcher:
         for inode, date_ns in observed.dates_at_opening_ns.items():
             if date_ns <= self._began_ns:
                 self._updatable.setdefault(inode, set())
-        found = {}
+        found: dict[Subject, str] = {}
         with self._log.turned(on=False):
             held, self._held = self._held, set()
-            for subject in observed.subjects.union(filter(_is_open, held)):
+            for subject in sorted(observed.subjects.union(filter(_is_open, held))):
                 # While a disk fails, the analyst's code has not read the file either.
                 with suppress(OSError):
-                    found[subject] = self._fingerprint(subject, subject in observed.written)
+                    found |= self._entry(subject, self._fingerprint(subject, subject in observed.written))
         return reads.pack(found)
+
+    def _entry(self, subject: Subject, fingerprint: str) -> dict[Subject, str]:
+        """Once there are too many files, a new one counts with all of its folder's that have its ending."""
+        if subject.kind != "file" or not reads.is_compared(fingerprint):
+            return {subject: fingerprint}
+        if subject in self._files or len(self._files) < reads.MOST_FILES:
+            self._files.add(subject)
+            return {subject: fingerprint}
+        folder, name = os.path.split(subject.name)
+        alike = Subject("files", os.path.join(folder, f"*{glob.escape(os.path.splitext(name)[1])}"))
+        if alike not in self._folders:
+            self._folders[alike] = self.fingerprints.of(alike)
+        return {alike: self._folders[alike]}
 
     def _fingerprint(self, subject: Subject, is_written: bool) -> str:
         changes_with_writes = subject.kind in ("file", *STAT_ATTRIBUTES)

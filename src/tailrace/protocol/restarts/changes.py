@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import only_widens
 from tailrace.protocol.restarts import kept_elements, reads
-from tailrace.protocol.state.snapshots import REVISED, UNKNOWN_CHUNKS, RestoreSource, Signature
+from tailrace.protocol.state.snapshots import FROM_NO_INDEX, REVISED, UNKNOWN_CHUNKS, RestoreSource, Signature
 
 LACKS_ELEMENTS = "only a part of its state was kept, and it now needs other parts"
 
@@ -26,9 +26,15 @@ def why_unfit(old: Signature, new: Signature) -> str:
         return "its scans of one version= have changed places, so their states cannot be told apart"
     if changed := reads.first_changed(old.reads, new.changed_reads):
         return f"it reads {changed}, which has changed"
+    if reads.has_overflowed(old.reads) and reads.has_overflowed(new.changed_reads):
+        return "it has read more files than can be compared, so one of them may have changed"
     texts = {(name, version): text for name, version, text in old.packages}
     if edited := [name for name, version, text in new.packages if texts.get((name, version), text) != text]:
         return f"the code of the installed package {edited[0]!r} has changed, though its version has not"
+    for name in (name for name, version, _ in new.packages if version == FROM_NO_INDEX):
+        before, now = ({text for own, _, text in side.packages if own == name} for side in (old, new))
+        if not before <= now:
+            return f"the installed package {name!r} has changed, and it came from no index"
     if new.is_by_block and old.blocks not in ("", new.blocks):
         return "its state has values for each of the simulation's blocks, and those have changed"
     if REVISED in new.shapes and REVISED not in old.shapes:

@@ -17,6 +17,7 @@ class KeptBlocks(NamedTuple):
     """By the shape of a scan's state or input."""
 
 
+NONE = KeptBlocks({}, {})
 _KEPT: ContextVar[KeptBlocks] = ContextVar("kept blocks")
 
 
@@ -30,7 +31,7 @@ def keeping(blocks: KeptBlocks) -> Iterator[None]:
 
 
 def current() -> KeptBlocks:
-    return _KEPT.get(KeptBlocks({}, {}))
+    return _KEPT.get(NONE)
 
 
 def edges_with(edges: Sequence[Sequence[int]], spans: Spans) -> tuple[tuple[int, ...], ...]:

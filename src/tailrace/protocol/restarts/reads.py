@@ -16,15 +16,20 @@ DATA = "data"
 """In place of a fingerprint: it has changed during a run."""
 OUTPUT = "output"
 """The same, where the analysis itself has written it."""
-MOST_COMPARED = 1000
+MOST_FILES = 1000
+"""A process notes this many files one by one. Each further one counts with the like files of its folder."""
+MOST_COMPARED = 1200
 MOST_UNCOMPARED = 16
 """The reads travel with each step's watermark, so their number is limited."""
+WHOLE = "+"
+"""In a large file's fingerprint, this stands between the digests of a sample and of all its contents."""
 
 Kind: TypeAlias = Literal[
-    "file", "module", "link", "presence", "size", "mtime", "ctime", "listing", "variable"
+    "file", "files", "module", "link", "presence", "size", "mtime", "ctime", "listing", "variable"
 ]
 _WORDS = {
     "file": "the file",
+    "files": "one of the files",
     "module": "the module",
     "link": "the symbolic link",
     "presence": "the presence of",
@@ -48,6 +53,8 @@ class Subject(NamedTuple):
 
 
 Reads: TypeAlias = Mapping[Subject, str]
+OVERFLOW = Subject("files", "")
+"""It stands for the reads that have found no room."""
 
 
 def pack(reads: Reads) -> bytes:
@@ -63,6 +70,15 @@ def is_compared(fingerprint: str) -> bool:
     return fingerprint not in (DATA, OUTPUT)
 
 
+def agrees(before: str, now: str) -> bool:
+    """Whether two fingerprints show no change. Format 4 has only the sample of a large file."""
+    return before in (now, now.rpartition(WHOLE)[0])
+
+
+def has_overflowed(packed: bytes) -> bool:
+    return OVERFLOW in unpack(packed)
+
+
 @lru_cache(64)
 def merged(earlier: bytes, later: bytes) -> bytes:
     """Joins two packed sets of reads. A subject on which they disagree has changed, and so is data."""
@@ -74,8 +90,10 @@ def merged(earlier: bytes, later: bytes) -> bytes:
         if before is None and room[is_compared(now)] > 0:
             reads[subject] = now
             room[is_compared(now)] -= 1
-        elif before and before != now and is_compared(before):
-            reads[subject] = OUTPUT if now == OUTPUT else DATA
+        elif before is None and (is_compared(now) or subject == OVERFLOW):
+            reads[OVERFLOW] = OUTPUT
+        elif before and is_compared(before) and not agrees(now, before):
+            reads[subject] = now if now == OUTPUT or agrees(before, now) else DATA
     return pack(reads)
 
 
@@ -83,7 +101,7 @@ def first_changed(reads: bytes, present: bytes) -> Subject | None:
     """One of the reads that would now give something else. `present` need have only those."""
     before = unpack(reads)
     for subject, now in unpack(present).items():
-        if before.get(subject, now) not in (now, DATA, OUTPUT):
+        if is_compared(old := before.get(subject, now)) and not agrees(old, now):
             return subject
     return None
 
@@ -98,8 +116,6 @@ def remark(before: bytes, after: bytes) -> str:
             f"reads {' and '.join(data[:3])}{' and more' * (len(data) > 3)}, which changed during the run. "
             "That counts as data from now on, so no change of it starts the state afresh"
         )
-    if sum(map(is_compared, old.values())) < MOST_COMPARED <= sum(map(is_compared, new.values())):
-        return (
-            f"has read {MOST_COMPARED:,} files. A change of any further one will not start its state afresh"
-        )
+    if OVERFLOW in new.keys() - old.keys():
+        return "has read more files than can be compared, so after a restart its state goes on only by adopt"
     return ""
