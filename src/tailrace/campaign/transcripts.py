@@ -232,7 +232,8 @@ def _note_call(name: str, arguments: BoundArguments, call: Callable[[], Any]) ->
     noted = None
     with suppress(Exception):  # Copying runs the analyst's code. The call itself says what it cannot take.
         noted = _copy_of(call)
-    if noted and name in meanings.CALLING_AT_ONCE:
+    # An elementwise function builds no tasks, and runs in each step.
+    if noted and name in meanings.CALLING_AT_ONCE and not call.keywords.get("elementwise"):
         inputs = nested.split((call.args, call.keywords), VirtualArray)[1]
         result, meaning = meanings.call_and_digest(call, inputs)
         noted = dataclasses.replace(noted, meaning=meaning)

@@ -56,6 +56,14 @@ def test_coordinates_that_were_taken_as_fixed_still_fail_a_shifted_step():
     assert sim.compile(replayed).fixed_axes == ("r",)
 
 
+def test_an_elementwise_function_of_particles_is_replayed():
+    first_leg, sim = (Simulation({"e": [{"w": RADIUS}]}, (ranks,)) for ranks in (2, 3))
+    first_leg.id = "run"
+    total = transcripts.noted_arrays(first_leg)["e"]["w"].map(lambda w: 2 * w, elementwise=True).sum()
+    replayed = transcripts.replay(transcripts.transcript_of({"x": total}), first_leg, {"e": sim["e"]})["x"]
+    np.testing.assert_allclose(sim.values(replayed), [2 * RADIUS.sum()])
+
+
 class Model:
     def __init__(self):
         self.calls, self.weights, self.names = 0, np.arange(6.0), {"a", "b", "c"}
