@@ -53,6 +53,11 @@ After all the testers' cases that we had run passed, 6 of its 12 runs still fail
 | A recording had `missed` rows for a leg without a program, and none at all at a run's end. | The recorder followed only programs. It now writes each gap's steps as `skipped`. |
 | The next leg was held for 30 s while a stream's reader had yet to read the last. | A leg waits until its jobs have started, and a stream starts only once it is read. It no longer waits for that. |
 
+Seeds 2 to 41 of `tests.simulated.redistribution` then showed two regressions of this round, in four seeds. Both cost a partial state its steps, and seeds 3 and 17 are now in the tests.
+
+- The compiler had begun to choose the likeliest origin by `state_version`, and a running pipeline's stand-in had 0 there. So an older state was chosen. The stand-in now has its pipeline's first step.
+- The check of a dict's replay ran on the blocks that a partial state was keeping, and so found another meaning. It now runs on the first leg's own.
+
 ## Cost
 
 A placement has up to 256 more small entries for each job. Spans before the last 48 are merged once their programs are forgotten, and a reader then misses all their steps, even those that were only skipped.

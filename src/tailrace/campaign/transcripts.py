@@ -35,6 +35,7 @@ from tailrace.graph.ir.fields import TIME, Source
 from tailrace.graph.ir.moving_windows import sources_behind
 from tailrace.graph.rules.timeline import Timeline
 from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.restarts import kept_blocks
 from tailrace.protocol.state import public_calls
 from tailrace.protocol.wire.documents import Run
 
@@ -146,7 +147,8 @@ def replay(
     lines, results, fixed = pickle.loads(zlib.decompress(transcript))
     faults: dict[int, str] = {}
     if any(line.meaning for line in lines):
-        with public_calls.observed_by(None):
+        # The client knew nothing of the old blocks that a partial state may be keeping by now.
+        with public_calls.observed_by(None), kept_blocks.keeping(kept_blocks.KeptBlocks({}, {})):
             _make_calls(lines, sources(first_leg.id, first_leg.layouts), faults, checks_meanings=True)
         lines = pickle.loads(zlib.decompress(transcript))[0]  # A function may have changed its variables.
     made, analyses = _make_calls(lines, arrays, faults, checks_meanings=False), {}

@@ -9,7 +9,7 @@ from tests.simulated.campaign import LENGTH, Edition, expected
 from tests.simulated.redistribution import MovingRun, Redistributions
 
 
-@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize("seed", [0, 1, 3, 17])
 def test_every_accepted_step_counts_once_amid_faults(seed):
     Redistributions(seed).play()
 

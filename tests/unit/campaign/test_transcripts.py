@@ -80,6 +80,7 @@ class Model:
     "function",
     [
         Model(),
+        lambda step: step.map_blocks(lambda block, work: block, work=np.empty(50), dtype=float),
         lambda step, draw=np.random.random: step.map_blocks(lambda block: block + 0 * draw()),
         lambda step: da.fft.fft(step.rechunk(-1)).real,
         lambda step: step.map_overlap(np.flipud, depth=0) * 0 + step.std(),

@@ -6,9 +6,11 @@ the blocks that it had, and must build the same tasks. No digest is stored beyon
 """
 
 from collections.abc import Callable, Iterable, Sequence
+from threading import RLock
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.digests import Digests, digest
 from tailrace.executor import nested
 from tailrace.executor.copies import singletons
@@ -20,6 +22,8 @@ from tailrace.graph.ir.expressions import Expression
 
 CALLING_AT_ONCE = {"map", "scan"}
 """The public calls that run the analyst's function themselves."""
+_ZEROING_LOCK = RLock()
+"""Work arrays are zeroed by a change to NumPy's module, which all threads share."""
 
 
 class _TaskDigests(Digests):
@@ -71,7 +75,7 @@ def call_and_digest(call: Callable[[], VirtualArray], inputs: Sequence[VirtualAr
         except Exception as error:  # Digesting runs the analyst's code, which must not make the call fail.
             found.append(type(error).__name__)
 
-    with tracing.outlined_to(add):
+    with _ZEROING_LOCK, work_arrays.zeroed(), tracing.outlined_to(add):
         result = call()
     add(nested.split(result.step, Expression)[0])
     return result, digest(*found)

@@ -404,6 +404,7 @@ def _live_states(job: JobEntry, run_state: RunState) -> Iterator[Snapshot]:
     for pipeline in job.pipelines:
         if past := pipeline.past:
             signature = changes.signature_so_far(past, run_state.watermark_of(pipeline).reads)
+            first = pipeline.steps.start  # So it counts as later than the states of earlier legs and runs.
             yield Snapshot(
-                pipeline.name, signature, past.line, job.run, job.id, pipeline.id, 0, FOREVER, False
+                pipeline.name, signature, past.line, job.run, job.id, pipeline.id, first, FOREVER, False
             )
