@@ -16,4 +16,8 @@ The first step is worked out before a state is given a definition.
 
 ## Test
 
-`test_format_1_gives_the_same_first_step_each_time_that_it_is_resumed` in `tests/cluster/campaign/test_coverage.py`.
+`test_an_earlier_checkpoint_of_format_1_has_the_same_first_step_as_the_later_one` in `tests/unit/campaign/test_campaign_states.py`.
+
+## What did not work
+
+The first test resumed one checkpoint twice, and passed without the fix. The first restart had listed that checkpoint again, with the right step.

@@ -1,17 +1,13 @@
 """Every value says which steps its state lacks, through restarts and saves."""
 
-import shutil
 
 import pytest
 
 import tailrace
 from tailrace.campaign import files
-from tests.cluster import saved_states
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
-from tests.system import ROOT, eventually
-
-SAMPLES = ROOT / "tests/unit/samples"
+from tests.system import eventually
 
 
 def count(x, **options):
@@ -80,19 +76,6 @@ def test_an_average_says_if_it_may_mix_two_clocks(cluster, client, time_step):
     for steps in range(8), range(8, 10):
         last = results_of(cluster, job, steps, time=time)[-1]
         assert ("step 5 was taken for a stray one" in last.reason) == (last.since == 0) == (time_step == 10)
-
-
-def test_format_1_gives_the_same_first_step_each_time_that_it_is_resumed(cluster, client, tmp_path):
-    """The sample does not say that its average began at step 0, so it serves one that begins at step 2."""
-
-    def recipe(arrays):
-        return {"average": tailrace.time_average(arrays["phi"][2:, :, :4])}
-
-    path = shutil.copytree(SAMPLES / "built-in-states-1", tmp_path / "states")
-    job = client.submit(recipe, name="sample", resume=path)
-    for _ in range(2):
-        (result,) = saved_states.simulate(cluster.address, job, [saved_states.RESTART], [0, 24])["average"]
-        assert result.since == 2
 
 
 CONDITIONS = {

@@ -25,6 +25,7 @@ from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.jobs.restore_sources import restore_source_of
 from tests.system import ROOT
 from tests.unit.campaign.chain import answered
 from tests.unit.harness import grid
@@ -371,3 +372,12 @@ def test_the_sample_of_format_5_has_its_gaps_and_its_runs_ends():
     assert [segment.has_known_end for segment in history.segments] == [True, True]
     latest = {state.analysis: state.coverage for state in history.snapshots}
     assert latest == {"average": (((4, 5),), 7)}
+
+
+def test_an_earlier_checkpoint_of_format_1_has_the_same_first_step_as_the_later_one():
+    (analysis,) = compiled(lambda x: average(x[5::3])).analyses
+    new = analysis.states.signature
+    old = Snapshot("x", snapshots.Signature("", new.grid, new.shapes), 1, "a", 1, 1, 8, 10, True, since=0)
+    resumed = Snapshot("x", new, 1, "b", 2, 2, 23, 25, False, since=5)
+    runs = [Segment("a", 0, 20), Segment("b", 20, 25, "a"), Segment("c", 10, 10, "a")]
+    assert restore_source_of(3, analysis, History(runs, [old, resumed]), None, 10).origin.since == 5
