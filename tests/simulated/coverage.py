@@ -99,8 +99,8 @@ class JudgedCampaign:
         """The weights of the steps whose own results say that they were not used."""
         self.listed = {name: {} for name in STRIDES}
         """By a step's weight: the steps that its value has listed."""
-        self.saved = set()
-        """The run and the step of each checkpoint whose states were saved."""
+        self.saved = {}
+        """By the run and the step of each checkpoint whose states were saved: the run's weights before it."""
         self.unheard = range(0)
         """The checkpoints that the latest run may have written after its last save."""
         self.edition = Edition()
@@ -155,7 +155,8 @@ class JudgedCampaign:
             self.unheard = range(known_end + 1, run.stop + 1)
         else:
             played.save()
-            self.saved |= set() if is_killed else {(number, step) for step in run.checkpoints[-2:]}
+            for step in [] if is_killed else run.checkpoints[-2:]:
+                self.saved[number, step] = [run.weights[n] for n in range(first_step, step)]
         if is_killed or is_lost:  # Nothing shows how far such a run came, so it hides those before it.
             self.disk = {n: old for n, old in self.disk.items() if old.leads_to(origin)}
         for step in range(first_step + 1, run.stop + 1):
@@ -203,8 +204,9 @@ class JudgedCampaign:
     def _judge_continuity(self, name, got, run, origin):
         """A restart from a saved checkpoint loses nothing, unless the analysis is edited."""
         known = self.listed[name]
-        earlier = [known[weight] for weight in origin.weights.values() if weight in known]
-        if earlier and name != "sliced" and (origin.run, len(origin.weights)) in self.saved:
+        saved = self.saved.get((origin.run, len(origin.weights)), [])
+        earlier = [known[weight] for weight in saved if weight in known]
+        if earlier and name != "sliced":
             before, now = earlier[-1], known[run.weights[got.step]]
             assert now[: len(before)] == before, ("it has lost steps", name, got.step, got.reason)
 

@@ -1,6 +1,5 @@
 """Every value says which steps its state lacks, through restarts and saves."""
 
-
 import pytest
 
 import tailrace
