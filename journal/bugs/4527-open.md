@@ -15,3 +15,8 @@ None has landed.
 ## Test
 
 None yet.
+
+## What did not work
+
+Resetting the count of crashes only after a scheduler has run for a while was not built. The count also rises when an operator ends a scheduler, so four quick restarts would cancel a healthy job.
+A fix first needs a way to set a job aside without cancelling it.

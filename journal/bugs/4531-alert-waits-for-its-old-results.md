@@ -15,3 +15,8 @@ None has landed.
 ## Test
 
 `tests/known/cases/leads/alert_waits_for_its_old_results.py`, as an expected failure.
+
+## What is in the way
+
+From reading, the wait is in `resumed` (`scheduler/jobs/resumption.py`). Without either coordinator nobody knows which results were published, and results are numbered without gaps.
+Going on would take a second stretch of results that the first is later joined to. That was not tried.
