@@ -1,17 +1,28 @@
 # 4411: Small blocks pass the memory limit
 
-State: open. Harm: stops. Found by the tester `stress`, a model.
+State: fixed. Harm: stops. Found by the tester `stress`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+With 4,096 blocks of 8 x 8 on each of two ranks, a lag of 100 kept workers of 400 MB at 623 MB. The same cells in one block took 315 MB.
 
-With 4,096 blocks of 8 x 8 on each of two ranks, a job with a lag of 100 is taken on and then keeps workers of 400 MB at 623 MB for good, so a control group would kill both holders. The same cells in one block take 315 MB. Each held tile has about 400 bytes of Python objects for each block (protocol/wire/messages/copies.py:75), and the plan prices only the elements (scheduler/placement/demand.py:286-287). Several blocks on a rank are new since 0.6.0.
+## Cause
+
+Each held tile had its own list of parts, at about 400 bytes for each block of 256. The plan prices only the elements.
 
 ## Fix
 
-None has landed.
+A rank's parts are the same from step to step, so the tiles in a store now share equal lists (`worker/storage/replicas.py`). The case takes 336 MB.
+The one list for each rank and contract is still in no plan. It does not grow with lags or backlogs.
 
 ## Test
 
-`tests/known/cases/stress/small_blocks_pass_the_memory_limit.py`, as an expected failure.
+`test_the_steps_of_a_rank_with_many_blocks_share_one_list_of_parts` in `tests/unit/worker/test_replicas.py`. It fails without the fix.
+
+## Cost
+
+A store hashes and compares the parts of each tile that has more than eight. That was not timed.
+
+## What did not work
+
+Pricing each block was rejected on paper. It would have refused a job that need not take the memory.

@@ -1,17 +1,29 @@
-# 4412: Takeover forgets a backlog
+# 4412: A takeover forgets a backlog
 
-State: open. Harm: stops. Found by the tester `stress`, a model.
+State: partly fixed. Harm: stops. Found by the tester `stress`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A hung job on a thin slice held whole pieces, which it had shared with a job since cancelled. The scheduler refused a large new job for that, but its successor took it on. Workers of 1 GB stayed at about 1,135 MB.
 
-After a stand-in has taken over, 1 GB workers stay at 1,131 to 1,139 MB. A hung job on a thin slice holds a backlog of whole pieces that it shared with a job since cancelled. The old scheduler refuses a large new job for that ("Cancel 'slow'"), and the stand-in takes it on. The sizes for which held steps were cut are known only to the scheduler that saw the cancel (scheduler/flow/ledger.py:27).
+## Cause
+
+Only the scheduler that saw the cancel knew for which jobs the held steps had been cut.
 
 ## Fix
 
-None has landed.
+The run state names those jobs, by step. A successor works their demand out again from the outlines that finished jobs keep. The case's new job is now refused after the takeover too.
+
+## What is left
+
+A job that is forgotten has no outline, and is left out of the price. That goes for closed streams, peeks, and all but the last 32 finished jobs.
+A scheduler that dies between a cancel and its next run state also leaves no note. Sizes in the placement, as draining jobs have them, would cover both. There was no time to build that.
+The simulator has no general invariant that compares the books with the stores.
 
 ## Test
 
-`tests/known/cases/stress/takeover_forgets_a_backlog.py`, as an expected failure.
+`test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for` in `tests/simulated/jobs/test_shared_memory.py` makes that comparison after two takeovers. Without the fix the books have 400 of 1,080 bytes.
+
+## Cost
+
+The run state is larger while steps from before a change of the jobs are held. A takeover then works out one more demand for each such change. Neither was measured.

@@ -1,17 +1,23 @@
-# 4414: Too many particles fail field analysis
+# 4414: Too many particles fail an analysis of a field
 
-State: open. Harm: promise. Found by the tester `answers`, a model.
+State: fixed. Harm: promise. Found by the tester `answers`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A step with 240 MB of particles on a rank also failed a spectrum that read only a field. Another analysis used both the particles and that transform, so the two shared a pipeline.
 
-A step with too many particles (240 MB on a rank) also fails an analysis that reads only a field, if another analysis of the job uses both the particles and the same transform. The accepted step is never analysed, though the manual says that "the other analyses get the step". In a shared pipeline only CALL tasks are guarded, and the read of a column raises in a PIECE task (graph/compile/paging.py:67, executor/pieces.py:213). New since 0.6.0.
+## Cause
+
+In a shared pipeline a call that raises gives a `Failure`, which reaches only the analyses that need its value. The read of a column is no call, so its error failed the whole step.
 
 ## Fix
 
-None has landed.
+Such a pipeline's column readers give a `Failure` too (`executor/pieces.py`).
 
 ## Test
 
-`tests/known/cases/answers/too_many_particles_fail_field_analysis.py`, as an expected failure.
+`test_particles_that_a_rank_could_not_send_fail_only_the_sharers_that_read_them` in `tests/unit/graph/test_sharing.py`. It fails without the fix.
+
+## Cost
+
+None that is known.

@@ -1,17 +1,33 @@
-# 4416: Rank with particles passes buffer bytes
+# 4416: A rank with particles passes `buffer_bytes`
 
-State: open. Harm: promise. Found by the tester `stress`, a model.
+State: partly fixed. Harm: promise. Found by the tester `stress`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A rank with `buffer_bytes=200e6` held up to 377 MB of copies, while its particles grew by 7% a step beside a slow analysis.
 
-A rank with `buffer_bytes=200e6` holds 348 to 377 MB of copies in mid-run, for several steps, when its particles grow by 7% a step beside a slow analysis. That is the simulation's memory. Each buffer may be as large as the whole budget, and those that `put` allocates in a hurry are not counted when the next spare one is made (bridge/particles/memory.py:28,35,43). Bug 507 admits this only as a job starts. New since 0.6.0.
+## Cause
+
+The buffers that `put` allocates in a hurry were not counted when the next spare one was made. A spare that had proved too small also stayed beside the hurried one.
 
 ## Fix
 
-None has landed.
+A spare is made only if it fits in the budget beside all buffers in use. It is faulted in by 4 MiB at a time, and is given up if a `put` takes the room meanwhile. A `put` that must allocate drops the spares if they are in the way.
+The case peaks at 196 MB.
+
+## What is left
+
+A step counts with its own size, but its buffer is usually a quarter larger, and up to 2.5 times the largest recent step. A sudden large step beside such buffers can still exceed the budget by their unused part.
+Counting that part would fail steps that fit today. Giving its pages back was not built.
 
 ## Test
 
-`tests/known/cases/stress/rank_with_particles_passes_buffer_bytes.py`, as an expected failure.
+`test_no_spare_buffer_is_kept_beside_one_that_put_has_allocated_unless_both_fit_the_budget` in `tests/unit/bridge/test_particle_tiles.py`. It fails without the fix.
+
+## Cost
+
+Near the budget, more puts pay for fresh pages. That was not timed.
+
+## What did not work
+
+At first, dropping the spares freed nothing. A local variable still held the one that had just been tried, as the test showed.

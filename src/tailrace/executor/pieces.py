@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.executor import outcomes
 from tailrace.executor.kernels.samples.tallies import with_tally
 from tailrace.executor.kernels.summaries import summarise
 from tailrace.protocol.arrays import boxes
@@ -226,6 +227,13 @@ class ColumnReader:
         raise LookupError(f"the piece lacks the column {name!r} of {self._array!r}")
 
 
+class SharedColumnReader(ColumnReader):
+    """In a pipeline of several analyses, a column that is missing fails only those that read it."""
+
+    def read(self, parts: PartIndex, payloads: list[Payload]) -> Any:
+        return outcomes.attempt(super().read, parts, payloads)
+
+
 def reader(
     array: str,
     dtype: str,
@@ -234,10 +242,11 @@ def reader(
     summary: tuple[Any, ...] | None,
     lists: Digests,
     column: ColumnRead | None,
+    is_shared: bool = False,
 ) -> BoxReader | SummaryReader | ColumnReader:
     """The reader for the details of a PIECE task."""
     if column:
-        return ColumnReader(array, column)
+        return (SharedColumnReader if is_shared else ColumnReader)(array, column)
     if summary:
         return SummaryReader(array, dtype, box, narrowed, SummarySpec(*summary))
     if narrowed == PACKED:

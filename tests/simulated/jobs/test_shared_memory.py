@@ -57,3 +57,27 @@ def test_a_higher_job_gets_its_steps_beside_the_lag_of_an_earlier_one(monkeypatc
     higher = story.submit(200, "total", priority=1)
     story.world.run(20)
     assert len(used(higher)) == len(higher.reading.results) > 80
+
+
+def test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for(monkeypatch):
+    """The hung job holds the whole pieces that it shared with a job since cancelled."""
+    monkeypatch.setattr(memory, "DATA_SHARE", 0.9)
+    story = Story(analysis="total")
+    story.submit(200, "sliver")
+    story.world.hung.add(200)
+    story.world.run(3)
+    story.cancel(100)
+    story.simulation.halted = set(range(4))
+    story.world.run(3)
+
+    def booked_bytes():
+        admission = story.cluster.scheduler.machine.registry.admission
+        return sum(sizes.sum() for sizes in admission.ledger.backlog(admission.run_state))
+
+    items = {key: item for n in story.cluster.workers for key, item in n.machine._replicas.items.items()}
+    held_bytes = sum(len(item.payload) for key, item in items.items() if 200 in key.readers)
+    for _ in range(2):
+        story.world.kill(story.cluster.scheduler)
+        story.cluster.restart_scheduler()
+        assert story.world.run(20, story.cluster.is_repaired)
+        assert booked_bytes() >= held_bytes > 96

@@ -235,3 +235,15 @@ def test_the_native_filter_never_writes_outside_its_piece(offset, length, rows):
     with pytest.raises(ValueError, match=r"fit|room"):
         _native.compress(memory[16:48].data, [(np.ones(4), offset)], np.ones(length, bool), rows)
     assert not memory.any()
+
+
+def test_no_spare_buffer_is_kept_beside_one_that_put_has_allocated_unless_both_fit_the_budget():
+    memory = ParticleMemory(2000)
+    held = memory.take(1000)
+    memory.follow_steps()
+    memory.add_buffer()
+    assert not (memory.pool.idle or memory.needs_buffer(slots=1))
+    del held
+    memory.add_buffer()
+    assert memory.pool.current_bytes == 1250
+    assert len(memory.take(1500)) + memory.pool.current_bytes == 1500

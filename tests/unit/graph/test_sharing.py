@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.executor import outcomes, program
+from tailrace.executor import outcomes, pieces, program
 from tailrace.graph import compile_job
 from tests.unit.harness import Simulation
 
@@ -149,3 +149,15 @@ def test_analyses_that_read_packed_values_share_no_pipeline_and_so_no_scales():
     power, packed = abs(np.fft.rfft(sim["phi"])).max(1), sim["moments"].packed()
     analyses = {"particles": power * packed[..., 0].sum(1), "heat": power * packed[..., 1].sum(1)}
     assert len(compile_job("job", analyses, None).analyses) == 2
+
+
+def test_particles_that_a_rank_could_not_send_fail_only_the_sharers_that_read_them(monkeypatch):
+    def refuse(*_):
+        raise pieces.TooManyParticles("rank 0 has too many")
+
+    monkeypatch.setattr(pieces.ColumnReader, "_sent", refuse)
+    sim = Simulation({"x": STEPS, "e": [{"w": np.ones(5)}] * len(STEPS)})
+    spectrum = power(sim["x"]).sum(axis=SPACE)
+    found = run_shared(sim, {"spectrum": spectrum, "per_charge": spectrum / sim["e"]["w"].sum()})
+    assert {status for status, _ in found["spectrum"]} == {"ok"}
+    assert all(reason.startswith("TooManyParticles: rank 0") for _, reason in found["per_charge"])

@@ -1,9 +1,10 @@
 """A store lets a copy go only once its lease has ended, or its new holders have it."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.placement import Draining, Watermark
 from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
 from tailrace.protocol.state_machine import SCHEDULER
@@ -91,3 +92,14 @@ def test_a_report_has_the_timestamps_though_the_store_has_not_heard_that_the_run
     store.put(0)
     store.hear(SCHEDULER, m.Seal(2))
     assert store.take(SCHEDULER, m.Report)[-1].timestamps == [Timestamp(0, 0.0, ())]
+
+
+def test_the_steps_of_a_rank_with_many_blocks_share_one_list_of_parts(store):
+    store.follow([0, 1], reached=2)
+    replicas, keys = store.machine._replicas, [piece(step, 1) for step in range(2)]
+    for key in keys:
+        parts = [Part("x", ((n, n + 1, 1),), 8 * n, "C") for n in range(100)]
+        replicas.add(m.TileCopy(key, parts, 0, [1]), bytes(800), shared=False)
+    first, second = (replicas.get(key).copy for key in keys)
+    assert first.parts is second.parts
+    assert msgpack.decode(msgpack.encode(second), type=m.TileCopy).parts == parts

@@ -4,7 +4,9 @@ A step's size is known only at its `put`, so no vote can reserve them. Instead t
 ready that is a little larger than the recent steps. Only a step that outgrows it pays for fresh pages.
 """
 
+import weakref
 from collections import deque
+from itertools import count
 
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
@@ -13,19 +15,36 @@ RECENT_STEPS = 16
 HEADROOM, LEAST_HEADROOM, MOST_HEADROOM = 1.25, 1.1, 2.5
 """New buffers are this many times the largest recent step, and stay while that ratio is within bounds."""
 
+TOUCHED_BYTES = 4 << 20
+"""A spare buffer is faulted in by this much at a time, so that it can give way to a `put`."""
+
 
 class ParticleMemory:
     def __init__(self, budget_bytes: int | None) -> None:
         self.pool = Pool(0, pages.touched)
         self._budget_bytes = budget_bytes
         self._recent_bytes: deque[int] = deque(maxlen=RECENT_STEPS)
+        self._hurried_bytes: dict[int, int] = {}
+        """The size of each living buffer that `put` has allocated for itself, by one of the `_numbers`."""
+        self._numbers = count()
 
     def take(self, size_bytes: int) -> memoryview:
         self._recent_bytes.append(size_bytes)
-        # The size is checked afterwards, since the background thread may resize the pool meanwhile.
-        if self.pool.idle and len(room := self.pool.take(size_bytes)) == size_bytes:
-            return room
-        return pages.allocate_in_a_hurry(size_bytes).data
+        if self.pool.idle:
+            # The size is checked afterwards, since the background thread may resize the pool meanwhile.
+            if len(room := self.pool.take(size_bytes)) == size_bytes:
+                return room
+            del room
+        if not self._has_room(size_bytes + len(self.pool.idle) * self.pool.size_bytes):
+            self.pool.idle.clear()
+        self._hurried_bytes[number := next(self._numbers)] = size_bytes
+        try:
+            buffer = pages.allocate_in_a_hurry(size_bytes)
+        except BaseException:
+            del self._hurried_bytes[number]
+            raise
+        weakref.finalize(buffer, self._hurried_bytes.pop, number)
+        return buffer.data
 
     def follow_steps(self) -> None:
         """Gives the buffers the size that the recent steps call for."""
@@ -40,9 +59,23 @@ class ParticleMemory:
         self._recent_bytes.clear()
 
     def needs_buffer(self, slots: int) -> bool:
-        return self.pool.size_bytes > 0 and not self.pool.idle and len(self.pool) < slots
+        return (
+            self.pool.size_bytes > 0
+            and not self.pool.idle
+            and len(self.pool) < slots
+            and self._has_room(self.pool.size_bytes)
+        )
 
     def add_buffer(self) -> None:
         """Faults a buffer in. That is slow, so it runs as a deferred task."""
-        if not self.pool.idle:  # A buffer may have come back meanwhile.
-            self.pool.add(pages.touched(self.pool.size_bytes))
+        buffer = pages.allocate(size_bytes := self.pool.size_bytes)
+        for start in range(0, size_bytes, TOUCHED_BYTES):
+            if self.pool.idle or not self._has_room(size_bytes):  # One has come back, or `put` has made one.
+                return
+            buffer[start : start + TOUCHED_BYTES].fill(0)
+        pages.pass_to_children(buffer, False)
+        self.pool.add(buffer)
+
+    def _has_room(self, size_bytes: int) -> bool:
+        taken_bytes = self.pool.lent_bytes + sum(list(self._hurried_bytes.values()))
+        return self._budget_bytes is None or taken_bytes + size_bytes <= self._budget_bytes

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import outcomes, program, templates
-from tailrace.executor.program import CALL
+from tailrace.executor.program import CALL, PIECE
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE
 from tailrace.graph.templates.tasks import Graph
@@ -76,6 +76,8 @@ def _excerpts(
 
 
 def _details_of(template: Template, is_shared: bool) -> Any:
+    if is_shared and template.kind == PIECE:  # `pieces.reader` takes all of the details but the last.
+        return templates.simplified((*template.details[:-1], is_shared, template.details[-1]))
     details = templates.simplified(template.details)
     return (outcomes.attempt, *details) if is_shared and template.kind == CALL else details
 

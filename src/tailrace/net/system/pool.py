@@ -32,6 +32,11 @@ class Pool:
         return self.size_bytes * (len(self.idle) + sum(len(buffer) == self.size_bytes for _, buffer in lent))
 
     @property
+    def lent_bytes(self) -> int:
+        """The bytes of the buffers that are in use, whatever their size."""
+        return sum([buffer.size for _, buffer in list(self._lent.values())])
+
+    @property
     def fill(self) -> float:
         """How many buffers it has, where an old one that is smaller counts as its share of a present one."""
         lent = list(self._lent.values())

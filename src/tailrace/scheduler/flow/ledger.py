@@ -5,7 +5,7 @@ A job's reservation (`placement/memory_plan.py`) is never lent. The rest floats,
 of it is lent meanwhile. What pipelines hold is read from the run state, so a successor has the same books.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Sequence, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import replace
 
 import numpy as np
@@ -33,6 +33,15 @@ class Ledger:
     def inherit(self, draining: Iterable[JobEntry]) -> None:
         """Notes the jobs of earlier runs, whose `backlog` counts before this run has a plan."""
         self._jobs = {job.id: job for job in draining}
+
+    def jobs_by_step(self) -> dict[int, tuple[int, ...]]:
+        """As `RunState.cut_for`."""
+        jobs = {demand: tuple(demand.by_job()) for demand in set(self._cut_for.values())}
+        return {step: jobs[demand] for step, demand in self._cut_for.items()}
+
+    def recall(self, cut_for: Mapping[int, Demand]) -> None:
+        """Notes the demands for which steps were cut under an earlier scheduler."""
+        self._cut_for = dict(cut_for)
 
     def adopt(
         self, plan: Reservations, jobs: Sequence[JobEntry], newcomers: Set[int], run_state: RunState

@@ -98,6 +98,17 @@ class JobRegistry:
         self.admission = Admission(run_state)
         if self.run:  # The next placement has to know what the ledger holds.
             self._enter(placement, self._plan(placement))
+            demands = {jobs: self._demand_of(jobs) for jobs in set(run_state.cut_for.values())}
+            self.admission.ledger.recall({step: demands[jobs] for step, jobs in run_state.cut_for.items()})
+
+    def _demand_of(self, job_ids: Iterable[int]) -> Demand:
+        """That of some jobs of this run, which may be over. Those that are forgotten are left out."""
+        assert self.run
+        claims: list[Claim] = []
+        for job in filter(None, map(self.jobs.get, job_ids)):
+            spec = self.specs.get(job.id) or documents.unpack(self.documents[job.outline], JobSpec)
+            claims += _claims_of(job, spec)
+        return Demand(self.run, claims, self._latest_demand)
 
     def take_over(self, restored: "JobRegistry") -> None:
         self.run, self.table, self.specs = restored.run, restored.table, restored.specs
@@ -457,11 +468,7 @@ class JobRegistry:
         It is cached, because adding it up for thousands of ranks would delay a failover.
         """
         assert self.run
-        claims = [
-            Claim(pipeline.id, self.jobs[job_id].priority, analysis, job_id, spec.name)
-            for job_id, spec in self.specs.items()
-            for pipeline, analysis in zip(self.jobs[job_id].pipelines, spec.analyses, strict=True)
-        ]
+        claims = [claim for job, spec in self.specs.items() for claim in _claims_of(self.jobs[job], spec)]
         claims, latest = [*claims, *more], self._latest_demand
         if latest is None or latest.run is not self.run or not latest.is_of(claims):
             latest = self._latest_demand = Demand(self.run, claims, latest)
@@ -475,3 +482,8 @@ class JobRegistry:
                 by_recipes[job.name] = np.full(ranks, job.reserved.step_bytes / ranks)
                 by_jobs.append((job.id, np.full(ranks, job.reserved.state_bytes / ranks)))
         return latest.keeping(by_jobs, by_recipes).with_sent(self.sent_bytes)
+
+
+def _claims_of(job: JobEntry, spec: JobSpec) -> list[Claim]:
+    pairs = zip(job.pipelines, spec.analyses, strict=True)
+    return [Claim(pipeline.id, job.priority, analysis, job.id, spec.name) for pipeline, analysis in pairs]

@@ -11,7 +11,11 @@ primary offers the tile to the new one as a leftover, in case the rank can no lo
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.blobs import Blobs, messages
@@ -19,6 +23,8 @@ from tailrace.protocol.wire.messages import Channel, Copy, Got, Have, Key, Kind,
 from tailrace.worker.cluster.peers import Peers, channel_for
 from tailrace.worker.view import View
 
+FEW_PARTS = 8
+"""A part takes about 400 bytes, which no plan counts. So tiles with more than this share equal lists."""
 BATCH_KEYS = 128
 
 
@@ -49,6 +55,10 @@ class _Expected:
     """Whether some source has it as a shared item. It then stays one, whichever source sends it."""
 
 
+class _Parts(list[Part]):
+    """A list that tiles can share through a weak reference."""
+
+
 class Replicas:
     def __init__(
         self,
@@ -66,6 +76,8 @@ class Replicas:
         self._added, self._replicated = added, replicated
         self._blobs: dict[tuple[int, int], dict[Key, Blobs]] = {}
         """By partition and pipeline: the blobs of those states that have any."""
+        self._parts = WeakValueDictionary[tuple[Part, ...], _Parts]()
+        """The lists of parts that the tiles here have. A rank's is mostly the same on every step."""
         self._expected: dict[Key, _Expected] = {}
         self._moving: set[Key] = set()
         """The items that were announced in this epoch, and that some holder has yet to confirm."""
@@ -161,6 +173,8 @@ class Replicas:
         """
         key, expected = copy.key, self._stop_expecting(copy.key)
         if key not in self._table(key) and not self._view.is_obsolete(key):
+            if isinstance(copy, TileCopy) and len(copy.parts) > FEW_PARTS:
+                copy = replace(copy, parts=self._parts.setdefault(tuple(copy.parts), _Parts(copy.parts)))
             self._table(key)[key] = Item(copy, payload, False, blobs=blobs or {})
             if blobs:
                 self._blobs.setdefault((key.partition, key.pipeline), {})[key] = blobs
