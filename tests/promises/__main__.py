@@ -32,9 +32,8 @@ CHECKS = {
     "soak": f"{SOAK} --seconds 240",
     "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
-    # These are within 1% of the least memory with which the job is accepted.
-    "tight-memory": f"{TIGHT} --memory-limit 527000000",
-    "tight-memory-spread": f"{TIGHT} --memory-limit 527000000 --machines abcde",
+    "tight-memory": f"{TIGHT} --least-memory",
+    "tight-memory-spread": f"{TIGHT} --least-memory --machines abcde",
     "lists": f"{SOAK} --seconds 1 --chunk-bytes 200000 --heavy 4 --only listed edge",
     "many-workers": f"{LIGHT} --seconds 1 --ranks 12 --period 1 --machines aabbccddeeffgghhij",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",

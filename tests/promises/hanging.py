@@ -12,6 +12,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from tests.checker.field import Field
@@ -20,6 +21,7 @@ from tests.promises.harness.company import Company, gated
 from tests.promises.harness.network import Network
 from tests.promises.harness.run import is_whole
 from tests.promises.harness.site import Site
+from tests.promises.harness.sizing import least_limit
 from tests.promises.neighbours import PROMPT_S
 from tests.promises.soak import FAULT_S
 from tests.system import eventually
@@ -27,10 +29,8 @@ from tests.system import eventually
 MACHINES = "abc"
 FIELD = Field(size=6, chunk_bytes=8_000_000, heavy=1)
 PERIOD_S = 0.5
-LIMITS_BYTES = (530_000_000, 700_000_000, 775_000_000)
-"""The two jobs reserve seven steps. Beside those, these limits let none, one and two steps float."""
-CARRYING_BYTES = 165_000_000
-"""What a carried lag adds to the least limit at which both jobs are accepted."""
+SPARE_BYTES = (0, 170_000_000, 245_000_000)
+"""Above the least limit at which both jobs are accepted, these let none, one and two steps float."""
 
 
 def goes_on(run: Company, label: str) -> None:
@@ -54,25 +54,30 @@ def is_suspended(run: Company) -> bool:
     return any(analysis.suspended for job in run.client.status().jobs for analysis in job.analyses)
 
 
+def submit_both(gate: Path, carries: bool, does_hung_lag: bool, run: Company) -> None:
+    if carries:
+        run.submit_rate("hung", gated(run.phi, gate))
+        run.submit_total("other")
+    elif does_hung_lag:
+        run.submit_rate("hung", gate=gate)
+        run.submit_total("other")
+    else:
+        run.submit_total("hung", gated(run.phi, gate))
+        run.submit_rate("other")
+
+
 def tell(directory: Path, network: Network, chance: random.Random, carries: bool) -> None:
-    limit_bytes = chance.choice(LIMITS_BYTES) + carries * CARRYING_BYTES
+    spare_bytes, gate = chance.choice(SPARE_BYTES), directory / "gate"
     does_hung_lag = chance.random() < 0.5 or carries
+    submit = partial(submit_both, gate, carries, does_hung_lag)
+    limit_bytes = least_limit(MACHINES, FIELD, submit) + spare_bytes
     print(f"{time.time():.3f} {directory.name}: {limit_bytes=}, {does_hung_lag=}")
-    gate = directory / "gate"
     with (
         Site(directory, MACHINES, network, memory_limit_bytes=limit_bytes) as site,
         Company(site.address, directory / "first", FIELD) as first,
     ):
         eventually(lambda: is_whole(first.client.status(), len(MACHINES)), "a whole cluster")
-        if carries:
-            first.submit_rate("hung", gated(first.phi, gate))
-            first.submit_total("other")
-        elif does_hung_lag:
-            first.submit_rate("hung", gate=gate)
-            first.submit_total("other")
-        else:
-            first.submit_total("hung", gated(first.phi, gate))
-            first.submit_rate("other")
+        submit(first)
         for _ in range(3):
             first.step("hung", "other")
         gate.touch()

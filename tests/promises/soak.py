@@ -13,11 +13,14 @@ from pathlib import Path
 
 from tests.checker.__main__ import WAITS
 from tests.checker.__main__ import parser as checker_parser
+from tests.checker.analyst import analyses_of
 from tests.checker.field import Field
+from tests.promises.harness.company import Company
 from tests.promises.harness.faults import FAULTS, NETWORKED
 from tests.promises.harness.network import Network
 from tests.promises.harness.run import Run
 from tests.promises.harness.site import Site
+from tests.promises.harness.sizing import least_limit
 
 MACHINES = "aabcd"
 FAULT_S = (0.2, 5.0)
@@ -66,12 +69,21 @@ def main() -> None:
     parser.add_argument("--lend", action="store_true", help="the ranks use `buffer` and `wants`")
     parser.add_argument("--only", nargs="+", default=[], help="the lasting job's analyses")
     parser.add_argument("--memory-limit", type=int, help="each worker's, in bytes")
+    parser.add_argument(
+        "--least-memory", action="store_true", help="the limit that a refusal of --only names"
+    )
     parser.add_argument("--machines", default=MACHINES, help="a letter for each worker's machine")
     options, for_the_judge = parser.parse_known_args()
     judging = checker_parser().parse_args(["judge", str(options.directory), "--gap", "3", *for_the_judge])
     directory = options.directory.absolute()
     directory.mkdir(parents=True)
     field = Field(options.ranks, options.chunk_bytes, options.heavy, options.seed, extras=True)
+
+    def submit(run: Company) -> None:
+        run.client.submit({name: analyses_of(run.phi)[name] for name in options.only})
+
+    if options.least_memory:
+        options.memory_limit = least_limit(options.machines, field, submit)
     with ExitStack() as stack:
         network = stack.enter_context(Network()) if NETWORKED & {*options.faults} else None
         site = stack.enter_context(
