@@ -11,16 +11,15 @@ import os
 import select
 import subprocess
 import sys
+import threading
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-import psutil
-
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SAMPLE_S, LONGEST_SAMPLE_S, SURVEY_S = 0.002, 0.001, 0.3
-LONGEST_GAP_S = 3.0
+LONGEST_GAP_S = 5.0
 
 
 @contextmanager
@@ -41,66 +40,81 @@ def sampling(cluster):
 
 class Worker:
     def __init__(self, pid):
-        self._store, self._shared_bytes, self.peak_bytes = psutil.Process(pid), {}, 0
-        self.sampled_at, self.gap_s, self._children = time.monotonic(), 0.0, []
+        self._store, self._shared_bytes, self.peak_bytes = pid, {}, 0
         for path in Path(f"/proc/{pid}/fd").iterdir():
             with suppress(OSError):
                 if "tailrace-pieces" in str(path.readlink()):
                     self._arena = path
+        while not self._shared_bytes:
+            self.survey()
+        self.sampled_at, self.gap_s = time.monotonic(), 0.0
 
     def survey(self):
         """Notes by how much each process' anonymous memory exceeds its part of that and of mapped files."""
         pids, shared_bytes = self._pids(), {}
-        children = _children_of(pids)
         for pid in pids:
             with suppress(OSError, KeyError):
                 lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()[1:]
                 sizes = {name: 1024 * int(size_kb) for name, size_kb, _ in map(str.split, lines)}
                 shared_bytes[pid] = sizes["Anonymous:"] - sizes["Pss_Anon:"] - sizes["Pss_File:"]
         if pids == self._pids():  # A fork changes every process' part.
-            self._shared_bytes, self._children = shared_bytes, children
+            self._shared_bytes = shared_bytes
 
     def sample(self):
-        if self._children != _children_of(self._shared_bytes):  # A process has begun or ended.
-            self.survey()
-        self.gap_s = max(self.gap_s, time.monotonic() - self.sampled_at)
-        pids, began = list(self._shared_bytes), time.monotonic()
+        shared_bytes = self._shared_bytes
+        # The fork server makes executors in its main thread. Until a survey they share all that it has.
+        for pid in list(shared_bytes):
+            for child in set(_children(pid, pid)).difference(shared_bytes):
+                shared_bytes[child] = _anonymous_bytes(pid)
+        pids, began = list(shared_bytes), time.monotonic()
+        self.gap_s = max(self.gap_s, began - self.sampled_at)
         with suppress(OSError):
             forwards = [*map(_anonymous_bytes, pids)]
             arena_bytes = 512 * self._arena.stat().st_blocks
             backwards = [*map(_anonymous_bytes, reversed(pids))]
             if time.monotonic() - began < LONGEST_SAMPLE_S:
-                own_bytes = sum(map(min, forwards, reversed(backwards))) - sum(self._shared_bytes.values())
-                self.peak_bytes = max(self.peak_bytes, arena_bytes + own_bytes)
-                self.sampled_at = began if pids else self.sampled_at
+                sizes = zip(pids, map(min, forwards, reversed(backwards)), strict=True)
+                own_bytes = sum(
+                    max(0, size_bytes - shared_bytes[pid]) for pid, size_bytes in sizes if size_bytes
+                )
+                self.peak_bytes, self.sampled_at = max(self.peak_bytes, arena_bytes + own_bytes), began
 
     def _pids(self):
-        return {self._store.pid, *(child.pid for child in self._store.children(recursive=True))}
+        """Going through all of a busy machine's processes, as `psutil` does, would leave gaps of seconds."""
+        pids = [self._store]
+        for pid in pids:
+            with suppress(OSError):
+                for thread in Path(f"/proc/{pid}/task").iterdir():
+                    pids += _children(pid, thread.name)
+        return set(pids)
 
 
-def _children_of(pids):
-    """Those of the processes' main threads, which is where the fork server makes executors."""
-    children = []
-    for pid in sorted(pids):
-        with suppress(OSError):
-            children += Path(f"/proc/{pid}/task/{pid}/children").read_bytes().split()
-    return children
+def _children(pid, thread):
+    with suppress(OSError):
+        return [*map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split())]
+    return []
 
 
 def _anonymous_bytes(pid):
-    with Path(f"/proc/{pid}/statm").open("rb", buffering=0) as counters:
+    """It is 0 for a process that has ended."""
+    with suppress(OSError), Path(f"/proc/{pid}/statm").open("rb", buffering=0) as counters:
         _, resident, shared, *_ = map(int, counters.read(128).split())
-    return PAGE_BYTES * (resident - shared)
+        return PAGE_BYTES * (resident - shared)
+    return 0
+
+
+def _keep_surveying(workers):
+    while True:
+        time.sleep(SURVEY_S)
+        for worker in workers:
+            worker.survey()
 
 
 def main():
-    workers, surveyed_at = [Worker(int(pid)) for pid in sys.argv[1:]], 0
+    workers = [Worker(int(pid)) for pid in sys.argv[1:]]
+    threading.Thread(target=_keep_surveying, args=[workers], daemon=True).start()
     print(flush=True)
     while not select.select([sys.stdin], [], [], SAMPLE_S)[0]:
-        if time.monotonic() - surveyed_at > SURVEY_S:
-            for worker in workers:
-                worker.survey()
-            surveyed_at = time.monotonic()
         for worker in workers:
             worker.sample()
     print(json.dumps([max(worker.peak_bytes for worker in workers), max(worker.gap_s for worker in workers)]))

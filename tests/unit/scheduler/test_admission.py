@@ -22,6 +22,9 @@ class AmpleLedger:
 
     waiting = crowded_out = frozenset()
 
+    def jobs_by_step(self):
+        return {}
+
     def books(self, run_state):
         return self
 
