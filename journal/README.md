@@ -48,6 +48,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [unattended-checks.md](unattended-checks.md) | Do the promises hold with nobody there? |
 | [cost-of-redesigns.md](cost-of-redesigns.md) | What did checksums, reservations, final offers and stand-ins cost? |
 | [damage.md](damage.md) | Damaged bytes |
+| [tags.md](tags.md) | Forged bytes, and what authenticating every link costs |
 | [earlier-releases.md](earlier-releases.md) | What the releases up to 0.6.0 added and fixed |
 | [endings.md](endings.md) | How a run has ended |
 | [gateway.md](gateway.md) | An analyst with one port |

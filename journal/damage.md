@@ -7,6 +7,8 @@ spoiled for the rest of the run. In a frame's length, all results stopped for go
 
 ## Which checksum
 
+On links, [tags](tags.md) have since replaced it.
+
 CPU time for 48 MB on a Zen 5, medians of ten. "Hot" is 1 MB hashed 48 times, which is how a receiver meets it. "Cold" comes from memory, as on a rank.
 
 | Library | Hot, ms | Cold, ms | A call on 60 bytes, ns |

@@ -13,11 +13,11 @@ from itertools import product
 from statistics import median
 
 import numpy as np
-from xxhash import xxh3_64
 
 from tailrace.executor.kernels.chains import SINGLE, Chain
 from tailrace.executor.kernels.reducers import Fold
 from tailrace.net import filling, sockets
+from tailrace.net.stream.tags import RunningTag, Tagger
 from tailrace.simd import _native
 from tailrace.worker.storage.arena import Arena
 
@@ -41,7 +41,7 @@ def send(link: socket.socket) -> None:
 
 def cpu_ms(link: socket.socket, store: np.ndarray, rows: int, passes: list[list[str]]) -> float:
     """A pass that has several stages runs them all on one stretch of `rows` after another."""
-    running, found = xxh3_64(), set()
+    running, found = RunningTag(bytes(32), bytes(12)), set()
 
     def receive(now: np.ndarray, before: np.ndarray) -> None:
         room = now.data.cast("B")
@@ -52,14 +52,14 @@ def cpu_ms(link: socket.socket, store: np.ndarray, rows: int, passes: list[list[
     stages, began = {"receive": receive, "growth": growth, "scatter": scatter}, time.thread_time()
     for now, before in zip(*store, strict=True):
         link.send(b"!")
-        running.reset()
+        running = RunningTag(bytes(32), bytes(12))
         for names in passes:
             length = rows if len(names) > 1 else ROWS
             for first, name in product(range(0, ROWS, length), names):
                 stages[name](now[first : first + length], before[first : first + length])
-        found.add(running.digest())
+        found.add(running.finish())
     used_s = time.thread_time() - began
-    assert found == {xxh3_64(SAMPLE).digest()}
+    assert found == {Tagger(bytes(32)).tag(bytes(12), SAMPLE.tobytes())}
     return 1e3 * used_s / PIECES
 
 

@@ -1,6 +1,6 @@
 # 402: A proof of the token is good at any process
 
-State: partly fixed. Harm: hole. Found by reading the code. What remains is bug 4510.
+State: fixed. Harm: hole. Found by reading the code. Its last part was fixed as bug 4510.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ An SSH tunnel does exactly that, byte for byte, so neither end can refuse it. In
 - The proof also covers the link's use, and `net/powers.py` holds the link to it. A rank's link to the scheduler can only join. No scheduler takes a rank's link to a worker,
   so false directions cannot lead a rank's pieces back through the relay.
 
-**What remains:** one who holds the port that *ranks* were given can send a false `Join`, and so keep a run from starting. Signing prevented that, and TLS would cost every rank an import. The manual says so.
+That left one who holds the port that *ranks* were given able to send a false `Join`. [Tags on every link](../tags.md) have since closed that, as [bug 4510](4510-forged-join.md).
 
 ## Test
 

@@ -34,7 +34,7 @@ BACKLOG_BYTES = 256 << 20
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
 CACHED_BYTES = 512 << 10
-"""The most that the event loop reads at once, so that the checksum finds it in the core's own cache."""
+"""The most that the event loop reads at once, so that it is checked while it is in the core's own cache."""
 TURN_BYTES = 2 << 20
 """After this much, a link lets the loop see to the others, so that no alert waits behind whole pieces."""
 REJECTED = "the peer hung up in the handshake, as one with another token does"
@@ -358,7 +358,7 @@ class Connection(asyncio.BufferedProtocol):
         shake = partial(handshake.shake, token.encode(), transport.write, dialled=self._dialled)
         if self.dials_gateway:
             yield from shake([Purpose(self.names[0], Use.GATEWAY)])
-        mark, (name, self._use) = yield from shake(self._purposes())
+        keys, (name, self._use) = yield from shake(self._purposes())
         self._cancel_timer()
         if self.gateway and self._use is Use.GATEWAY:
             self.gateway.forward(self._fd, name)
@@ -367,7 +367,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._use in powers.ENCRYPTED:
             self._tls = Tls(token, name, self._inner_readers[0], self._unsent, dialled=self._dialled)
             self._inner_readers.append(self._tls)
-        self._segments = checker = Segments(mark, self._inner_readers[-1], self._unsent)
+        self._segments = checker = Segments(keys, self._inner_readers[-1], self._unsent)
         self._begin(checker)
         return checker
 
@@ -402,7 +402,8 @@ class Connection(asyncio.BufferedProtocol):
 
     def _start_writer(self, may_lend: Callable[[Payload], bool]) -> None:
         sockets.retry_promptly(self._socket)
-        self._writer = bulk.BulkWriter(self._fd, may_lend)
+        assert self._segments
+        self._writer = bulk.BulkWriter(self._fd, self._segments, may_lend)
 
     def _write(self, bodies: list[Payload], delay_s: float) -> None:
         assert self._transport
@@ -410,13 +411,13 @@ class Connection(asyncio.BufferedProtocol):
         if self.may_lend and self._segments and not (self._writer or self._transport.get_write_buffer_size()):
             with suppress(ClusterError):  # Without a file to spare, the transport goes on writing.
                 self._start_writer(self.may_lend)
-        if self._writer and self._segments:
-            self.traffic.bytes_out += self._writer.write(self._segments, bodies, delay_s)
+        if self._writer:
+            self.traffic.bytes_out += self._writer.write(bodies, delay_s)
             return
         parts: list[Payload] = []
         for body in bodies:
             if self._segments:
-                parts.append(self._segments.header_for(body) + segments.checksum(body))
+                parts.append(self._segments.prefix_for(body))
             parts.append(body)
         self.traffic.bytes_out += (size_bytes := sum(map(len, parts)))
         if size_bytes <= segments.COPIED_BYTES:

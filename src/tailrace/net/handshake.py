@@ -4,7 +4,8 @@ The proofs are blocks of fixed size, and nothing else is parsed until they have 
 
 The dialler's proof names the peer that it means to reach. Whoever has taken a dead process' port therefore
 cannot pass that proof on to a living one. A `tcp://` address may be a tunnel's, so its dialler names only
-"the scheduler". That proof can be passed on, so it also names the link's use, which `powers.py` holds it to.
+"the scheduler". That proof can be passed on, but whoever does so lacks the keys that both ends derive here,
+and so can only forward their bytes. The proof also names the link's use, which `powers.py` holds it to.
 """
 
 import hmac
@@ -17,6 +18,7 @@ from tailrace import __version__
 from tailrace.errors import ClusterError
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import MARK_BYTES
+from tailrace.net.stream.tags import LinkKeys
 from tailrace.protocol.state_machine import Payload, Use
 
 GREETING = struct.Struct("<8s24s16s")
@@ -54,11 +56,11 @@ class HandshakeReader(Reader):
 
 def shake(
     token: bytes, write: Callable[[bytes], None], purposes: Iterable[Purpose], *, dialled: bool
-) -> Generator[int, Payload, tuple[bytes, Purpose]]:
+) -> Generator[int, Payload, tuple[LinkKeys, Purpose]]:
     """Ends once the peer has proved the token, and raises ClusterError if it does not.
 
     A dialler gives its one purpose, and the other end all that it serves.
-    Returns the mark of the link's segments, and the dialler's purpose.
+    Returns the keys of the link's segments, and the dialler's purpose.
     """
     mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
     write(mine)
@@ -80,8 +82,14 @@ def shake(
         if hmac.compare_digest(given, _proof(token, expected, purpose)):
             if not dialled:
                 write(_proof(token, own, purpose))
-            return (mine if dialled else theirs)[-MARK_BYTES:], purpose
+            mark = (mine if dialled else theirs)[-MARK_BYTES:]
+            return LinkKeys(mark, _key(token, own, purpose), _key(token, expected, purpose)), purpose
     raise ClusterError("the peer has another token, so it belongs to another cluster")
+
+
+def _key(token: bytes, greetings: bytes, purpose: Purpose) -> bytes:
+    """The key for one direction. No proof begins with this label, so none that is sent reveals a key."""
+    return _proof(token, b"tags" + greetings, purpose)
 
 
 def _proof(token: bytes, greetings: bytes, purpose: Purpose) -> bytes:

@@ -1,8 +1,7 @@
 """What a link may carry, by the use that its dialler has proved in the handshake.
 
-Whoever holds a forwarded port can pass a handshake on, and then speak in the dialler's place. TLS rules that
-out for analysts, and between a worker and the scheduler. The other links carry the simulation's data, and are
-not encrypted. So they may carry only what their use needs.
+Every link is authenticated. Only those of analysts, and between a worker and the scheduler, are encrypted.
+The others carry the simulation's data, and may carry only what their use needs.
 """
 
 from tailrace.protocol.state_machine import SCHEDULER, Message, Use

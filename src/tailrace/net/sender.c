@@ -4,7 +4,7 @@
  * all the queues of a process. It puts each buffer that it has written on a list, because giving a buffer back
  * needs the GIL. Python calls `release` when the peer confirms a piece, or when the thread signals an eventfd.
  *
- * The thread also computes the checksum of each segment's body, which stream/segments.py describes.
+ * The thread also computes the tag of each segment's body (stream/tags.py), with the OpenSSL that bulk.py finds.
  *
  * A borrowed buffer's pages go to the socket by way of a pipe, uncopied. pages.py has the rule for those.
  *
@@ -15,7 +15,6 @@
  */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
-#include <endian.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -24,6 +23,7 @@
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -36,6 +36,10 @@
 #define BUFFERS_PER_WRITE 64
 #define PIPE_BYTES (256 << 10) /* All of a user's pipes share a limit, which is 64 MiB by default. */
 #define FIRST_SOCKET 2
+#define KEY_BYTES 32
+#define NONCE_BYTES 12
+#define TAG_BYTES 16
+#define EVP_CTRL_GCM_GET_TAG 0x10
 #define CAPSULE_NAME "tailrace.net._sender.Queue"
 
 typedef struct Item {
@@ -44,13 +48,14 @@ typedef struct Item {
     Py_ssize_t written_bytes;
     int64_t due_ns; /* The earliest time at which it may be written. */
     bool borrowed;
-    bool lacks_checksum; /* It is to hold the checksum of the next item, which has yet to be computed. */
-    uint64_t checksum;
+    bool lacks_tag; /* It is to hold the tag of the next item, which has yet to be computed. */
+    unsigned char nonce[NONCE_BYTES], tag[TAG_BYTES];
 } Item;
 
 typedef struct Queue {
     struct Queue *next_active;
     Item *first, *last;
+    void *cipher;   /* OpenSSL's context with the link's key, or NULL if Python computes the tags. */
     int fd;         /* The queue's own duplicate of the socket, or -1 before `attach` and after `close`. */
     int error;      /* The errno of the write that failed, or 0. */
     int pipe[2];    /* For borrowed buffers, or -1 until the first of them. */
@@ -61,11 +66,21 @@ typedef struct Queue {
     bool abandoned; /* Python no longer refers to the queue. */
 } Queue;
 
+/* They are found at run time, so that building needs no headers of OpenSSL. */
+static struct {
+    const void *(*aes_256_gcm)(void);
+    void *(*new_context)(void);
+    void (*free_context)(void *context);
+    int (*control)(void *context, int request, int size, void *answer);
+    int (*begin)(void *context, const void *algorithm, void *engine, const void *key, const void *nonce);
+    int (*update)(void *context, void *output, int *output_bytes, const void *input, int input_bytes);
+    int (*finish)(void *context, void *output, int *output_bytes);
+} openssl;
+
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static Queue *active;
 static Item *finished;
 static bool release_due; /* Python has asked for the buffers that the thread was writing at the time. */
-static uint64_t (*checksum_of)(const void *bytes, size_t size);
 static int alarm_fd = -1, nudge_fd = -1, finished_fd = -1;
 static int64_t alarm_ns = NEVER;
 static ino_t *owned; /* By descriptor: the inode of the socket that it was when it was last marked as ours. */
@@ -106,6 +121,7 @@ static void tidy(Queue *queue) {
         if (queue->pipe[0] >= 0) close(queue->pipe[0]), close(queue->pipe[1]);
         queue->fd = -1;
     }
+    if (queue->abandoned && queue->cipher) openssl.free_context(queue->cipher);
     if (queue->abandoned) free(queue);
 }
 
@@ -149,9 +165,15 @@ static ssize_t drain_pipe(Queue *queue, const Item *item) {
     return count;
 }
 
-static void fill_checksum(Item *item) {
-    item->checksum = htobe64(checksum_of(item->next->view.buf, item->next->view.len));
-    item->lacks_checksum = false;
+/* If OpenSSL fails, the tag stays zero. The peer takes that for damage, and asks for the body again. */
+static void fill_tag(void *cipher, Item *item) {
+    const Py_buffer *body = &item->next->view;
+    int ignored;
+    if (openssl.begin(cipher, NULL, NULL, NULL, item->nonce) == 1 &&
+        (!body->len || openssl.update(cipher, NULL, &ignored, body->buf, body->len) == 1) &&
+        openssl.finish(cipher, item->tag, &ignored) == 1)
+        openssl.control(cipher, EVP_CTRL_GCM_GET_TAG, TAG_BYTES, item->tag);
+    item->lacks_tag = false;
 }
 
 /* Writes as much as the socket takes now. The mutex is let go of during the write. */
@@ -170,7 +192,7 @@ static void write_some(Queue *queue) {
     queue->writing = true;
     pthread_mutex_unlock(&mutex);
     for (size_t i = 0; i < message.msg_iovlen; i++)
-        if (items[i]->lacks_checksum) fill_checksum(items[i]);
+        if (items[i]->lacks_tag) fill_tag(queue->cipher, items[i]);
     /* Some containers forbid vmsplice. The bytes are then copied like any others. */
     ssize_t count = first->borrowed && fill_pipe(queue, first)
                         ? drain_pipe(queue, first)
@@ -179,7 +201,7 @@ static void write_some(Queue *queue) {
     pthread_mutex_lock(&mutex);
     queue->writing = false;
     if (error != EAGAIN && error != EINTR) queue->error = error;
-    while (count >= 0 && (item = queue->first)) { /* An empty body is finished along with its checksum. */
+    while (count >= 0 && (item = queue->first)) { /* An empty body is finished along with its tag. */
         Py_ssize_t part = Py_MIN(count, item->view.len - item->written_bytes);
         count -= part;
         item->written_bytes += part;
@@ -355,8 +377,30 @@ static void abandon(PyObject *capsule) {
     end(PyCapsule_GetPointer(capsule, CAPSULE_NAME), true);
 }
 
-static PyObject *start(PyObject *Py_UNUSED(module), PyObject *checksum_address) {
-    if (!checksum_of && !(checksum_of = PyLong_AsVoidPtr(checksum_address))) return NULL;
+/* Only this takes OpenSSL's locks. The thread never does, so a forked child cannot inherit one that it holds. */
+static void *new_cipher(const void *key) {
+    void *cipher = openssl.new_context();
+    if (!cipher || openssl.begin(cipher, openssl.aes_256_gcm(), NULL, key, NULL) == 1) return cipher;
+    openssl.free_context(cipher);
+    return NULL;
+}
+
+static int as_address(PyObject *number, void **address) {
+    return (*address = PyLong_AsVoidPtr(number)) != NULL;
+}
+
+static PyObject *use_openssl(PyObject *Py_UNUSED(module), PyObject *addresses) {
+    if (!PyArg_ParseTuple(addresses, "O&O&O&O&O&O&O&", as_address, &openssl.aes_256_gcm, as_address,
+                          &openssl.new_context, as_address, &openssl.free_context, as_address, &openssl.control,
+                          as_address, &openssl.begin, as_address, &openssl.update, as_address, &openssl.finish))
+        return NULL;
+    void *trial = new_cipher((char[KEY_BYTES]){0});
+    if (!trial) Py_RETURN_FALSE;
+    openssl.free_context(trial);
+    Py_RETURN_TRUE;
+}
+
+static PyObject *start(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     if (finished_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
     return PyLong_FromLong(finished_fd);
 }
@@ -375,12 +419,18 @@ static PyObject *release(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *create(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+static PyObject *create(PyObject *Py_UNUSED(module), PyObject *key) {
+    if (key != Py_None && (!openssl.finish || PyBytes_Size(key) != KEY_BYTES))
+        return PyErr_Format(PyExc_ValueError, "a key has %d bytes, and needs `use_openssl` first", KEY_BYTES);
     Queue *queue = calloc(1, sizeof *queue);
     if (!queue) return PyErr_NoMemory();
     queue->fd = queue->pipe[0] = -1;
     PyObject *capsule = PyCapsule_New(queue, CAPSULE_NAME, abandon);
     if (!capsule) free(queue);
+    else if (key != Py_None && !(queue->cipher = new_cipher(PyBytes_AsString(key)))) {
+        Py_DECREF(capsule);
+        return PyErr_NoMemory();
+    }
     return capsule;
 }
 
@@ -416,22 +466,24 @@ static PyObject *forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
     return PyLong_FromUnsignedLong(count);
 }
 
-enum { HEADER, CHECKSUM, BODY, PARTS };
+enum { HEADER, TAG, BODY, PARTS };
 
-/* Makes the item for one part of a (header, body, is_borrowed, checksum). Returns NULL with a Python error set. */
-static Item *make_item(PyObject *segment, int part) {
+/* Makes the item for one part of a (header, nonce, body, is_borrowed). Returns NULL with a Python error set. */
+static Item *make_item(const Queue *queue, PyObject *segment, int part) {
     Item *item = calloc(1, sizeof *item);
     if (!item) return (Item *)PyErr_NoMemory();
-    static const int places[PARTS] = {[HEADER] = 0, [BODY] = 1, [CHECKSUM] = 3};
-    PyObject *contents = PyTuple_GetItem(segment, places[part]);
-    if (part == CHECKSUM && contents == Py_None) {
-        item->view = (Py_buffer){.buf = &item->checksum, .len = sizeof item->checksum};
-        item->lacks_checksum = true;
-    } else if (!contents || PyObject_GetBuffer(contents, &item->view, PyBUF_SIMPLE) < 0) {
+    PyObject *contents = PyTuple_GetItem(segment, part);
+    if (!contents || PyObject_GetBuffer(contents, &item->view, PyBUF_SIMPLE) < 0) {
         free(item);
         return NULL;
     }
-    item->borrowed = part == BODY && PyTuple_GetItem(segment, 2) == Py_True;
+    if (part == TAG && queue->cipher && item->view.len == NONCE_BYTES) {
+        memcpy(item->nonce, item->view.buf, NONCE_BYTES);
+        PyBuffer_Release(&item->view);
+        item->view = (Py_buffer){.buf = item->tag, .len = TAG_BYTES};
+        item->lacks_tag = true;
+    }
+    item->borrowed = part == BODY && PyTuple_GetItem(segment, PARTS) == Py_True;
     return item;
 }
 
@@ -444,7 +496,7 @@ static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Item *first = NULL, *last = NULL;
     Py_ssize_t size_bytes = 0;
     for (Py_ssize_t i = 0; i < PARTS * PyList_Size(segments); i++) {
-        Item *item = make_item(PyList_GetItem(segments, i / PARTS), i % PARTS);
+        Item *item = make_item(queue, PyList_GetItem(segments, i / PARTS), i % PARTS);
         if (!item) {
             release_items(first);
             return NULL;
@@ -485,19 +537,21 @@ static PyObject *close_queue(PyObject *Py_UNUSED(module), PyObject *capsule) {
 }
 
 static PyMethodDef methods[] = {
-    {"start", start, METH_O,
-     "start(checksum_address): starts the thread if need be. Returns a descriptor that is readable when `release` "
-     "has work."},
+    {"use_openssl", use_openssl, METH_VARARGS,
+     "use_openssl(*addresses): takes the functions that compute tags. Returns whether they work."},
+    {"start", start, METH_NOARGS,
+     "Starts the thread if need be. Returns a descriptor that is readable when `release` has work."},
     {"release", release, METH_VARARGS,
      "release([queue]): lets go of the buffers that have been written or dropped. If the queue is being written, "
      "the descriptor becomes readable afterwards."},
-    {"create", create, METH_NOARGS, "A new queue, which has no socket yet."},
+    {"create", create, METH_O, "create(key or None): a new queue, which has no socket yet."},
     {"attach", attach, METH_VARARGS, "attach(queue, fd): gives an open queue its socket, once."},
     {"own", own, METH_VARARGS, "own(fd): keeps a socket out of the children that are forked from now on."},
     {"forks", forks, METH_NOARGS, "How many times this process has forked."},
     {"push", push, METH_VARARGS,
-     "push(queue, segments, delay_s): adds a list of (header, body, is_borrowed, checksum or None) to the queue, "
-     "to be written no sooner than the delay. Returns the number of bytes."},
+     "push(queue, segments, delay_s): adds a list of (header, nonce, body, is_borrowed) to the queue, to be "
+     "written no sooner than the delay. The body's tag takes the place of a nonce that is not empty. "
+     "Returns the number of bytes."},
     {"error", error, METH_O, "error(queue): the errno of the write that failed, or 0."},
     {"close", close_queue, METH_O, "close(queue): drops whatever is unwritten, without waiting."},
     {NULL},

@@ -586,7 +586,7 @@ class _StoreShell(Shell[Store]):
     def _may_lend(self, payload: Payload) -> bool:
         """Whether a socket may read this payload in place, until the peer confirms it or the link closes.
 
-        If a peer reads it after that, and the buffer has been used again, the checksum rejects it.
+        If a peer reads it after that, and the buffer has been used again, its tag no longer fits.
         """
         is_large = len(payload) >= REUSED_STATE_BYTES
         return is_large and isinstance(payload, memoryview) and self._arena.offset(payload) != INLINE

@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from tailrace.net import frames
 from tailrace.net.handshake import GREETING, PROOF_BYTES
 from tailrace.net.stream import segments
+from tailrace.net.stream.tags import LinkKeys
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat, Wait
@@ -22,10 +23,10 @@ HANDSHAKE_BYTES = GREETING.size + PROOF_BYTES
 class End:
     """One end of a link, without a socket."""
 
-    def __init__(self):
+    def __init__(self, sending, receiving):
         self.sent, self.got, self.unsent, self.in_flight = [], [], [], bytearray()
         checked = frames.FrameReader(lambda message, load: self.got.append((message, bytes(load))))
-        self.segments = segments.Segments(b"the mark", checked, self.unsent)
+        self.segments = segments.Segments(LinkKeys(b"the mark", sending, receiving), checked, self.unsent)
 
     def send(self, payload):
         self.sent.append((message := Wait(str(len(self.sent))), payload))
@@ -35,7 +36,7 @@ class End:
     def write(self):
         if self.unsent or self.segments.owes_header:
             for body in segments.take_bodies(self.unsent or [b""]):
-                self.in_flight += self.segments.header_for(body) + segments.checksum(body) + body
+                self.in_flight += self.segments.prefix_for(body) + body
 
     def read(self, peer, most_bytes):
         room = self.segments.room()
@@ -46,6 +47,10 @@ class End:
         self.write()
 
 
+def two_ends():
+    return [End(b"1" * 32, b"2" * 32), End(b"2" * 32, b"1" * 32)]
+
+
 def settle(one, other):
     while one.in_flight or other.in_flight:
         one.read(other, 1 << 20)
@@ -54,8 +59,8 @@ def settle(one, other):
 
 @pytest.mark.parametrize("size_bytes", [0, 100, 20_000])
 def test_any_one_flipped_byte_is_mended_with_no_further_traffic(size_bytes):
-    for offset in [*range(60), *range(60, 170 if size_bytes else 0), -1]:
-        sender, receiver = End(), End()
+    for offset in [*range(segments.OVERHEAD_BYTES + (118 if size_bytes else 8)), -1]:
+        sender, receiver = two_ends()
         sender.send(bytes(size_bytes))
         sender.in_flight[offset] ^= 1 << offset % 8
         settle(sender, receiver)
@@ -65,7 +70,7 @@ def test_any_one_flipped_byte_is_mended_with_no_further_traffic(size_bytes):
 
 @given(st.integers(0, 1 << 32))
 def test_frames_come_once_and_in_order_whatever_is_damaged_in_both_directions(seed):
-    draw, ends = random.Random(seed), [End(), End()]
+    draw, ends = random.Random(seed), two_ends()
     for _ in range(300):
         one, other = draw.sample(ends, 2)
         event = draw.choices(["send", "read", "damage"], [2, 6, 1])[0]
@@ -86,7 +91,7 @@ def test_frames_come_once_and_in_order_whatever_is_damaged_in_both_directions(se
 
 
 def test_a_sender_keeps_few_bytes_for_a_peer_that_never_speaks():
-    sender, receiver = End(), End()
+    sender, receiver = two_ends()
     for size_bytes in [10] * 2000 + [segments.COPIED_BYTES + 1]:
         sender.send(bytes(size_bytes))
         settle(sender, receiver)
@@ -184,21 +189,5 @@ def test_a_link_that_damages_every_try_counts_as_silent_until_it_heals():
             link.dialler.send(Wait("next"))
             link.dialler.drain()
             assert await link.far.get() == (Wait("next"), b"") and link.accepted[0].heard
-
-    uvloop.run(exchange())
-
-
-@pytest.mark.parametrize(("passed_on", "damaged"), [("whole", 0), ("in part", 0), ("changed", 1)])
-def test_a_payload_is_passed_on_with_the_checksum_that_it_came_with_but_only_once(passed_on, damaged):
-    async def exchange():
-        async with wire(Use.BULK) as link:
-            link.far.received = lambda message, payload: link.far.put_nowait(payload)
-            link.dialler.send(Beat(), random.Random(0).randbytes(2 << 20))
-            link.dialler.drain()
-            payload = (await link.far.get())[passed_on == "in part" :]
-            payload[0] ^= passed_on == "changed"
-            link.dialler.send(Beat(), payload)
-            link.dialler.drain()
-            assert (await link.far.get(), link.dialler.damaged_frames) == (payload, damaged)
 
     uvloop.run(exchange())

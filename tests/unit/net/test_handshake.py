@@ -87,19 +87,20 @@ def test_the_holder_of_a_forwarded_port_reads_neither_requests_nor_answers(use, 
 
 
 class Forger(Direction):
-    """Changes the segments that follow the handshakes, and gives them checksums that pass."""
+    """Changes segments, and is even given the key for their tags, so that only TLS stands in its way."""
 
     def __init__(self, forge):
         super().__init__()
-        self.forge, self.is_active = forge, False
+        self.forge, self.tagger = forge, None
 
     def change(self, data):
-        if not self.is_active:
+        if not self.tagger:
             return data
         mark, body = data[: segments.MARK_BYTES], self.forge(data[segments.OVERHEAD_BYTES :])
-        its_round, number, _, *counts = segments.FIELDS.unpack_from(data, len(mark))
-        header = mark + segments.FIELDS.pack(its_round, number, len(body), *counts)
-        return header + segments.checksum(header) + segments.checksum(body) + body
+        serial, its_round, number, _, *counts = segments.FIELDS.unpack_from(data, len(mark))
+        header = mark + segments.FIELDS.pack(serial, its_round, number, len(body), *counts)
+        header += self.tagger.tag(header[segments.SERIAL] + segments.HEADER, header)
+        return header + self.tagger.tag(segments.body_nonce(header), body) + body
 
 
 @encrypted_use
@@ -120,7 +121,7 @@ def test_the_holder_of_a_forwarded_port_can_send_nothing_of_their_own(use, forge
                 link.dialler.send(m.Beat(), b"honest")
                 link.dialler.drain()
                 assert [await link.far.get() for _ in range(count)] == [(m.Beat(), b"honest")] * count
-                forger.is_active = True
+                forger.tagger = link.dialler._segments.tagger
             assert "changed the traffic" in await link.far.get()
 
     uvloop.run(exchange())
@@ -183,7 +184,7 @@ from tests.system import wait_to_join
 arrays = {"x": tailrace.Block((1,), (0,), (1,), "f8")}
 with tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays=arrays) as rank:
     wait_to_join(rank)
-assert "cryptography" not in sys.modules
+assert "cryptography.x509" not in sys.modules
 """
 
 

@@ -24,7 +24,7 @@ from tailrace.net import connection, contact, frames, handshake, loops, sockets
 from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
-from tailrace.net.stream.segments import OVERHEAD_BYTES, Segments, checksum
+from tailrace.net.stream.segments import OVERHEAD_BYTES, Segments
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.state_machine import SCHEDULER, Dial, Ending, Send, Use
@@ -76,7 +76,7 @@ class Link:
 
     def answer(self, body):
         """Sends a segment from the peer, which confirms all that it has read."""
-        self.peer.sendall(self.segments.header_for(body) + checksum(body) + body)
+        self.peer.sendall(self.segments.prefix_for(body) + body)
 
     def read_until(self, message):
         while message not in [heard for heard, _ in self.heard]:

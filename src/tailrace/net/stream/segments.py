@@ -1,7 +1,7 @@
-"""Finds the bytes that a network has damaged, and has them sent again. This module does no I/O.
+"""Finds the bytes that were damaged or forged on their way, and has them sent again. This module does no I/O.
 
-TCP's checksum has 16 bits, so it lets some damage through. Each direction of a link is therefore cut into
-numbered segments. A segment is a header with its own checksum, the checksum of the body, and the body.
+TCP's checksum has 16 bits, and no secret. Each direction of a link is therefore cut into numbered segments.
+A segment is a header, its tag, the body's tag, and the body. Only the peer can make tags (`tags.py`).
 The receiver passes a body on only once it has checked it, and the sender keeps it until that is confirmed.
 
 Every header says how many segments its sender has received, and how many damaged ones it has met. The rule
@@ -17,24 +17,26 @@ The link stays open, so the state machines notice only a delay.
 
 import struct
 from collections import deque
+from hmac import compare_digest
 from typing import NamedTuple
 
-from xxhash import xxh3_64, xxh3_64_digest
-
 from tailrace.errors import ClusterError
-from tailrace.net.stream import known_checksums
 from tailrace.net.stream.parsing import READ_BYTES, Reader
+from tailrace.net.stream.tags import TAG_BYTES, LinkKeys, RunningTag, Tagger
 from tailrace.protocol.state_machine import Payload
 
 MARK_BYTES = 8
-CHECKSUM_BYTES = 8
-FIELDS = struct.Struct("<IQIQI")
-"""The segment's round, number and size, and then its sender's counts of received and of damaged segments."""
+SERIAL = slice(MARK_BYTES, MARK_BYTES + 8)
+"""The place of a header's serial, which counts all headers of its direction, so that no nonce repeats."""
+HEADER, BODY = b"head", b"body"
+"""A nonce is the serial, and one of these."""
+FIELDS = struct.Struct("<QIQIQI")
+"""The segment's serial, round, number and size, and its sender's counts of received and damaged segments."""
 HEADER_BYTES = MARK_BYTES + FIELDS.size
-CHECKSUMS = struct.Struct(f"{CHECKSUM_BYTES}s{CHECKSUM_BYTES}s")
-OVERHEAD_BYTES = HEADER_BYTES + CHECKSUMS.size
+TAGS = struct.Struct(f"{TAG_BYTES}s{TAG_BYTES}s")
+OVERHEAD_BYTES = HEADER_BYTES + TAGS.size
 MAX_BODY_BYTES = 64 << 20
-"""A body leaves only once its checksum is known, which takes about 3 ms at this size."""
+"""A body leaves only once its tag is known, which takes several milliseconds at this size."""
 COPIED_BYTES = 16 << 10
 """Parts up to this size are copied into one body with their neighbours.
 
@@ -43,8 +45,6 @@ does so at once, and otherwise waits until it has something to send anyway.
 """
 HOPELESS_TRIES = 3
 """A link counts as silent while the same segment has come damaged this often, so that work moves off it."""
-
-checksum = xxh3_64_digest
 
 
 def take_bodies(parts: list[Payload]) -> list[Payload]:
@@ -71,19 +71,23 @@ def take_bodies(parts: list[Payload]) -> list[Payload]:
     return [*bodies, b"".join(run)] if run else bodies
 
 
+def body_nonce(header: Payload) -> bytes:
+    return bytes(header[SERIAL]) + BODY
+
+
 class _LargeBody(NamedTuple):
     buffer: memoryview
     is_in_place: bool
     """Whether the buffer is the next reader's own."""
-    running_checksum: xxh3_64
-    expected_checksum: bytes
+    running_tag: RunningTag
+    expected_tag: bytes
 
 
 class Segments(Reader):
     """Both directions of one link."""
 
-    def __init__(self, mark: bytes, reader: Reader, unsent: list[Payload]) -> None:
-        """`mark` is random, and the same at both ends. `reader` gets the bodies that have been checked.
+    def __init__(self, keys: LinkKeys, reader: Reader, unsent: list[Payload]) -> None:
+        """`reader` gets the bodies that have been checked.
 
         What must be sent again is put at the front of `unsent`.
         """
@@ -92,7 +96,9 @@ class Segments(Reader):
         """Whether the peer waits for a segment, even if that has an empty body."""
         self.unconfirmed: deque[Payload] = deque()
         """The bodies that the peer may yet ask for, oldest first."""
-        self._mark, self._reader, self._unsent = mark, reader, unsent
+        self.tagger, self._peers_tagger = Tagger(keys.sending), Tagger(keys.receiving)
+        self._mark, self._reader, self._unsent = keys.mark, reader, unsent
+        self._serial = self._peers_serial = 0
         self._round = self._confirmed = 0
         """The peer's counts of damaged and of received segments."""
         self._damaged = self._received = 0
@@ -111,18 +117,25 @@ class Segments(Reader):
         return self._failed_tries >= HOPELESS_TRIES
 
     def header_for(self, body: Payload) -> bytes:
-        """Makes the body the next segment. The caller sends the header, `checksum(body)` and the body."""
+        """Makes the body the next segment. The caller sends this header, the body's tag and the body."""
         number = self._confirmed + len(self.unconfirmed)
-        header = self._mark + FIELDS.pack(self._round, number, len(body), self._received, self._damaged)
+        self._serial += 1
+        fields = FIELDS.pack(self._serial, self._round, number, len(body), self._received, self._damaged)
+        header = self._mark + fields
         self.owes_header, self._bytes_to_confirm = False, 0
         if body:
             self.unconfirmed.append(body)
-        return header + checksum(header)
+        return header + self.tagger.tag(header[SERIAL] + HEADER, header)
+
+    def prefix_for(self, body: Payload) -> bytes:
+        """Like `header_for`, but with the body's tag too."""
+        header = self.header_for(body)
+        return header + self.tagger.tag(body_nonce(header), body)
 
     def advance(self, size_bytes: int) -> None:
-        """Hashes each stretch of a large body as it comes, while it is still in the processor's cache."""
+        """Reads each stretch of a large body as it comes, while it is still in the processor's cache."""
         assert self._large_body and self.unfilled is not None
-        self._large_body.running_checksum.update(self.unfilled[:size_bytes])
+        self._large_body.running_tag.update(self.unfilled[:size_bytes])
         super().advance(size_bytes)
 
     def _parse(self, ready: memoryview) -> int:
@@ -130,22 +143,26 @@ class Segments(Reader):
             return dropped_bytes
         if len(ready) < OVERHEAD_BYTES:
             return 0
-        header_checksum, body_checksum = CHECKSUMS.unpack_from(ready, HEADER_BYTES)
-        if checksum(ready[:HEADER_BYTES]) != header_checksum:
+        header = bytes(ready[:HEADER_BYTES])
+        header_tag, body_tag = TAGS.unpack_from(ready, HEADER_BYTES)
+        serial, its_round, number, size_bytes, received, damaged = FIELDS.unpack_from(header, MARK_BYTES)
+        is_genuine = compare_digest(self._peers_tagger.tag(header[SERIAL] + HEADER, header), header_tag)
+        # An old header would turn the counts back. The latest one is parsed again while its body comes.
+        if not is_genuine or serial < self._peers_serial:
             self._note_damage()
             return OVERHEAD_BYTES
-        its_round, number, size_bytes, received, damaged = FIELDS.unpack_from(ready, MARK_BYTES)
+        self._peers_serial = serial
         self._note_answer(received, damaged)
         if its_round != self._damaged:
             self._seeks_mark = True
         elif number != self._received:  # The search has passed over a header whose mark was damaged.
             self._note_damage()
         elif size_bytes > READ_BYTES:
-            self._await_large_body(size_bytes, body_checksum)
+            self._await_large_body(size_bytes, body_nonce(header), body_tag)
         else:
             if len(body := ready[OVERHEAD_BYTES : OVERHEAD_BYTES + size_bytes]) < size_bytes:
                 return 0
-            if self._accept(size_bytes, checksum(body), body_checksum):
+            if self._accept(size_bytes, self._peers_tagger.tag(body_nonce(header), body), body_tag):
                 self._reader.feed(body)
             return OVERHEAD_BYTES + len(body)
         return OVERHEAD_BYTES
@@ -156,28 +173,28 @@ class Segments(Reader):
         self._seeks_mark = place < 0
         return max(0, len(ready) - MARK_BYTES) if self._seeks_mark else place
 
-    def _await_large_body(self, size_bytes: int, expected: bytes) -> None:
+    def _await_large_body(self, size_bytes: int, nonce: bytes, expected: bytes) -> None:
         if size_bytes > MAX_BODY_BYTES:
             raise ClusterError(f"the peer sent an oversized segment ({size_bytes} bytes)")
         room = self._reader.room()
         is_in_place = size_bytes <= len(room)
         self.unfilled = room[:size_bytes] if is_in_place else memoryview(bytearray(size_bytes))
-        self._large_body = _LargeBody(self.unfilled, is_in_place, xxh3_64(), expected)
+        running_tag = RunningTag(self._peers_tagger.key, nonce)
+        self._large_body = _LargeBody(self.unfilled, is_in_place, running_tag, expected)
 
     def _finish(self) -> None:
         assert self._large_body
-        (body, is_in_place, running_checksum, expected), self._large_body = self._large_body, None
-        if not self._accept(len(body), running_checksum.digest(), expected):
+        (body, is_in_place, running_tag, expected), self._large_body = self._large_body, None
+        if not self._accept(len(body), running_tag.finish(), expected):
             return
         if is_in_place:
-            known_checksums.remember(body, expected)
             self._reader.filled(len(body))
         else:
             self._reader.feed(body)
 
     def _accept(self, size_bytes: int, found: bytes, expected: bytes) -> bool:
-        """Counts a body with these checksums as received or as damaged. Returns whether it is intact."""
-        if found != expected:
+        """Counts a body with these tags as received or as damaged. Returns whether it is intact."""
+        if not compare_digest(found, expected):
             self._note_damage()
             return False
         self._failed_tries = 0
