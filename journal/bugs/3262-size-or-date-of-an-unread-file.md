@@ -29,6 +29,10 @@ A symbolic link's own date is not observed, and the manual says so.
 
 Two silent answers from the same test went with this fix. A module that a function asks for only by `import_module("name")` or `find_spec("name")` now travels as if a statement imported it. If the name is worked out, workers look in the folder of the function's file. And `evaluate` refuses packed integers and fill values that h5py or Zarr hand over undecoded.
 
+## Test
+
+The lines with `getsize`, `getmtime`, `pkgutil` and `getcwdb` in `tests/unit/executor/test_reads.py`.
+
 ## What was considered
 
 Neither of these was built. Comparing sizes and dates after every `stat` would reset a state whenever a marker file is touched. Counting `getmtime` as a read would hash every restart file in the folder, and still miss `Path.stat()`.

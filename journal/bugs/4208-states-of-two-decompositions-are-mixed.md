@@ -29,3 +29,5 @@ One more run of the recipe, with each call made twice, when a trial has raised.
 ## What did not work
 
 I considered calling every state unknown once the trial raises, but then one analysis would reset all others. A dict's transcript would isolate them too, but it is limited to 1 MiB.
+
+My first test of the old blocks passed without the fix. A second trial changes only the scans' blocks, so the other analysis has to raise behind a scan.

@@ -31,3 +31,5 @@ Each process reads a large file through once, even if the step needs one number 
 ## What did not work
 
 A child Python at first brought `pyvenv.cfg` and its other landmarks into the state, so a new environment would have reset it. They are left out by name.
+
+The program's own file was at first not noted, since `subprocess` closes the log's descriptor just before it starts the program. A trial with a dozen programs showed that.

@@ -14,11 +14,11 @@ The digest of 0.6.0 leaves out a module that is only looked up, and format 3 doe
 
 An earlier release's digest counts only if its steps could import each module that they look up (`could_import` in `campaign/identity/earlier_releases.py`). That is so if the module lies on the workers' own path or was sent along, or, for format 4, lay beside a module that the analysis copied. Otherwise the state starts afresh, and `adopt` is offered.
 
-The workers' path is taken to be what it was before the upgrade. A name that the function works out is not covered, since no digest knows it.
+The workers' path is taken to be what it was before the upgrade. A name in a global or enclosing variable counts as a literal one does. One that the function works out as it runs is not covered, since no digest knows it.
 
 ## Test
 
-`test_after_an_upgrade_and_a_failed_job_just_those_states_go_on_that_mean_the_same` in `tests/cluster/campaign/test_recognition.py` resumes samples that 0.6.0 and `b4ebbfcf` wrote. The analysis `beside` is this bug.
+`test_after_an_upgrade_and_a_failed_job_just_those_states_go_on_that_mean_the_same` in `tests/cluster/campaign/test_recognition.py` resumes samples that 0.6.0 and `b4ebbfcf` wrote. The analyses `beside` and `named_by_variable` are this bug.
 
 ## Cost
 

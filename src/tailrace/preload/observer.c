@@ -50,11 +50,13 @@ static int is_refused(int writes) {
 static void note(char kind, const char *context, const char *name) {
     struct iovec parts[] = {{&kind, 1}, {(char *)context, strlen(context) + 1}, {(char *)name, strlen(name) + 1}};
     int error = errno;
-    /* A program may close any descriptor that it does not know, and use its number for a file of its own. */
-    int log = is_followed ? syscall(SYS_openat, AT_FDCWD, log_path, O_WRONLY | O_APPEND | O_CLOEXEC) : tailrace_event_log;
-    ssize_t written = writev(log, parts, 3);
-    (void)written;
-    if (is_followed && log >= 0) close(log);
+    /* A child may close any descriptor that it does not know, as `subprocess` does before it starts a program. */
+    if (is_followed || writev(tailrace_event_log, parts, 3) < 0) {
+        int log = syscall(SYS_openat, AT_FDCWD, log_path, O_WRONLY | O_APPEND | O_CLOEXEC);
+        ssize_t written = writev(log, parts, 3);
+        (void)written;
+        close(log);
+    }
     errno = error;
 }
 

@@ -217,7 +217,8 @@ def test_after_an_upgrade_and_a_failed_job_just_those_states_go_on_that_mean_the
         "partly_imported": (3, 0),
         "searched": (1, 0),
         "remembered": (1, 0),
-        "beside": (100, RESTART),  # That release's workers did not find its module.
+        "beside": (100, RESTART),  # That release's workers did not find these two modules.
+        "named_by_variable": (100, RESTART),
     }
 
 

@@ -9,7 +9,7 @@ import pytest
 
 import tailrace
 from tailrace.campaign.rechunk import fills
-from tests.unit.campaign.chain import DATA, Chain
+from tests.unit.campaign.chain import Chain, never_stopped
 from tests.unit.campaign.test_campaign_states import compiled
 from tests.unit.campaign.test_earlier_lags import assert_as_if_never_stopped, restarted
 from tests.unit.campaign.test_identity import restart, summed
@@ -37,15 +37,15 @@ def test_a_versioned_scan_whose_output_moves_does_not_go_on_from_a_partial_state
 
 def test_an_analysis_that_raises_on_the_old_blocks_costs_no_other_its_state(tmp_path):
     def edge(x):
-        return summed(x)[:, :2]
+        return tailrace.time_average(x)[:, :2]
 
     def of_one_block(x):
-        return x.map(lambda field: field.reshape(field.numblocks[0], 36, 6)).sum(axis=(1, 2, 3))
+        return summed(x).map(lambda field: field.reshape(field.numblocks[0], 36, 6)).sum(axis=(1, 2, 3))
 
     chain = Chain(tmp_path)
     chain.run(edge, (4, 1))
     chain.others = {"other": of_one_block}
-    np.testing.assert_allclose(chain.run(edge, (1, 1))[-1].value, DATA[:6, :2].sum(axis=0))
+    np.testing.assert_allclose(chain.run(edge, (1, 1))[-1].value, never_stopped(edge, (1, 1), 6)[-1].value)
 
 
 def spec(analysis, edit, split=(8, 1)):

@@ -59,6 +59,7 @@ COMPARED = {
     "subprocess.check_output('/bin/cat gain | /bin/cat', shell=True)": ["file gain"],
     "assert os.system(\"read x < 'gain'; exit $x\") == 256": ["file gain"],
     "subprocess.check_call([sys.executable, '-Sc', 'import json; open(\"gain\")'], env={})": ["file gain"],
+    "subprocess.run(['./gain'])": ["file gain"],
     "os.path.getsize('gain')": ["presence gain", "size gain"],
     "os.path.getsize('missing')": ["presence missing"],
     "os.path.getmtime('tables')": ["mtime tables"],

@@ -32,10 +32,9 @@ from dask.delayed import Delayed
 
 from tailrace.campaign.identity.sources import SourceFile, Text
 from tailrace.executor.copies import caches, compiled, jitted
-from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.ownership import is_compiled, is_library
 from tailrace.executor.copies.pickler import LOCKS, can_be_copied, made_by_workers
-from tailrace.executor.copies.variables import searched_modules
+from tailrace.executor.copies.variables import looked_up_names, searched_modules
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.executor.reads.fingerprints import IN_TEMPORARY, Fingerprints, batch_folders
 from tailrace.graph import VirtualArray
@@ -267,8 +266,7 @@ class Digests:
         searched = [
             found for found in searched_modules(function) if self._counts_whole(found.__name__, function)
         ]
-        asked_for = [statement.module for statement in names_in(function.__code__).looked_up]
-        endings = tuple(f".{name.lstrip('.')}" for name in asked_for)
+        endings = tuple(f".{name.lstrip('.')}" for name in looked_up_names(function))
         self.looked_up |= {module.__name__ for module in searched if f".{module.__name__}".endswith(endings)}
         return {
             f"all of {module.__name__}": tuple(

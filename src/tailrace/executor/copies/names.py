@@ -51,8 +51,10 @@ class Names:
     words: set[str] = field(default_factory=set)
     """The names of all its global variables and attributes."""
     strings: set[str] = field(default_factory=set)
-    looked_up: list[Import] = field(default_factory=list)
-    """The modules that it asks for by a call, as in `import_module("helper")`. They bind no variable."""
+    looked_up: list[str] = field(default_factory=list)
+    """The modules that it asks for by a call, as in `import_module("helper")`."""
+    looked_up_by: list[str] = field(default_factory=list)
+    """The global and enclosing variables that it gives to such calls, as in `import_module(NAME)`."""
 
 
 @lru_cache(1 << 12)
@@ -62,7 +64,7 @@ def names_in(code: CodeType) -> Names:
         steps = [step for step in dis.get_instructions(inner) if step.opname != "EXTENDED_ARG"]
         names.reads += _reads(steps)
         names.imports += _imports(steps)
-        names.looked_up += _looked_up(steps)
+        _add_lookups(names, steps)
         names.assigned |= {step.argval for step in steps if step.opname in ("STORE_GLOBAL", "STORE_DEREF")}
         names.words.update(inner.co_names)
         names.strings |= {constant for constant in inner.co_consts if type(constant) is str}
@@ -95,15 +97,19 @@ def _imports(steps: list[dis.Instruction]) -> Iterator[Import]:
                 yield Import("." * level + step.argval, item, binds_top, _variables_of(store)[0], is_local)
 
 
-def _looked_up(steps: list[dis.Instruction]) -> Iterator[Import]:
+def _add_lookups(names: Names, steps: list[dis.Instruction]) -> None:
     steps = [step for step in steps if step.opname != "PUSH_NULL"]
     for function, argument, package in zip(steps, steps[1:], steps[2:], strict=False):
-        if argument.opname == "LOAD_CONST" and function.argval in IMPORT_FUNCTIONS:
+        if function.argval not in IMPORT_FUNCTIONS:
+            continue
+        if argument.opname in (*_GLOBAL_LOADS, *_CELL_LOADS):
+            names.looked_up_by.append(argument.argval)
+        elif argument.opname == "LOAD_CONST":
             module = str(argument.argval)
             if package.opname == "LOAD_CONST" and type(package.argval) is str:
                 with suppress(ImportError):  # The function will hear of that when it makes the call.
                     module = resolve_name(module, package.argval)
-            yield Import(module, None, binds_top=False, variable="", is_local=True)
+            names.looked_up.append(module)
 
 
 def _variables_of(step: dis.Instruction) -> tuple[str, ...]:

@@ -5,6 +5,7 @@ Those are the global variables that it names, and what it names in the analyst's
 """
 
 import sys
+from collections import ChainMap
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -149,12 +150,19 @@ def searched_modules(function: FunctionType) -> list[ModuleType]:
     names, searched = names_in(function.__code__), set[str]()
     home = module.__name__ if (module := module_of(function.__globals__)) else "__main__"
     if names.words & _REACH_ANY_MODULE:
-        for statement in names.looked_up:
+        for name in looked_up_names(function):
+            statement = Import(name, None, binds_top=False, variable="", is_local=True)
             _own_import(statement, function.__globals__.get("__package__"))
         searched = {*with_parents(home), *_spelled_modules(function, home)}
     elif any(read.is_global and read.variable in _REACH_ANY_GLOBAL for read in names.reads):
         searched = {home}
     return [sys.modules[name] for name in sorted(searched - {"__main__"}) if is_own(sys.modules.get(name))]
+
+
+def looked_up_names(function: FunctionType) -> list[str]:
+    """The modules that it asks for by a call, with a literal name or one that lies in an outer variable."""
+    names, variables = names_in(function.__code__), ChainMap(closure_of(function), function.__globals__)
+    return names.looked_up + [name for name in map(variables.get, names.looked_up_by) if type(name) is str]
 
 
 def _spelled_modules(function: FunctionType, home: str) -> set[str]:

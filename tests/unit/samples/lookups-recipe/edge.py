@@ -21,6 +21,7 @@ class Settings:
 
 SETTINGS = Settings()
 PROBES = [0, 1]
+PLUGIN = "plugin"
 LEVEL = memo.factor(4)
 
 
@@ -51,7 +52,11 @@ def beside(u):
         return 1
 
 
+def named_by_variable(u):
+    return 100 if find_spec(PLUGIN) else 1
+
+
 def analyses(arrays):
-    functions = member, listed, on_path, partly_imported, searched, beside, memo.remembered
+    functions = member, listed, on_path, partly_imported, searched, beside, named_by_variable, memo.remembered
     now = {f.__name__: arrays["u"].apply(f, shape=(), dtype=float) for f in functions}
     return {name: tailrace.time_average(value) for name, value in now.items()}
