@@ -465,3 +465,11 @@ def test_ranks_that_disagree_are_told_why(cluster, client, second, message):
             bridges[0].wait_for_analysis(60)
     assert [result.value for result in job.results("sum", timeout=60) if result.status == "ok"] == [4]
     eventually(lambda: client.status().waiting_for == "a simulation")
+
+
+def test_a_map_of_a_column_of_particles_goes_on(cluster, client):
+    with simulation(cluster) as ranks:
+        doubled = client.array("e")["w"].map(lambda weights: 2 * weights, elementwise=True)
+        job = client.submit({"charge": doubled.sum()})
+        ranks.put_all()
+    assert_allclose(values(published(job)["charge"]), 2 * PHI.sum(axis=(1, 2)))

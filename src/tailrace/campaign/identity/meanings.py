@@ -65,7 +65,7 @@ def _variables(function: FunctionType) -> list[Any]:
 
 def call_and_digest(call: Callable[[], VirtualArray], inputs: Sequence[VirtualArray]) -> tuple[Any, str]:
     """Makes a call of `map` or `scan` on these virtual arrays. Returns its result, and what that means."""
-    arguments = nested.split([array.step for array in inputs], Expression)[1]
+    arguments = nested.split([*map(_step_of, inputs)], Expression)[1]
     found = []
 
     def add(value: Any) -> None:
@@ -77,5 +77,13 @@ def call_and_digest(call: Callable[[], VirtualArray], inputs: Sequence[VirtualAr
 
     with _ZEROING_LOCK, work_arrays.zeroed(), tracing.outlined_to(add):
         result = call()
-    add(nested.split(result.step, Expression)[0])
+    add(nested.split(_step_of(result), Expression)[0])
     return result, digest(*found)
+
+
+def _step_of(array: VirtualArray) -> Any:
+    """Particles have no step of a fixed shape, and give None."""
+    try:
+        return array.step
+    except TypeError:
+        return None
