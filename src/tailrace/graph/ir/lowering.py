@@ -39,9 +39,7 @@ class KernelCall:
         parts = [view.in_field(regions).cut_at(view.field.chunk_edges) for view in self._views]
         chunks = [view.chunks(graph, own.regions, lag) for view, own in zip(self._views, parts, strict=True)]
         if all(len(tasks) == len(regions) for tasks in chunks):
-            workspace_bytes = (
-                self._workspace_bytes(graph, side_by_side(chunks, len(regions))) if self._copies else None
-            )
+            workspace_bytes = nbytes + self._copies * sum(graph.homes.nbytes[tasks] for tasks in chunks)
             return graph.add(CALL, self._details, chunks, nbytes, workspace_bytes=workspace_bytes)
         inputs = side_by_side([*map(Groups, chunks, [own.counts for own in parts])], len(regions))
         counts = tuple([tuple(own.by_axis) for own in parts])
@@ -49,14 +47,13 @@ class KernelCall:
         for rows, details in (~is_patched, self._details), (is_patched, (self._patched, counts)):
             if rows.any():
                 own = inputs.take(rows)
-                workspace_bytes = self._workspace_bytes(graph, own) if self._copies else None
+                workspace_bytes = nbytes[rows] + self._copies * own.reduce(
+                    np.add, graph.homes.nbytes[own.tasks]
+                )
                 tasks[rows] = graph.add(
                     CALL, templates.take(details, rows), [own], nbytes[rows], workspace_bytes=workspace_bytes
                 )
         return tasks
-
-    def _workspace_bytes(self, graph: Graph, inputs: Groups) -> Integers:
-        return self._copies * inputs.reduce(np.add, graph.homes.nbytes[inputs.tasks])
 
 
 def compute(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
