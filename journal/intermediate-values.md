@@ -15,10 +15,11 @@ Whatever the compiler can know has a line in the plan. Only an analyst's own cod
 | The own code of a job above the lowest priority | It keeps the executors' whole share ([4408](bugs/4408-lower-job-gets-the-top-one-killed.md)). |
 
 `graph/compile/footprint.py` makes the estimates. A task's workspace is one copy of its value or its largest input, unless its template says otherwise.
+A kernel that works in tiles reserves no copy of its input. Its few MB of temporaries are left to the margin, and so is the unpacked copy of a `packed()` piece.
 
 ## What the estimates missed
 
-We ran 83 expressions through the runner under `tracemalloc`, and compared each peak with its estimate. The figures are in pieces of float32.
+We ran 80 expressions through the runner under `tracemalloc`, and compared each peak with its estimate. The figures are in pieces of float32.
 
 | Expression | Peak | First estimate | Peak in slabs |
 |---|---|---|---|
@@ -48,15 +49,20 @@ These are the limits that `tailrace plan` names, at `b4ebbfcf` and now.
 | `apply(concurrent=4)` of a step of 31 MB | 261 MB | 720 MB |
 | A POD with `spare=60`, whose state has 398 MB, on two workers ([4410](bugs/4410-pod-passes-the-limit-at-a-redistribution.md)) | 1,630 MB | 2,150 MB |
 
-Large workers do not notice, since their margin of 1.5 GB holds all that is new. To upgrade, run `tailrace plan` again.
+Large workers do not notice, since their margin of 1.5 GB holds all that is new. The long checks' least limits rose from 527 to 603 MB (`tight-memory`), 530 to 541 MB (`hanging`) and 695 to 752 MB (`hanging-carried`), so they now take them from a refusal.
+All these figures are from before tiled kernels lost their workspace, which can only lower them.
+To upgrade, run `tailrace plan` again.
 
 The estimates are on the safe side. The spectrum peaked at 367 MB and the concurrent `apply` at 376 to 437 MB.
+Ten other jobs ran at their planned limits, three of them through the loss of a worker. None failed a step, and they peaked at 33% to 75%.
 Most of the gap comes from the rule that executors get at most 30% of the limit. Values between ranks of one worker are also counted as if they travelled.
 
 ## What did not work
 
 Adding the stand-in to `BASE_BYTES` shrank every share, even that for results. A day of numbers no longer fitted where the manual says, and seven tests failed.
 Taking the new overhead from the loans as well cost Halden the fifth step of its 21 GB. Loans already leave the executors' whole share free, which covers it.
+
+At first a tiled kernel too reserved a copy of its input. The mean of a static array of 112 MB then needed 520 MB in place of 336.
 
 ## What is left
 

@@ -33,3 +33,8 @@ in batches of huge pages that cost up to 75 ms each on this machine. The rank se
 
 A backlog's buffers have small pages, into which a cold copy takes about a quarter longer. They stay in the pool.
 The first backlog still pays for them: with 32 ranks on six cores, one step of 20 ms took 45 to 50.
+
+## Later: `wait_for_analysis` waits for the buffer
+
+On a busy machine `test_put_never_waits_for_fresh_memory` failed in every run, with 781 page faults in a put. A step could be admitted before the background thread had made its buffer, so `wait_for_analysis` returned, and `put` allocated 3 MB.
+It now also waits for the next step's buffer. The test then passed 6 of 6 times, while `e4abf3c4` failed 2 of 2 beside it.

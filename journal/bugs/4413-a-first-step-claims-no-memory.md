@@ -14,18 +14,30 @@ The test added up readings that were tens of milliseconds apart, and was off by 
 
 ## Fix
 
-A first step claims memory by the same guess as its loan. What executors take without asking is a part of what the largest peak leaves.
+A first step claims memory for the values that the compiler knows it to hold. A guess came first, and caused [5036](5036-hung-first-step-silences-others.md). What executors take without asking is a part of what the largest peak leaves.
 A claim is twice the peak again, without the margin of bug 3585.
+The plan now also counts the stand-in, the executors' copied pages and the values that travel. See [intermediate values](../intermediate-values.md).
 
 ## What is left
 
-The stand-in scheduler, about 30 MiB, is in no plan. An idle executor counts as 6 MiB and takes 9. Values from peers need no loan.
+Values from peers need no loan, and the plan counts those of only one step for each job.
 
 ## Test
 
 `test_a_first_step_keeps_a_claim_between_its_batches` and the test after it, in `tests/unit/worker/test_scratch.py`. They were not run without the fix.
 The test of bug 3585 now uses `tests/cluster/memory_sampler.py`. Of 22 runs on four cores, most of them beside other tests, 22 passed. The highest peak was 526 MB.
 
+A reviewer doubted that sampler, and was right. With four runs on four cores it left gaps of 3 to 6 s, since it listed all of the machine's processes between samples.
+It now surveys in a thread, sees a new process at once, and fails on a gap of 5 s. In the 16 runs of the first two rows, its longest gap was 0.4 s.
+
+| Code | Limit, MB | Runs over it | Highest peak, MB |
+|---|---|---|---|
+| `e4abf3c4` without the first step's claim | 572 | 3 of 8 | 612 |
+| `e4abf3c4` without any source change of `458b3434` | 572 | 2 of 8 | 574 |
+| With the new plan | 896 | 0 of 74 | 672 |
+
+The load average was 50 or more. The last series was stopped at 74 to free the cores. At the higher limit the test probably no longer depends on the claim, which only the unit tests then guard.
+
 ## Cost
 
-No planned limit changes. First steps take turns on a tight worker. The time that this costs was not measured.
+The test's refusal names 896 MB in place of 572. First steps take turns on a tight worker. The time that this costs was not measured.

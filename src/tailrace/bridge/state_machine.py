@@ -107,8 +107,10 @@ class Rank(Machine):
 
     @property
     def is_ready(self) -> bool:
-        """Whether the next step is admitted, and no further job is about to be promised it too."""
+        """Whether the next step is admitted and has its buffer, and no further job is about to get it."""
         session = self.session
+        if session and (held := session.buffers.reserved.get(self.position)) and not held.claims:
+            return False
         return self.admitted and not (session and (session.schedule.preparing or session.voter.is_busy))
 
     @property
