@@ -33,6 +33,8 @@ On a quiet machine it got all 36 steps at both sizes, in two runs of each.
 Ranks are placed by the bytes of all priorities together, and a lower job's refused tiles are a reason to place them again. The one failure above came in a run that had moved them to 6 and 10,
 where the higher job needs 85% of one worker's room. The busy runs also skipped 1 to 11 steps, and the first fix 10 to 15. The reasons that we read were late offers, and that move.
 
+Since [4406](4406-particle-steps-fail-until-ranks-are-spread.md), tiles that fit under no placement move no rank, and a higher job's crowded tile waits for a move. Ranks are still placed by all priorities together, and those runs were not repeated.
+
 ## Test
 
 `test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities` and `test_a_lower_priority_that_overflows_the_room_fails_alone`, in `tests/simulated/jobs/test_excess.py`.

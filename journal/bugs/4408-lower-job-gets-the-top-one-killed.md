@@ -26,3 +26,4 @@ Such jobs have 65% of the limit for data, in place of 80% or more. Alerts and ot
 ## What did not work
 
 Going by the measured peaks was rejected on paper. A check that first runs after the lower job has come would still be killed.
+As it first landed, the rule saw `apply` but missed `map_blocks` and scans. `test_an_analysis_says_whether_it_calls_code_whose_memory_is_unknown` covers those now. An elementwise function runs on small tiles, and does not count.

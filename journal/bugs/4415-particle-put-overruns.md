@@ -10,7 +10,7 @@ This is the tester's report. The cause comes from reading, and the lines are tho
 
 ## Fix
 
-None has landed.
+None was tried. Pricing strides, or giving up at a deadline, would keep the bound only by failing accepted steps that are analysed today. A copy that passes over a structured array once would fail none.
 
 ## Test
 

@@ -6,6 +6,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+import tailrace
 from tailrace.executor.kernels import slabs
 from tests.unit import harness
 
@@ -60,3 +61,18 @@ def test_slabs_give_what_the_whole_block_would(monkeypatch, elements, axes, orde
     block = np.random.default_rng(0).random((5, 6, 7)).copy(order)
     for function in (lambda x: np.fft.rfftn(x, axes=axes)), (lambda x: np.median(x, axes, keepdims=True)):
         np.testing.assert_allclose(slabs.by_slabs(function, axes, block), function(block), 1e-13, strict=True)
+
+
+def test_an_analysis_says_whether_it_calls_code_whose_memory_is_unknown():
+    def own(block):
+        return block
+
+    sim = harness.Simulation({"u": np.zeros((1, 8, 8))})
+    u = sim["u"]
+    unknown = [
+        u.apply(own, shape=(8, 8), dtype=float),
+        u.map_blocks(own).sum(axis=1),
+        tailrace.scan(lambda total, x: (total + x.map_blocks(own), total), lambda x: 0 * x, u),
+    ]
+    known = [tailrace.time_average(u), tailrace.alert(u, above=1), u.map(lambda x: x * 2)]
+    assert [sim.compile(x).runs_own_code for x in unknown + known] == [True] * 3 + [False] * 3

@@ -23,7 +23,6 @@ from tailrace.graph.compile.reading import reads_of
 from tailrace.graph.compile.stale_coordinates import fixed_axes
 from tailrace.graph.compile.states import map_state, save_state, state_sizes
 from tailrace.graph.compile.traffic import bytes_read
-from tailrace.graph.dask.tracing import scopes_behind
 from tailrace.graph.ir import history
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import MOST_STAGES
@@ -140,6 +139,7 @@ def _compile(
     reads = reads_of(graph, is_needed)
     listed = sorted(documents.lists_of(reads.forms))
     applied = [x for x in fields_behind(expressions) if isinstance(x, Applied)]
+    traces = (getattr(x, "trace", None) for x in fields_behind(expressions))
     footprint = footprint_of(graph, is_needed, uses)
     return AnalysisSpec(
         name,
@@ -165,7 +165,7 @@ def _compile(
         sent_bytes=footprint.sent_bytes,
         received_bytes=footprint.received_bytes,
         working_bytes=footprint.working_bytes,
-        runs_own_code=bool(applied) or any(scope.copy for scope in scopes_behind(expressions)),
+        runs_own_code=bool(applied) or any(trace and trace.has_foreign_calls for trace in traces),
     )
 
 
