@@ -1,17 +1,33 @@
 # 4519: Damaging card stops all results
 
-State: open. Harm: stops. Found by the tester `core`, a model.
+State: fixed. Harm: stops. Found by the tester `core`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+One of three machines with four workers each damaged a fifth of its large packets. With pieces of 2 MB, 0 of 90 steps were analysed in 90 s. With that machine cut off, 89 were. No value was wrong.
 
-One machine whose card damages a fifth of its large packets stops all results, although guarantees.md says that "a link that damages every try is treated as cut". With 3 machines of 4 workers and a time average of 2 MB pieces, 0 of 90 steps were analysed in 90 s. With that machine cut off, 89 of 90 are. No value was wrong. Each stalled link takes 7.5 s and benches one worker (scheduler/state_machine.py:237), at first for only 3 s (scheduler/membership/outages.py:29), and the 10 kB probe gets through (worker/cluster/reachability.py:21). So the machine's workers return faster than they are benched.
+## Cause
+
+Heartbeats still passed, so the fault showed only as one stalled link at a time. Each took 7.5 s and benched one worker, at first for 3 s, and the probe of 10 kB got through. So the machine's workers returned faster than they were benched.
 
 ## Fix
 
-None has landed.
+A worker's report now names the peers from which a link has brought nothing but damage. The scheduler then counts the two *machines* as cut apart (`scheduler/membership/damaged_paths.py`), and the usual rule for cuts chooses the side that goes on.
+The cut lasts 30 s, and twice as long at each relapse.
 
 ## Test
 
-`tests/known/cases/core/damaging_card_stops_all_results.py`, as an expected failure.
+`test_a_machine_that_damages_large_messages_is_benched_whole_until_that_ends` in `tests/simulated/recovery/test_large_transfers.py`, with the fault at either end.
+In one run of the tester's case, 89 of 90 steps were analysed, and the longest gap was 8 s.
+
+## Cost
+
+The machine is put to work to see whether it has healed, which holds results up for another 7.5 s or more each time. A repaired machine stays out for the rest of its wait.
+Damage on the ranks' links alone is still left to their detours, and we did not test that.
+
+## What did not work
+
+Our first test only counted results over 100 s, and passed without the fix. It now demands that the whole machine is benched, and stays so.
+
+We did not build a larger probe. Damaged bytes are sent again at once, so a probe that passes one try in thirty is answered within milliseconds, and no size is safe for every piece.
+Nor did we blame the receiver's machine, since the sender's card looks the same from there.

@@ -190,6 +190,11 @@ class Connection(asyncio.BufferedProtocol):
         return self._segments.damaged if self._segments else 0
 
     @property
+    def is_hopeless(self) -> bool:
+        """Whether the same bytes have come damaged several times, and not yet whole."""
+        return self._segments is not None and self._segments.is_hopeless
+
+    @property
     def is_in_transfer(self) -> bool:
         """Whether a payload has partly come over the network."""
         return self.token is not None and self._reader is not None and self._reader.unfilled is not None
@@ -283,7 +288,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def _count(self, size_bytes: int) -> None:
         """Notes bytes that have come. Whoever reads the socket calls it: the event loop, or else a thread."""
-        self.heard = self.proven and not (self._segments and self._segments.is_hopeless)
+        self.heard = self.proven and not self.is_hopeless
         if not self.proven:
             self.greeted_at = perf_counter()
         self.traffic.bytes_in += size_bytes

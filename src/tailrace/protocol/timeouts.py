@@ -65,6 +65,10 @@ class Timeouts:
     """An analysis whose task has run or slept for this long may be suspended."""
     abandon: int = 300
     """A closing rank that hears no worker gives up its pending steps."""
+    late_report: int = 300
+    """A seal waits at most this long for a worker that is still receiving a large message before it."""
+    damaged_path: int = 300
+    """Two machines count as cut apart for this long, once a link between them has damaged every try."""
     relapse: int = 450
     """What is lost again within this time of its return is held down for twice as long."""
     firewall: int = 600

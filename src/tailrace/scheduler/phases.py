@@ -36,6 +36,12 @@ class Running:
         self.deaf_ticks += 1
         self.lagging_ticks = self.lagging_ticks + 1 if is_lagging else 0
 
+    def note_download(self, worker: Link) -> None:
+        """The worker hears the scheduler, and a change of the jobs is on its way to it."""
+        self.lagging_ticks = 0
+        if worker == self.root:
+            self.deaf_ticks = 0
+
     def has_lost_root(self, allowance_ticks: int) -> bool:
         """Whether the root of the relay tree is silent, or does not hear the scheduler."""
         late_ticks = max(self.silent_ticks - TIMEOUTS.root_beat, self.deaf_ticks)

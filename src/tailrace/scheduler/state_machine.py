@@ -120,7 +120,10 @@ class Scheduler(Machine):
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         if link in self.applicants.probes:
-            self._register(*self.applicants.answered(link))
+            self._welcome(*self.applicants.answered(link))
+        elif link in self.applicants.downloading:
+            if register := self.applicants.hear_downloader(link, message, self.registry.documents):
+                self._register(link, register)
         elif self.absences.owns(link):
             self.absences.answered(link, message)
         elif isinstance(message, m.Reach) and (worker := self.membership.find(message.member)):
@@ -238,6 +241,10 @@ class Scheduler(Machine):
                 self.seal()
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
                 sealing.hear(worker, report)
+            case m.Downloading(), Sealing() as sealing if worker.report is None:
+                sealing.note_download()
+            case m.Downloading(), Running() as running:
+                running.note_download(worker.link)
             case m.LobbyReport() as lobby_report, _:
                 self._hear_lobby(worker, lobby_report)
             case m.Ping(), Sealing() as sealing:
@@ -316,6 +323,13 @@ class Scheduler(Machine):
                 self.send(link, m.Answer("" if self.placement.run else "there is no run"))
             case m.GiveUp(str(worker)):
                 self.send(link, m.Answer(self.absences.give_up_by_name(worker)))
+
+    def _welcome(self, link: Link, register: m.Register) -> None:
+        known, placement = self.registry.documents, self.placement
+        documents = {name: known[name] for name in placement.documents() & known.keys()}
+        sources = [member.address for member in placement.members if self.membership.find(member.id)]
+        if not self.applicants.start_download(link, register, documents, sources):
+            self._register(link, register)
 
     def _register(self, link: Link, register: m.Register) -> None:
         if stale := self.membership.find(register.member.id):

@@ -472,6 +472,7 @@ class _StoreShell(Shell[Store]):
         self._step_timer.tick(time.monotonic(), self.machine.view)
         self._meter.tick()
         self.follow_contact()
+        self.machine.hopeless_links = {link for link, made in self.connections.items() if made.is_hopeless}
         super().tick()
         if self.machine.ticks % TIMEOUTS.beat == 0 or not self.machine.timings.stages:
             self.machine.timings = self._step_timer.summary(self.machine.view)

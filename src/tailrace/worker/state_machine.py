@@ -76,6 +76,8 @@ class Store(Machine):
         """How long this worker takes over a step. The shell measures and sets it."""
         self.phase_ticks = 0
         """Added to `ticks`, it gives a count that all workers share. The shell sets it by the wall clock."""
+        self.hopeless_links: Set[Link] = frozenset()
+        """The links on which every try comes damaged. The shell sets it before each tick."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
@@ -234,6 +236,7 @@ class Store(Machine):
         self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks)
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
+        self._peers.watch_damage(self.hopeless_links)
         for link in self._peers.watch(heard, has_piece=has_piece, has_rank_beat=bool(controls)):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
@@ -315,6 +318,8 @@ class Store(Machine):
                 self._scheduler_link.report(self._report(message, reach))
             case m.Difference() if message.base in ("", self.view.placement.name):
                 self._take_placement(message, payload)
+            case m.Echo():
+                self._scheduler_link.tell(message)
             case m.LobbyAnswers():
                 self._lobby.hand_out(message)
             case m.Ping():

@@ -12,6 +12,7 @@ from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
 from tailrace.protocol.wire.messages import Reach, Report
+from tailrace.scheduler.membership.damaged_paths import DamagedPaths
 from tailrace.scheduler.membership.detours import Detours
 from tailrace.scheduler.membership.outages import Outage
 from tailrace.scheduler.membership.serving import Candidate, Pair, who_is_benched
@@ -58,6 +59,7 @@ class Membership:
         self._troubled: dict[str, Worker] = {}
         """Those that report a silence or a delay. A tick looks at no others, and so costs little."""
         self._outages: dict[str, Outage] = {}
+        self._damaged_paths = DamagedPaths()
 
     def add(self, worker: Worker) -> None:
         self.workers[worker.link] = self._by_id[worker.member.id] = worker
@@ -124,7 +126,8 @@ class Membership:
         """Each worker with a peer that it does not reach. Only two that both serve are given the timeout."""
         serving = {member.id for member in placement.members}
         is_slow = self.is_network_slow(placement) and not any(name for name, _ in self.broken)
-        cuts = set(self.broken)
+        members = (worker.member for worker in self.workers.values())
+        cuts = self.broken | self._damaged_paths.cuts(members, ticks)
         for name, worker in self._troubled.items():
             for peer, silent_ticks in worker.reach.silent.items():
                 late_ticks = (
@@ -174,6 +177,14 @@ class Membership:
         }
         return who_is_benched(candidates, cuts, holders, placement, ticks, is_memory_short=bool(self.crowded))
 
+    def _note_damage(self, worker: Worker, ticks: int) -> None:
+        for peer in filter(None, map(self.find, worker.reach.garbled)):
+            if self._damaged_paths.add(worker.member, peer.member, ticks):
+                self.news.append(
+                    f"the network damages every try from worker {peer.member.name} to {worker.member.name}, "
+                    "so their machines count as cut apart"
+                )
+
     def select(
         self,
         before: Placement,
@@ -189,6 +200,8 @@ class Membership:
         `has_room` says whether the jobs would fit on some of the workers.
         """
         here = {name: worker for name, worker in self._by_id.items() if worker.report}
+        for worker in here.values():
+            self._note_damage(worker, ticks)
         cuts, self.crowded = self.cuts(before, ticks, TIMEOUTS.uneasy), []
         benched = self.benched(here, cuts, holders, before, ticks)
         if benched and not has_room(rest := [here[name].member for name in here if name not in benched]):

@@ -37,6 +37,7 @@ class Sealing:
         self.reaches_rank = False
         """Whether a rank of the run has been heard since the seal."""
         self._machine, self._membership, self._absences, self._log = machine, membership, absences, log
+        self._began_at = machine.ticks
         self._reported_at = machine.ticks
         """The tick of the latest report, or of the latest request for one."""
         self._pinged: set[Link] = set()
@@ -72,6 +73,11 @@ class Sealing:
         self._membership.note(worker, report.reach, self._machine.ticks)
         self._membership.unreported.discard(worker.link)
         self._absences.found(worker.member.id)
+
+    def note_download(self) -> None:
+        """A worker is not silent, but its seal waits behind a large message."""
+        if self._machine.ticks - self._began_at < TIMEOUTS.late_report:
+            self._reported_at = self._machine.ticks
 
     def is_worth_a_look(self) -> bool:
         """Going through all reports is costly, so it is done once in a tick, and when the last has come."""

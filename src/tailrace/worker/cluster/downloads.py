@@ -31,6 +31,8 @@ class Downloads:
         )
         self._missing: list[str] = []
         self._silent_ticks = 0
+        self._has_message = False
+        """Whether a whole message has come since the last tick."""
         self._queued: deque[tuple[Message, Payload]] = deque()
         """The scheduler's messages that came after a redirect, and wait for its download."""
         self._requests: dict[Link, Pull] = {}
@@ -38,6 +40,7 @@ class Downloads:
 
     def receive(self, message: Message, payload: Payload) -> None:
         """Takes a message from the scheduler, or from the peer that it has redirected this worker to."""
+        self._has_message = True
         if isinstance(message, Seal):  # It must not wait, and it makes everything before it obsolete.
             self.abandon()
         if isinstance(message, Fetched | Difference) and message.name in self._missing:
@@ -69,6 +72,9 @@ class Downloads:
             self._scheduler_link.tell(Pull(list(self._missing)))
 
     def watch(self, heard: Set[Link]) -> None:
+        if self._scheduler_link.link in heard and not self._has_message:
+            self._scheduler_link.note_download()
+        self._has_message = False
         self._silent_ticks = 0 if self.link in heard else self._silent_ticks + 1
         if self.link is not None and self._silent_ticks > TIMEOUTS.download:
             self._machine.hangup(self.link)

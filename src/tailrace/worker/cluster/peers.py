@@ -107,6 +107,15 @@ class Peers:
             >= (TIMEOUTS.stall if self._serves(self.workers[link]) else TIMEOUTS.suspect)
         ]
 
+    def watch_damage(self, hopeless: Set[Link]) -> None:
+        """Notes the links that are silent because of damage. One that closes in that state stays noted."""
+        garbled = self._reachability.garbled
+        for link in self.workers.keys() & (hopeless | garbled.keys()):
+            if link in hopeless and self._silent[link] >= TIMEOUTS.suspect:
+                garbled[link] = self._view.workers[self.workers[link]].id
+            else:
+                garbled.pop(link, None)
+
     def broken(self) -> list[str]:
         """The serving peers to which a link has broken or stalled."""
         return [self._view.workers[worker].id for worker in sorted(self._broken) if self._serves(worker)]

@@ -26,6 +26,8 @@ class Reachability:
     def __init__(self, machine: Machine, member: Member) -> None:
         self.probes: dict[Link, str] = {}
         """An old probe stays beside the next, in case the path is merely slow."""
+        self.garbled: dict[Link, str] = {}
+        """The peers of this epoch's links that have brought nothing but damaged bytes for a while."""
         self.round_trip_ticks = 0
         """The longest round trip that even the nearest peer has lately had, in whole heartbeats."""
         self.install_ticks = 0
@@ -73,6 +75,7 @@ class Reachability:
             self.round_trip_ticks,
             min(TIMEOUTS.stall, _in_beats(self.install_ticks)),
             has_able_stand_in,
+            sorted(set(self.garbled.values())),
         )
 
     def seal(self) -> None:
@@ -87,7 +90,7 @@ class Reachability:
         self._serving = [member for member in others if member.id not in benched]
         doubtful = self._peers.keys() - (self._met - self.silent(TIMEOUTS.uneasy).keys())
         self._silent_ticks = {name: ticks for name, ticks in self._silent_ticks.items() if name in doubtful}
-        self._met, self._echoes = set(), {}
+        self._met, self._echoes, self.garbled = set(), {}, {}
         if not view.serving:
             self._call_witnesses(self._member)
 

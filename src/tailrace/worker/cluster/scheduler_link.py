@@ -2,7 +2,7 @@
 
 from tailrace.protocol.state_machine import SCHEDULER, Link, Machine, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Reach, Register, Report
+from tailrace.protocol.wire.messages import Downloading, Reach, Register, Report
 
 
 class SchedulerLink:
@@ -35,6 +35,12 @@ class SchedulerLink:
 
     def heard(self) -> None:
         self._answered, self._unheard_ticks = True, 0
+
+    def note_download(self) -> None:
+        """Part of a large message has come. Whatever the scheduler owes may be waiting behind it."""
+        if self._answered:
+            self._unheard_ticks = self._ignored_ticks = 0
+            self.tell(Downloading())
 
     def note_postponed_seal(self) -> None:
         """The scheduler has heard that the worker wants to leave, and will seal once its log allows."""

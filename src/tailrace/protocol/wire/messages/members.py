@@ -52,6 +52,8 @@ class Reach(Message):
     """How long its latest placement took to install. It sends no heartbeat in that time."""
     has_able_stand_in: bool = False
     """Whether it keeps a stand-in that can write the leadership log."""
+    garbled: list[str] = []
+    """The peers from which some link has, for a while, brought nothing but damaged bytes."""
 
 
 class PackedRunState(NamedTuple):
@@ -131,6 +133,10 @@ class Pull(Message):
     names: list[str]
 
 
+class Downloading(Message):
+    """From a worker: a large message of the scheduler's is still coming, and later ones wait behind it."""
+
+
 class Broken(Message):
     """Links from the sender to these workers have closed or stalled, so the epoch cannot go on."""
 
@@ -183,6 +189,7 @@ AboutMembers: TypeAlias = (
     | Difference
     | Redirect
     | Pull
+    | Downloading
     | Reach
     | Broken
     | Unreachable
