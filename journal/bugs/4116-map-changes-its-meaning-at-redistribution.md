@@ -27,3 +27,7 @@ A dict with a `map` or a `scan` is traced twice for each leg, and its client rea
 ## What did not work
 
 The first plan was to digest the compiled programs, as a stream's readers do. We did not build it: opening a program runs the analyst's unpickling code in the client, also that of an unrelated `apply`, and analyses that share a pipeline would end together.
+
+The first version that landed had three faults. It raised for a `map` of a column of particles. We then ran the check on about 1,000 calls in the unit tests, and four gave a false alarm, for two causes.
+A method's name was taken for a global of the same name. And Python joins nested `partial` objects only until the inner one has been inspected, which made `step.max()` differ.
+That probe compared within one process, so other false alarms between processes may remain.

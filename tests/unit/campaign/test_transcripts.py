@@ -1,7 +1,10 @@
 """A dict's calls mean the same when the cluster makes them again on other blocks."""
 
 import copy
+import os
 import pickle
+from functools import partial
+from unittest import mock
 
 import dask.array as da
 import numpy as np
@@ -80,6 +83,7 @@ class Model:
     "function",
     [
         Model(),
+        lambda step: step.map_blocks(lambda block: block.copy()),  # A global has that method's name.
         lambda step: step.map_blocks(lambda block, work: block, work=np.empty(50), dtype=float),
         lambda step, draw=np.random.random: step.map_blocks(lambda block: block + 0 * draw()),
         lambda step: da.fft.fft(step.rechunk(-1)).real,
@@ -93,3 +97,18 @@ class Model:
 def test_a_function_that_builds_the_same_tasks_again_goes_on(function):
     sim, replayed = in_next_leg(lambda phi: phi.map(copy.deepcopy(function)))
     np.testing.assert_allclose(sim.values(replayed), sim.values(sim["phi"].map(copy.deepcopy(function))))
+
+
+def test_a_partial_of_a_partial_means_the_same_whether_or_not_python_has_joined_them():
+    def clipped(step):
+        inner = partial(np.clip, a_min=0)
+        if "INSPECTED" in os.environ:
+            vars(inner)
+        return step.map_blocks(partial(inner, a_max=1), dtype=float)
+
+    def analysis(phi):
+        with mock.patch.dict(os.environ, INSPECTED="1"):
+            return phi.map(clipped)
+
+    sim, replayed = in_next_leg(analysis)
+    np.testing.assert_allclose(sim.values(replayed), PHI)

@@ -5,7 +5,9 @@ It may then find another environment, another file or other random numbers. So i
 the blocks that it had, and must build the same tasks. No digest is stored beyond the job's run.
 """
 
+import dis
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from threading import RLock
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
@@ -48,6 +50,9 @@ class _TaskDigests(Digests):
                     value.__code__.co_firstlineno,
                     *_variables(value),
                 )
+            case partial(func=partial() as inner):  # Python joins the two only until the inner is inspected.
+                joined = partial(inner.func, *inner.args, *value.args, **(inner.keywords | value.keywords))
+                return self.parts(joined)
             case CodeType():
                 return "code", value.co_qualname
         # Each process has its own environment and global generators, which tasks may use as they run.
@@ -57,7 +62,8 @@ class _TaskDigests(Digests):
 def _variables(function: FunctionType) -> list[Any]:
     if is_library(function.__code__.co_filename):
         return [closure_of(function)] if "<locals>" in function.__qualname__ else []
-    names = {name for code in nested_code(function.__code__) for name in code.co_names}
+    instructions = (found for code in nested_code(function.__code__) for found in dis.get_instructions(code))
+    names = {found.argval for found in instructions if found.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
     used = sorted(name for name in names & function.__globals__.keys() if not name.startswith("__"))
     values = {name: function.__globals__[name] for name in used}
     return [closure_of(function), values, function.__defaults__, function.__kwdefaults__]
