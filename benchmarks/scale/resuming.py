@@ -39,7 +39,8 @@ def measure(ranks: int, layout: str) -> dict[str, float]:
         compiled(ranks, "even").analyses,
         documents.pack(fragments.split(compiled(ranks, layout))[0]),
     )
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory() as states:
+        folder = tempfile.mkdtemp(dir=states)
         began = time.process_time()
         files.write_parts(Path(folder), Parts(old.states, dict.fromkeys(old.state_bytes, NO_VALUES)))
         writing_s = time.process_time() - began
