@@ -64,6 +64,9 @@ Taking the new overhead from the loans as well cost Halden the fifth step of its
 
 At first a tiled kernel too reserved a copy of its input. The mean of a static array of 112 MB then needed 520 MB in place of 336.
 
+A restored state first counted with its size in use. A time average is saved without its log, and the difference put one machine of the target 71 MB over its 32 GB.
+It now counts with its saved size. That is a little more for a POD, whose limit in the table is from before.
+
 ## What is left
 
 An analysis with small values runs several steps at once, and the plan counts the values of one. Values from peers need no loan. The states that open saves hold are in no plan.

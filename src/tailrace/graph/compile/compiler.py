@@ -21,7 +21,7 @@ from tailrace.graph.compile.paging import write_program
 from tailrace.graph.compile.placing import end_trees_at_coordinator, place_the_rest
 from tailrace.graph.compile.reading import reads_of
 from tailrace.graph.compile.stale_coordinates import fixed_axes
-from tailrace.graph.compile.states import map_state, save_state, state_sizes
+from tailrace.graph.compile.states import map_state, restored_sizes, save_state, state_sizes
 from tailrace.graph.compile.traffic import bytes_read
 from tailrace.graph.ir import history
 from tailrace.graph.ir.expressions import Expression, Selection
@@ -41,7 +41,7 @@ from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph, without_collecting
 from tailrace.graph.templates.uses import uses_of
 from tailrace.protocol.arrays.integers import Integers
-from tailrace.protocol.control.by_partition import Amounts
+from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Sharer
 from tailrace.protocol.wire import documents
 
@@ -158,6 +158,7 @@ def _compile(
         shards=shard_plan,
         states=resumable.with_history(states, graph, is_needed, expressions),
         renewed_bytes=renewed_bytes,
+        restored_bytes=restored_sizes(graph) if renewed_bytes else NO_AMOUNTS,
         result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
         concurrent=max((x.concurrent for x in applied), default=1),
         index_lists={digest: graph.index_lists[digest] for digest in listed},

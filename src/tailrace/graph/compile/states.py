@@ -83,6 +83,12 @@ def state_sizes(graph: Graph) -> tuple[Amounts, Amounts]:
     return Amounts.totals(partitions, held), Amounts.totals(partitions, renewed) if is_marked else NO_AMOUNTS
 
 
+def restored_sizes(graph: Graph) -> Amounts:
+    """`AnalysisSpec.restored_bytes`."""
+    recalls = graph.mask(*(slots.recalls for slots in graph.slots)).nonzero()[0]
+    return Amounts.totals(graph.homes.partitions[recalls], graph.homes.nbytes[recalls])
+
+
 def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
     """Names each array of state by the number of its scan and its own, and finds its chunks' slots.
 

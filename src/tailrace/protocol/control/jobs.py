@@ -371,6 +371,8 @@ class AnalysisSpec(Struct, frozen=True):
     """By partition: the values that go to other partitions in one step, and that come from them."""
     working_bytes: int = 0
     """The most that an executor holds for a moment, beside the values that wait."""
+    restored_bytes: Amounts = NO_AMOUNTS
+    """With `renewed_bytes`: each partition's state as it is saved, such as a mean without its log."""
     runs_own_code: bool = False
     """Whether its tasks call an analyst's functions, whose memory no plan knows."""
 

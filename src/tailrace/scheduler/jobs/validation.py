@@ -96,7 +96,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1, program.width - 1]
     figures += [analysis.snapshots, analysis.concurrent - 1, documents.MOST_CONCURRENT - analysis.concurrent]
     partitions = list(analysis.loan.partitions if analysis.loan else ())
-    values = analysis.scratch_bytes, analysis.sent_bytes, analysis.received_bytes
+    values = analysis.scratch_bytes, analysis.sent_bytes, analysis.received_bytes, analysis.restored_bytes
     figures.append(analysis.working_bytes)
     for table in analysis.partitions, analysis.state_bytes, analysis.renewed_bytes, *values:
         own, amounts = table.columns()

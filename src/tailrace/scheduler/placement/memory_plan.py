@@ -204,7 +204,8 @@ class Reservations:
 
     def _restored(self, spec: AnalysisSpec) -> Load:
         """In the first step after a restart, an executor also holds the state that it does not renew."""
-        return (self._of_partitions(spec.state_bytes, 1) - self._renewed(spec, 1)) * bool(spec.snapshots)
+        unrenewed = self._of_partitions(spec.restored_bytes, 1) - self._renewed(spec, 1)
+        return np.maximum(0, unrenewed) if spec.snapshots else self.nothing
 
     def _renewed(self, spec: AnalysisSpec, copies: int) -> Load:
         """The state that one step replaces.
