@@ -1,0 +1,22 @@
+# 5121: A blown-up state comes back in silence after one unrecorded batch job
+
+State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+
+## How it showed
+
+A run put steps 0 to 39 and blew up at 15. The simulation went back to 10, and that batch job closed after step 19. The next, 20 to 29, had no cluster. The restart at 30 then gave `ok` 15,000,465, with `since` 0 and no `reason`. The rollback's good rows were hidden, and the blown-up ones came back (K3, K4, K6: it "never guesses").
+The last release gives 220 and says which steps it leaves out. The control records 20 to 29, and gets 465.
+
+## Cause
+
+It is new with the fix of 4218. `parents.candidates` takes every run with a known end before the restart's step for a trial, and follows the run that it had superseded. By the code, that run need not even have a checkpoint there, so any steps between a rollback's close and the next restart do it.
+
+The calls are the same as those of a trial, so no choice is right for both. But this one is a guess, and nothing says so. The restart could start afresh and name both states to adopt, as it does for any two candidates. At the least each value should say which run it follows, and name the other state.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/operator/rollback_is_taken_for_a_trial.py`, as an expected failure.

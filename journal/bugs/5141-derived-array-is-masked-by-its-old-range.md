@@ -1,0 +1,19 @@
+# 5141: `evaluate` turns a converted xarray array into NaN
+
+State: open. Harm: wrong. Found by the tester `connectors`, a model.
+
+## How it showed
+
+A netCDF temperature has `valid_range = [150, 350]`. The analyst passes `ds.air - 273`, which holds 17 everywhere. `evaluate` silently reads NaN in every cell, so 0 of 4 cells are above 10 (L11). The last release gave 4, so this is new. It showed in every run, and the control passes.
+
+## Cause
+
+xarray keeps `attrs` through arithmetic, and drops `encoding`. `_Xarray` applies the range even to an array without an encoding, whose values are no longer the file's.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/physicist/derived_array_is_masked_by_its_old_range.py`, as an expected failure.

@@ -1,0 +1,19 @@
+# 5145: A timer is taken for the steps' times if `t` has the code's own unit
+
+State: open. Harm: wrong. Found by the tester `connectors`, a model.
+
+## How it showed
+
+An HDF5 file has `t = [0.5, 1, 2]` with the unit `1/omega_p`, and `timers/time`. `replay` gives the steps the timer's 31, 64 and 95 (Y1). It names its choice, but does not refuse. The last release refused the file as ambiguous, so this is new. It showed in every run, and the control passes.
+
+## Cause
+
+Since 4806, `are_times` rejects a `t` with any unit that is not in `_UNITS`. The other candidate is then the only evident one, in whichever group it lies. See also 5152.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/physicist/wall_clock_wins_over_times_in_code_units.py`, as an expected failure.

@@ -1,0 +1,19 @@
+# 5153: The time axis' own coordinate is refused if it holds integers
+
+State: open. Harm: stops. Found by the tester `connectors`, a model.
+
+## How it showed
+
+A netCDF file's axis `model_time` has the coordinate [0, 60, 120] in seconds. `replay` and `evaluate` refuse it: "['model_time'] could have the steps' times". So they do with an axis `timestep`. language.md says that the times are that axis' coordinate (Y1, L11). The last release took both, so this is new. It showed in every run, and the control passes.
+
+## Cause
+
+`find_times` counts the axis' own coordinate among the `possible` rivals of itself.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/physicist/whole_seconds_on_the_time_axis_are_refused.py`, as an expected failure.

@@ -1,0 +1,26 @@
+"""An HDF5 file has its times in `t`, in the code's own unit, and a timer's seconds in `timers/time`.
+
+Either `t` or a refusal is right. In the control `t` has no unit.
+"""
+
+import h5py
+import numpy as np
+from common import CONTROL, local_cluster, read, run
+from extra import replay
+
+
+def case(folder):
+    with h5py.File(path := folder / "out.h5", "w") as file:
+        file["u"], file["t"], file["timers/time"] = np.ones((3, 4)), [0.5, 1, 2], [31.0, 64, 95]
+        if not CONTROL:
+            file["t"].attrs["units"] = "1/omega_p"
+    cluster, client = local_cluster(1)
+    job = client.submit(lambda arrays: {"sum": arrays["u"].sum(axis=1)})
+    played, expected = replay(cluster.address, path), [0.5, 1, 2]
+    if played.returncode:
+        return "--time" in played.stderr, expected, played.stderr.strip().splitlines()[-1]
+    got = [result.time for result in read(job, "sum", 5).values()]
+    return got == expected, expected, got
+
+
+run(case)
