@@ -21,3 +21,5 @@ What the file declares goes before a name. A series `t` with a unit that is not 
 ## Cost
 
 A time `t` in a code's own units, such as `a/cs`, must be named with `--time` unless it is the axis' own coordinate.
+
+Bugs 5145 and 5152 came from that cost, and narrowed the rule to the units of temperatures and angles.

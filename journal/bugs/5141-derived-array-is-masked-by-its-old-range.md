@@ -1,6 +1,6 @@
 # 5141: `evaluate` turns a converted xarray array into NaN
 
-State: open. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ xarray keeps `attrs` through arithmetic, and drops `encoding`. `_Xarray` applies
 
 ## Fix
 
-None has landed.
+The range counts only while xarray still has the array's encoding, which any maths drops.
 
 ## Test
 
-`tests/known/cases/physicist/derived_array_is_masked_by_its_old_range.py`, as an expected failure.
+`test_a_valid_range_counts_in_any_type_but_not_for_what_is_computed_from_it` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 5144: `replay` still reads unwritten cells as data in a variable-based series
 
-State: open. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ The second iteration of a variable-based BP5 series has 2 of its 8 cells written
 
 ## Fix
 
-None has landed.
+Floats are read into a buffer of NaN.
 
 ## Test
 
-`tests/known/cases/physicist/unwritten_cells_of_a_variable_based_series.py`, as an expected failure.
+`test_cells_that_one_step_of_a_variable_based_series_lacks_are_nan` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+One more pass over each array. In such a series, integers that were never written are 0.

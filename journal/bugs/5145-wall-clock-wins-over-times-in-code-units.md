@@ -1,6 +1,6 @@
 # 5145: A timer is taken for the steps' times if `t` has the code's own unit
 
-State: open. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Since 4806, `are_times` rejects a `t` with any unit that is not in `_UNITS`. The
 
 ## Fix
 
-None has landed.
+`t` counts as times unless its unit is a temperature's or an angle's. So this file has two candidates, and is refused.
 
 ## Test
 
-`tests/known/cases/physicist/wall_clock_wins_over_times_in_code_units.py`, as an expected failure.
+`test_a_timer_does_not_win_over_times_in_a_codes_own_unit` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 5146: A counter of floats is taken for the times, beside a variable `time`
 
-State: open. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ A netCDF file has the coordinate `step = [0., 1., 2.]`, and `time(step)` in seco
 
 ## Fix
 
-None has landed.
+A coordinate of whole numbers without a unit of time is a count, whatever its type.
 
 ## Test
 
-`tests/known/cases/physicist/counter_of_floats_is_taken_for_the_times.py`, as an expected failure.
+`test_the_times_are_those_that_the_file_declares` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None.

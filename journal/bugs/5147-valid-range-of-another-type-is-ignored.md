@@ -1,6 +1,6 @@
 # 5147: Values outside `valid_range` are data in Zarr, or if the range is in doubles
 
-State: open. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ One float32 dataset with `valid_range = [150, 350]` and a cell of -999 is saved 
 
 ## Fix
 
-None has landed.
+A range of any type counts, unless it is floats for packed integers. A missing value is cast to the stored floats' type.
 
 ## Test
 
-`tests/known/cases/physicist/valid_range_of_another_type_is_ignored.py`, as an expected failure.
+`test_a_valid_range_counts_in_any_type_but_not_for_what_is_computed_from_it` in `tests/unit/client/test_saved_formats.py`. The cast of a missing value has no test.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 5151: A CF file's grid mapping stops `replay`, although no job reads it
 
-State: open. Harm: stops. Found by the tester `connectors`, a model.
+State: fixed. Harm: stops. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Each scalar is declared as a static array, and is read on the first step whether
 
 ## Fix
 
-None has landed.
+A single number that was never written is left out, unless `--array` names it.
 
 ## Test
 
-`tests/known/cases/physicist/grid_mapping_stops_replay.py`, as an expected failure.
+`test_what_else_a_file_holds_spoils_nothing` in `tests/cluster/cli/test_replay.py`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 5152: Times called `t` are refused if their unit is fs
 
-State: open. Harm: stops. Found by the tester `connectors`, a model.
+State: fixed. Harm: stops. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ An HDF5 file has `t` with the unit `fs`. `replay` and `evaluate` refuse it until
 
 ## Fix
 
-None has landed.
+`t` counts as times unless its unit is a temperature's or an angle's.
 
 ## Test
 
-`tests/known/cases/physicist/times_in_femtoseconds_are_refused.py`, as an expected failure.
+`test_the_times_are_those_that_the_file_declares` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 5153: The time axis' own coordinate is refused if it holds integers
 
-State: open. Harm: stops. Found by the tester `connectors`, a model.
+State: fixed. Harm: stops. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ A netCDF file's axis `model_time` has the coordinate [0, 60, 120] in seconds. `r
 
 ## Fix
 
-None has landed.
+An axis' own coordinate is no rival of itself.
 
 ## Test
 
-`tests/known/cases/physicist/whole_seconds_on_the_time_axis_are_refused.py`, as an expected failure.
+`test_the_times_are_those_that_the_file_declares` in `tests/unit/client/test_saved_formats.py`.
+
+## Cost
+
+None.

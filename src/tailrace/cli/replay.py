@@ -136,6 +136,11 @@ def _is_data(run: SavedRun, path: str) -> bool:
     array, name = run.stored[path], posixpath.basename(path)
     if isinstance(array, Described) and array.stored_dtype.char in "gG":
         return False
+    if isinstance(array, Described) and not array.shape:
+        try:
+            array.load()
+        except ValueError:  # It was never written, and only holds attributes, as a CF grid mapping does.
+            return False
     if not array.is_series:
         return True
     is_shift = any(

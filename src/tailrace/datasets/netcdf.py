@@ -78,6 +78,9 @@ def decoded(stored: NDArray[Any], encoding: Mapping[str, Any]) -> NDArray[Any]:
         return stored
     import xarray as xr
 
+    for key in attributes.keys() & MASKING_KEYS if stored.dtype.kind == "f" else ():
+        with np.errstate(over="ignore"):  # A float32 array cannot hold the double 1e20, but only its like.
+            attributes[key] = np.asarray(attributes[key]).astype(stored.dtype)[()]
     variable = xr.Variable([f"axis{axis}" for axis in range(stored.ndim)], stored, attributes)
     values: NDArray[Any] = xr.decode_cf(xr.Dataset({"values": variable}))["values"].to_numpy()
     may_round = stored.dtype.kind in "iu" and stored.itemsize == 8 and values.dtype.kind == "f"
@@ -98,11 +101,17 @@ class Missing:
         def as_read(stored: Any) -> Any:
             return decoded(np.array([stored], dtype), encoding)[0]
 
+        def bound(end: Any) -> Any:
+            """Floats may be meant for the unpacked values of integers. netCDF4 ignores those too."""
+            kind = np.asarray(end).dtype.kind
+            if kind in "iuf" and dtype.kind in "iu" and not encoding.keys() & {*PACKING_KEYS}:
+                return end
+            return as_read(np.asarray(end).astype(dtype)) if kind in f"iu{dtype.kind}" else None
+
         self._unwritten = None if unwritten is None else as_read(unwritten)
         ends = attrs.get("valid_min"), attrs.get("valid_max")
         ends = attrs["valid_range"] if np.shape(attrs.get("valid_range", ())) == (2,) else ends
-        # A range of another type may be meant for the unpacked values. netCDF4 ignores it too.
-        low, high = (as_read(end) if np.asarray(end).dtype.name == dtype.name else None for end in ends)
+        low, high = map(bound, ends)
         self._low, self._high = (high, low) if encoding.get("scale_factor", 1) < 0 else (low, high)
 
     def as_nan(self, values: NDArray[Any]) -> NDArray[Any]:

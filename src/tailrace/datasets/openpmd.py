@@ -43,9 +43,10 @@ class _Series:
 
     def load(self, component: Any, dtype: np.dtype[Any], key: Any = ...) -> Any:
         """Some values of a component of the open iteration, in SI units. Those never written are NaN."""
-        values = (
-            component.load_chunk() if all(component.shape) else np.empty(component.shape, component.dtype)
-        )
+        # A variable-based series lists blocks that an iteration lacks, so floats are filled beforehand too.
+        values = np.full(component.shape, np.nan if component.dtype.kind in "fc" else 0, component.dtype)
+        if values.size:
+            component.load_chunk(values, [0] * values.ndim, values.shape)
         self.series.flush()
         is_unwritten = _unwritten(component)[key]
         values = np.where(is_unwritten, 0, values[key]) if (has_gaps := is_unwritten.any()) else values[key]

@@ -136,7 +136,9 @@ class _Xarray(Described):
 
     @cached_property
     def attrs(self) -> Mapping[str, Any]:
-        return dict(self.array.attrs)
+        """xarray keeps a valid range through maths, though it holds only for the values that were stored."""
+        attrs, is_as_stored = self.array.attrs, "dtype" in self.array.encoding
+        return {key: attrs[key] for key in attrs if is_as_stored or not str(key).startswith("valid_")}
 
     @cached_property
     def coords(self) -> Mapping[str, Stored]:

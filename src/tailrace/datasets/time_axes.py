@@ -23,6 +23,7 @@ _UNITS = {
     "common_years?": 365 * 86400.0,
 }
 """The seconds in each unit of time, by its spellings."""
+_NOT_OF_TIME = re.compile(r"(?i:deg|kelvin|celsius|rad)|\N{DEGREE SIGN}|([CFK]|[kM]?eV)$")
 
 
 def find_time_dim(arrays: Collection[Stored]) -> str | None:
@@ -48,9 +49,9 @@ def unknown_axis(names: Collection[str | None]) -> ValueError:
 
 
 def are_times(path: str, array: Stored) -> bool:
-    """Whether its attributes or its name say so. With another unit, `t` may be a temperature."""
+    """Whether its attributes or its name say so. Only its unit tells if `t` is a temperature or an angle."""
     name, unit = posixpath.basename(path), str(array.attrs.get("units", "s"))
-    is_named = name in _TIME_ARRAYS and (name != "t" or _seconds_in(unit) is not None)
+    is_named = name in _TIME_ARRAYS and not (name == "t" and _NOT_OF_TIME.match(unit))
     return array.is_series and (is_named or _is_marked(array))
 
 
@@ -69,7 +70,7 @@ def find_times(
     if "time" in attached:
         return "time", attached["time"]
     # An axis' own coordinate has its times, unless it only counts the steps.
-    if own and (dim == "time" or _is_marked(own[1]) or own[1].load().dtype.kind not in "iu"):
+    if own and (dim == "time" or _is_marked(own[1]) or not _is_count(own[1])):
         return own
     for arrays in attached, others:
         if evident := {path: other for path, other in arrays.items() if are_times(path, other)}:
@@ -77,7 +78,10 @@ def find_times(
     possible = [
         path
         for path, other in (others | attached).items()
-        if isinstance(other, Described) and np.prod(other.shape) == steps and _could_be_times(path, other)
+        if path != dim
+        and isinstance(other, Described)
+        and np.prod(other.shape) == steps
+        and _could_be_times(path, other)
     ]
     if possible:
         raise ValueError(
@@ -93,6 +97,11 @@ def _only_one(evident: Mapping[str, Stored], steps: int) -> tuple[str, Stored]:
     if not all(np.array_equal(as_numbers(first, steps), as_numbers(other, steps)) for _, other in others):
         raise ValueError(f"each of {list(fitting)} could have the steps' times: pass one as `time`")
     return path, first
+
+
+def _is_count(array: Stored) -> bool:
+    values, has_unit = array.load(), _seconds_in(str(array.attrs.get("units"))) is not None
+    return not has_unit and values.dtype.kind in "iuf" and np.array_equal(values, np.round(values))
 
 
 def _is_text(array: Stored) -> bool:

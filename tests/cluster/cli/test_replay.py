@@ -173,6 +173,7 @@ def test_an_ambiguous_or_damaged_file_is_refused_before_a_cluster_is_needed(writ
 def netcdf_with_extras(folder):
     """It has a type of its own, a curved grid, and a group with other times."""
     extras = LABELLED.assign(mode=1j * LABELLED.phi).assign_coords(R=(("r", "z"), PHI[0]))
+    extras["crs"] = np.int32(1 - 2**31)  # This is what netCDF reads where nothing was written.
     extras.to_netcdf(folder / "run.nc", auto_complex=True)
     xr.Dataset(coords={"time": np.arange(30.0)}).to_netcdf(folder / "run.nc", mode="a", group="probes")
     return [folder / "run.nc"]

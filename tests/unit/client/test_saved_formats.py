@@ -54,8 +54,19 @@ def write_netcdf(path, times=TIMES, dim="time", form="NETCDF4", **attributes):
             range(4),
         ),
         ("time", {}, {"time": pd.to_timedelta([0, 0.5, 1, 3], unit="s")}, [0, 0.5, 1, 3]),
+        ("step", {"t": ("step", TIMES, {"units": "1/omega_p"})}, {}, TIMES),
+        ("step", {"time": ("step", TIMES)}, {"step": np.arange(4.0)}, TIMES),
+        ("timestep", {}, {"timestep": range(0, 8, 2)}, range(0, 8, 2)),
     ],
-    ids=["coordinate t", "counted steps", "temperature", "durations"],
+    ids=[
+        "coordinate t",
+        "counted steps",
+        "temperature",
+        "durations",
+        "own unit",
+        "floats that count",
+        "integers",
+    ],
 )
 def test_the_times_are_those_that_the_file_declares(opener, dim, arrays, coords, times, tmp_path):
     xr.Dataset({"phi": ((dim, "x"), PHI), **arrays}, coords).to_netcdf(tmp_path / "run.nc")
@@ -201,3 +212,20 @@ def test_what_xarray_wrote_to_zarr_is_decoded_beside_a_bare_array(opener, versio
     saved.to_zarr(path, encoding={"phi": encoding}, consolidated=False, zarr_format=version)
     zarr.open_group(path).create_array("energy", data=np.ones(4))
     np.testing.assert_equal(read(opener, path), ([0, 21600, 43200, 64800], saved.phi.values))
+
+
+def test_a_timer_does_not_win_over_times_in_a_codes_own_unit(tmp_path):
+    with h5py.File(tmp_path / "run.h5", "w") as file:
+        file["phi"], file["t"], file["timers/time"] = PHI, TIMES, TIMES + 30
+        file["t"].attrs["units"] = "1/omega_p"
+    with pytest.raises(ValueError, match="could have the steps' times"):
+        read(open_arrays, tmp_path / "run.h5")
+
+
+def test_a_valid_range_counts_in_any_type_but_not_for_what_is_computed_from_it(tmp_path):
+    saved = xr.Dataset({"phi": (("time", "x"), PHI.astype("f4"), {"valid_range": [1, 20.0]})})
+    saved.to_zarr(path := tmp_path / "run.zarr", consolidated=False)
+    assert_array_equal(read(open_arrays, path)[1], np.where(PHI, PHI, np.nan))
+    with xr.set_options(keep_attrs=True):
+        lower = xr.open_zarr(path, consolidated=False) - 273
+    assert_array_equal(read(nullcontext, lower)[1], PHI - 273)

@@ -87,3 +87,14 @@ def test_the_librarys_default_labels_name_no_axis_of_a_mesh(shape, path):
         store(iteration.meshes["rho"], np.ones(shape))
     with open_arrays(path) as stored:
         assert stored["rho"].dims == ("time", "dim_1", "dim_2", "dim_3")[: len(shape) + 1]
+
+
+def test_cells_that_one_step_of_a_variable_based_series_lacks_are_nan(tmp_path):
+    series = openpmd_api.Series(str(path := tmp_path / "data.bp5"), openpmd_api.Access.create)
+    series.iteration_encoding = openpmd_api.Iteration_Encoding.variable_based
+    for step, written in enumerate([2, 1, 2]):
+        iteration = series.write_iterations()[step]
+        store(iteration.meshes["u"], np.ones(written), [2])
+        iteration.close()
+    series.close()
+    assert_array_equal(values_of(path, lambda arrays: arrays["u"]), [[1, 1], [1, np.nan], [1, 1]])

@@ -39,7 +39,11 @@ def case(folder):
     assert all(results[name].status.sel(step=5) == "ok" for name in ("field", "sum", "drift"))
     field, total = (float(results[name].value.sel(step=5).sum()) for name in ("field", "sum"))
     drift = float(results["drift"].value.sel(step=9))
-    return (total, drift) == (field, 0), f"the sum {field} at step 5, and no drift", f"{total}, and {drift} at step 9"
+    return (
+        (total, drift) == (field, 0),
+        f"the sum {field} at step 5, and no drift",
+        f"{total}, and {drift} at step 9",
+    )
 
 
 run(case)
