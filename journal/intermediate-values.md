@@ -45,7 +45,7 @@ These are the limits that `tailrace plan` names, at `b4ebbfcf` and now.
 | The target's ten, with even ranks and one priority, 16,384 ranks on 256 workers | 28.4 GB | 28.4 GB |
 | The same, 512 ranks on 8 workers | 31.2 GB | 31.2 GB |
 | A sum, two ranks of 48 MB on two workers | 465 MB | 505 MB |
-| A spectrum of the same | 465 MB | 775 MB |
+| A spectrum of the same | 465 MB | 567 MB |
 | `apply(concurrent=4)` of a step of 31 MB | 261 MB | 720 MB |
 | A POD with `spare=60`, whose state has 398 MB, on two workers ([4410](bugs/4410-pod-passes-the-limit-at-a-redistribution.md)) | 1,630 MB | 2,150 MB |
 

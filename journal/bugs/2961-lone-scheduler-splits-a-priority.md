@@ -1,6 +1,6 @@
 # 2961: Without stand-ins, one cut makes an analysis skip accepted steps
 
-State: partly fixed. Harm: promise. Found in the simulator by [the review of changed tests](../changed-fault-tests.md#since-060-who-serves-stragglers-and-joining). What remains is bug 4505.
+State: fixed. Harm: promise. Found in the simulator by [the review of changed tests](../changed-fault-tests.md#since-060-who-serves-stragglers-and-joining). Bug 4505 completed the fix.
 
 ## How it showed
 

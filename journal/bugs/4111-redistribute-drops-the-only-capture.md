@@ -1,6 +1,6 @@
 # 4111: Redistribute drops the only capture
 
-State: fixed. Harm: lost. Found by the tester `record`, a model.
+State: partly fixed. Harm: lost. Found by the tester `record`, a model.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 4129: Uneven redistribution stops a job
 
-State: fixed. Harm: stops. Found by the tester `leads`, a model.
+State: partly fixed. Harm: stops. Found by the tester `leads`, a model.
 
 ## How it showed
 

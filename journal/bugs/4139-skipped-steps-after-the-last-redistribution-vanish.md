@@ -1,6 +1,6 @@
 # 4139: Skipped steps after the last redistribution vanish
 
-State: fixed. Harm: promise. Found by the tester `clients`, a model.
+State: partly fixed. Harm: promise. Found by the tester `clients`, a model.
 
 ## How it showed
 

@@ -1,17 +1,23 @@
 # 4144: Refused replacement ends a dict
 
-State: open. Harm: promise. Found by the tester `record`, a model.
+State: fixed. Harm: promise. Found by the tester `record`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+A recipe with a typo was to replace an alert that had been submitted as a dict, and the ranks redistributed while it compiled. After the refusal the alert had ended for good, with the untrue reason that it "cannot be compiled again".
 
-No fault. A recipe with a typo is to replace an alert that was submitted as a dict, and the ranks redistribute while it compiles. `submit` raises `JobRefused`, after which the old job should go on, but the alert has ended for good (steps 20 to 29 are watched by nothing), with the untrue reason that it "cannot be compiled again". A dict counts as replaced as soon as a recipe of its name is proposed (scheduler/jobs/dicts.py:20).
+## Cause
+
+A dict counted as replaced as soon as a recipe of its name was proposed.
 
 ## Fix
 
-None has landed.
+Rule 2 of [one record for each job](../one-record-for-each-job.md): a dict whose replacement has not started may return.
 
 ## Test
 
-`tests/known/cases/record/refused_replacement_ends_a_dict.py`, as an expected failure.
+`test_a_dict_goes_on_if_its_replacement_is_refused_after_a_redistribution` in `tests/cluster/client/test_legs.py`.
+
+## Cost
+
+See the design's entry.

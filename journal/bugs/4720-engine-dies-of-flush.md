@@ -1,6 +1,6 @@
 # 4720: A code that calls `Flush` dies
 
-State: no fix possible. Harm: stops. Found by the tester `physicist`, a model.
+State: open. Harm: stops. Found by the tester `physicist`, a model.
 
 ## How it showed
 
@@ -23,3 +23,7 @@ None. The case passes, but only because the manual now names `Flush`.
 ## What did not work
 
 The plugin could overwrite the table of virtual functions in ADIOS2's read-only memory, and write that member at a guessed offset. That was not tried. It would change every plugin engine of the process, and a wrong guess would corrupt the simulation.
+
+## A second opinion
+
+The tester `connectors` does not agree that no fix is possible. With a preloaded library that defines `core::Engine::Flush`, a flushing program gave all its results. `BetweenStepPairs` was not tried.

@@ -23,7 +23,7 @@ The lead ran both beside seven other models' tests, at a load of 50 to 160 on 32
 | 119, 220 | They are what is left of 4508 and 4213. |
 | 110, 329, 330, 418, 419 | They need `faketime` or other Pythons, and were not run. |
 | 207, 517, 521 | The higher plan refuses their jobs at the cases' fixed limits, so they gave no verdict. |
-| 515 | The next run's job was refused for a hung analysis' memory, at the case's fixed limit. |
+| 515 | The next run's job was refused for a hung analysis' memory, at the case's fixed limit. The owner of the memory plan saw that on `e4abf3c4` too. |
 | 131 | The case stops the scheduler and removes its file, while stand-ins live on. Since the fix of 4506 a living cluster keeps its jobs, and only `tailrace stop` ends it. |
 | 326, form `d` | It gave 0 of 20 captures, and did so in 1 of 16 reruns. The case gives the second recorder 10 s. In 24 more runs with 25 s, one had killed the first recorder as it made its lease. Its successor began after 12 s more, and saved all 20. |
 | 335 | The case's own mount was busy. |

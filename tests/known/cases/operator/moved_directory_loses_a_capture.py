@@ -1,7 +1,7 @@
 """A kept directory is moved by a copy while its recorder runs, and what was recorded in between is gone.
 
-`cp -a kept large` after step 9, and `mv kept old; ln -s large kept` after step 19, as in bug 5065. A capture and
-the last row of a thinned analysis come between. The cluster still has both. The control does not move it.
+`cp -a kept large` after step 9, and `mv kept old; ln -s large kept` after step 19, as in bug 5065. A capture
+and the last row of a thinned analysis come between. The cluster still has both. The control does not move it.
 """
 
 import subprocess
@@ -15,7 +15,8 @@ import tailrace
 
 def analyses(arrays):
     u = arrays["u"]
-    return {"all": u[:, 0], "rare": u[::15, 0], "early": u[:15, 0], "event": tailrace.capture(u, when=u[:, 0] > 11)}
+    return {"all": u[:, 0], "rare": u[::15, 0], "early": u[:15, 0],
+            "event": tailrace.capture(u, when=u[:, 0] > 11)}
 """
 
 

@@ -1,8 +1,9 @@
 """A blown-up run's state comes back in silence if one batch job after the rollback went unrecorded.
 
-A run puts steps 0 to 39, and blows up at 15. The simulation goes back to its checkpoint 10, and that batch job
-closes after step 19. The next one, 20 to 29, has no cluster. The restart at 30 then takes up the blown-up state.
-campaigns.md: "the abandoned run stays superseded", and "Tailrace never guesses". The control records 20 to 29.
+A run puts steps 0 to 39, and blows up at 15. The simulation goes back to its checkpoint 10, and that batch
+job closes after step 19. The next one, 20 to 29, has no cluster. The restart at 30 then takes up the blown-up
+state. campaigns.md: "the abandoned run stays superseded", and "Tailrace never guesses". The control records
+20 to 29.
 """
 
 from common import CONTROL, run

@@ -19,7 +19,8 @@ def add(total, now):
 def analyses(arrays):
     u, w = arrays["u"], arrays["w"]
     change = (u * w).sum(axis=1) - (u.lag(1) * w).sum(axis=1)
-    return {"field": u.lag(1) * w, "sum": (u.lag(1) * w).sum(axis=1), "drift": tailrace.scan(add, 0.0, change)}
+    return {"field": u.lag(1) * w, "sum": (u.lag(1) * w).sum(axis=1),
+            "drift": tailrace.scan(add, 0.0, change)}
 """
 ARRAYS = {name: tailrace.Block((8,), (0,), (8,), "float64", static=name == "w") for name in "uw"}
 
