@@ -19,4 +19,7 @@ None yet. A worker could let only a few of its ranks send at a time.
 
 ## Test
 
-None. That entry has a command that shows the smaller delay on one machine.
+That entry has a command that shows the smaller delay on one machine.
+
+`test_the_windows_of_all_ranks_together_hold_only_a_moment_of_a_slow_link` in `tests/unit/worker/test_step_timer.py` is an expected failure with 256 ranks, and passes with 12.
+It adds up the windows, and so shows the probable cause, not the alert's delay. The simulator's links share no queue.

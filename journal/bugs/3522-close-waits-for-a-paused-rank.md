@@ -25,3 +25,5 @@ So `tests.promises.endings` can still fail, as it did in one run of its seed 750
 
 `test_only_inherited_offers_wait_for_an_absent_rank_once_another_leaves`. On real processes, none of 44 runs failed with
 `python -m tests.promises.endings DIRECTORY --endings close-beside-a-paused-rank --faults kill cut-with-ranks`, with the two faults repeated 15 times.
+
+For what is left, `test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either` in `tests/simulated/recovery/test_stories.py` is an expected failure. It passes if the scheduler stays.

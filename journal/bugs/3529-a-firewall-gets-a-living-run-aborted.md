@@ -14,3 +14,6 @@ It was not traced. The [guarantees](../../docs/guarantees.md#limits) say that su
 ## Test
 
 `python -m tests.simulated racks 8310019`, on those commits.
+
+`test_a_firewall_around_a_worker_and_some_ranks_ends_no_run` in `tests/simulated/recovery/test_evidence.py` is an expected failure, and passes if the firewall drops packets.
+Its three ranks are walled off from the scheduler and two of three workers, which is the limit that the guarantees state. We did not check that the seed's story is the same.

@@ -14,7 +14,8 @@ None has landed.
 
 ## Test
 
-None yet.
+`test_a_job_does_not_go_on_killing_schedulers_for_ever` in `tests/simulated/recovery/test_stand_ins.py`, as an expected failure. It passes if each crash comes before the recovery.
+It does not show the cancelling of an innocent job.
 
 ## What did not work
 

@@ -14,4 +14,5 @@ None has landed.
 
 ## Test
 
-None yet.
+`test_close_leaves_no_step_undelivered_though_the_scheduler_died_during_a_vote` in `tests/simulated/recovery/test_stories.py`, as an expected failure.
+It kills the scheduler as an offer reaches a rank, so that step never gets its verdict. It passes if another scheduler is started.

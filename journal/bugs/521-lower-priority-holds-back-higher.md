@@ -65,6 +65,8 @@ Three tests asserted the refusal. They now demand that the higher job gets its s
 For what remains, `test_a_higher_job_is_not_refused_for_the_lag_of_a_lower_one` in `tests/simulated/jobs/test_memory.py` is expected to fail.
 It has the refusal, and not the two delays.
 
+Of the present state, the last row of the table has `test_a_higher_job_that_needs_half_of_a_slow_link_skips_no_step` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. It passes without the lower job.
+
 ## Cost
 
 A running job may get no more steps once a higher one comes. An endless loop at a high priority takes half of a core from the next one, until it is cancelled.

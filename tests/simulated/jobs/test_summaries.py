@@ -1,5 +1,7 @@
 """A summary waits behind no bulk data, neither for a link nor for a buffer."""
 
+import random
+
 import pytest
 
 from tailrace.protocol.control.jobs import MOST_STEPS
@@ -9,7 +11,9 @@ from tests.simulated import users
 from tests.simulated.invariants import Invariants
 from tests.simulated.jobs.test_memory import JOB, PIECE_BYTES, step_bytes
 from tests.simulated.jobs.test_neighbours import data_room
+from tests.simulated.scenario import Cluster
 from tests.simulated.story import SIZE, Story
+from tests.simulated.world import World
 
 PERIOD_S = 0.5
 FOUR_PIECES_BYTES = 4 * 8 * users.length(1)
@@ -210,6 +214,49 @@ def test_elements_of_a_higher_priority_overtake_those_of_a_lower_one_on_slow_lin
         assert {got.status for got in story.results} == {"ok"}
         assert story.results[-1].step >= story.simulation.position - 2
         assert story.scheduler.registry.admission.run_state.latest_skip.reason.startswith("overload")
+
+
+@pytest.mark.parametrize(
+    "has_lower_job",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")),
+    ],
+)
+def test_a_higher_job_that_needs_half_of_a_slow_link_skips_no_step(has_lower_job):
+    """It reads an eighth of each block, and the links carry a quarter."""
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story = Story(analysis="eighth", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 1000)
+        if has_lower_job:
+            story.submit(200, "total", priority=-1)
+        story.world.run(5)
+        story.world.bulk_s_per_byte = 4 * PERIOD_S / PIECE_BYTES
+        story.world.run(60 * PERIOD_S)
+    assert {got.status for got in story.results} == {"ok"}
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        ("total", "peak"),
+        pytest.param(
+            ("peak", "total"), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3525")
+        ),
+    ],
+)
+def test_an_alert_and_a_large_job_that_are_submitted_before_the_first_step_both_get_it(order):
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        world, readers = World(random.Random(0)), []
+        cluster = Cluster(world, 2)
+        simulation = users.Simulation(world, SIZE, PERIOD_S, 4 * PIECE_BYTES + 100)
+        for job, analysis in zip((100, 200), order, strict=True):
+            submitter = cluster.submit(job, SIZE, (analysis,))
+            assert world.run(20, lambda submitter=submitter: submitter.done)
+            readers += cluster.read(job, (analysis,))
+        world.run(2)
+        simulation.start()
+        world.run(8)
+    assert [reader.reading.results[0].step for reader in readers] == [0, 0]
 
 
 @pytest.mark.parametrize("fault", ["reset", "silence"])

@@ -46,6 +46,23 @@ def test_a_firewall_that_resets_every_link_of_one_of_two_machines_with_the_sched
     assert not story.aborted
 
 
+@pytest.mark.parametrize(
+    "resets",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3529")),
+    ],
+)
+def test_a_firewall_around_a_worker_and_some_ranks_ends_no_run(resets):
+    story = Story(workers=3, has_stand_ins=True)
+    world, walled = story.world, [story.cluster.workers[2], *story.simulation.nodes[:3]]
+    cuts = world.wall_off(walled) if resets else cut_off(world, walled)
+    world.run(70)
+    world.heal(cuts)
+    world.run(20)
+    assert [job.aborted for job in story.cluster.scheduler.machine.placement.jobs] == [""]
+
+
 @pytest.mark.parametrize("witness", ["ranks", "a new worker", "the operator"])
 def test_the_death_of_most_machines_is_believed_once_another_machine_reaches_the_scheduler(witness):
     story = Story(workers=3)

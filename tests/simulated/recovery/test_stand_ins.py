@@ -6,6 +6,7 @@ import pytest
 
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
+from tailrace.scheduler.state_machine import Running
 from tests.simulated.recovery.test_links import has_longer_timeouts
 from tests.simulated.recovery.test_takeover import flows, on_machine, serving
 from tests.simulated.scenario import LONG_S
@@ -179,3 +180,30 @@ def test_a_job_that_kills_each_scheduler_is_cancelled_and_the_others_go_on(deadl
         world.run(LONG_S)
     assert {job.id for job in cluster.scheduler.machine.placement.running()} == {100, 200, 300} - {deadly}
     assert story.finish() == []
+
+
+@pytest.mark.parametrize(
+    "recovers_first",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4527")),
+    ],
+)
+def test_a_job_does_not_go_on_killing_schedulers_for_ever(recovers_first):
+    story = Story(workers=3, has_stand_ins=True)
+    world, cluster = story.world, story.cluster
+    story.submit(200, "corner")
+
+    def crash_over_the_job(node):
+        if node is not cluster.scheduler or not node.alive or not isinstance(node.machine.phase, Running):
+            return
+        has_job = any(job.id == 200 for job in node.machine.placement.running())
+        has_recovered = cluster.is_repaired() and not node.machine.log.latest.crashes
+        if has_job and (has_recovered or not recovers_first):
+            world.kill(node)
+
+    world.check = crash_over_the_job
+    world.run(LONG_S)
+    survivor = cluster.scheduler
+    world.run(10)
+    assert survivor.alive

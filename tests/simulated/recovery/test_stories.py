@@ -387,3 +387,50 @@ def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
     assert not story.aborted
     used = [got.step for got in story.results if got.status == "ok"]
     assert judge(Record(simulation.logs(), [story.reader.reading]), users.models(SIZE, used)) == []
+
+
+@pytest.mark.parametrize(
+    "is_replaced",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3522")),
+    ],
+)
+def test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either(is_replaced):
+    story = Story()
+    world, simulation = story.world, story.simulation
+    simulation.halted, simulation.nodes[2].paused = {2}, True
+    world.run(10)
+    if is_replaced:
+        world.kill(story.cluster.scheduler)
+        story.cluster.restart_scheduler()
+    world.run(3)
+    simulation.last_step = simulation.position + 1
+    assert world.run(15, lambda: sum(map(bool, simulation.closed)) == SIZE - 1)
+    assert not any(closed.undelivered for closed in simulation.closed if closed)
+
+
+@pytest.mark.parametrize(
+    "is_replaced",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4528")),
+    ],
+)
+def test_close_leaves_no_step_undelivered_though_the_scheduler_died_during_a_vote(is_replaced):
+    story = Story(period_s=1.0)
+    world, simulation, scheduler = story.world, story.simulation, story.cluster.scheduler
+
+    def kill_once_an_offer_is_out(node):
+        if scheduler.alive and node is simulation.nodes[0] and node.machine.session.schedule.offers:
+            world.kill(scheduler)
+
+    assert world.run(5, lambda: not simulation.nodes[0].machine.session.schedule.offers)
+    world.check = kill_once_an_offer_is_out
+    assert world.run(20, lambda: not scheduler.alive)
+    if is_replaced:
+        story.cluster.restart_scheduler()
+    world.run(15)
+    simulation.last_step = simulation.position + 1
+    assert world.run(60, lambda: all(simulation.closed))
+    assert [closed.undelivered for closed in simulation.closed] == [[]] * SIZE
