@@ -10,7 +10,7 @@ refer to a call's copy of the analyst's code, and that to its tables, which are 
 
 import io
 import pickle
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum
 from functools import cache
@@ -23,7 +23,8 @@ import numpy as np
 from msgspec import msgpack
 from zstandard import ZstdCompressor, decompress
 
-from tailrace.executor import bytecode, own_modules, templates
+from tailrace.executor import bytecode, own_modules, remote_calls, templates
+from tailrace.executor.copies.generators import Claim, claims_for
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
@@ -57,7 +58,7 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 """A task's number, kind, details and inputs, the other partitions that use it, and its estimated bytes."""
 
 DASK_VERSION = version("dask")
-_APART = Copy, Opened, Table
+_APART = Copy, Opened, Table, Claim
 _IN_PAGE = slice, range, Varying, Several, IntegerTuples, Slices
 """Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""
 
@@ -147,11 +148,13 @@ def too_large(nbytes: int) -> str:
 class _SharedObjects:
     """The pickles of what tasks mention, by number."""
 
-    def __init__(self, what: str) -> None:
+    def __init__(self, what: str, claims: Mapping[Copy, Sequence[Claim]]) -> None:
         self._what = what
         self.pickles: dict[int, bytes] = {}
         self.tables: dict[int, bytes] = {}
         self._known: dict[int, tuple[object, list[int]]] = {}
+        self.claims = claims
+        self.with_generators: dict[int, Copy] = {}
 
     def add(self, value: object) -> list[int]:
         """Returns the value's number, and then those of all that its pickle refers to."""
@@ -165,6 +168,8 @@ class _SharedObjects:
             while number in self.pickles:  # Two calls have a copy each, however alike those are.
                 number += 1
             self.pickles[number] = pickled
+            if isinstance(value, Copy) and value.origins:
+                self.with_generators[number] = value
             self._known[id(value)] = value, [number, *needs]
         return self._known[id(value)][1]
 
@@ -182,6 +187,8 @@ class _SharedPickler(bytecode.Pickler):
         self.needs: list[int] = []
 
     def reducer_override(self, item: Any) -> Any:
+        if item is self._value and type(item) is Copy:
+            return item.reduce_with(self._shared.claims.get(item, ()))
         if item is self._value or type(item) not in _APART:
             return super().reducer_override(item)
         self.needs += (numbers := self._shared.add(item))
@@ -190,7 +197,37 @@ class _SharedPickler(bytecode.Pickler):
 
 def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> Program:
     """`width` is as in `Program`, and `what` names the analysis in an error."""
-    shared = _SharedObjects(what)
+    program = _dump(pages, width, shared := _SharedObjects(what, {}))
+    if not (copies := shared.with_generators):
+        return program
+    claims = claims_for({n: copy.origins for n, copy in copies.items()}, _places(pages.values(), shared))
+    return _dump(pages, width, _SharedObjects(what, {copy: claims[n] for n, copy in copies.items()}))
+
+
+def _places(pages: Iterable[Page], shared: _SharedObjects) -> dict[int, set[Hashable]]:
+    """For each copy that holds a random generator: the partitions and callers whose tasks use it."""
+    places: dict[int, set[Hashable]] = {number: set() for number in shared.with_generators}
+    first_partitions: dict[int, int] = {}  # A task that several partitions repeat is meant to be alike.
+
+    class Finder(pickle.Pickler):
+        def reducer_override(self, value: Any) -> Any:
+            if value is tuple:
+                return NotImplemented
+            for number in () if type(value) in _IN_PAGE else places.keys() & shared.add(value):
+                places[number] |= own
+            return tuple, ()
+
+    for page in pages:
+        for partition, (task, _, details, *_) in page.records(np.unique(page.partitions).tolist()):
+            callers = remote_calls.most_callers(details)
+            own = {("caller", n) for n in range(callers)} or {
+                ("partition", first_partitions.setdefault(task, partition))
+            }
+            Finder(io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(details)
+    return places
+
+
+def _dump(pages: Mapping[int, Page], width: int, shared: _SharedObjects) -> Program:
     uses: dict[int, list[int]] = {number: [] for number in pages}
     by_name = {*map(id, (_shared, unpack_varying, unpack_tuples, *_IN_PAGE))}
 

@@ -11,6 +11,8 @@ rebuilding   the functions that such a pickle calls as it loads
 compiled     the names of compiled functions, and the variables of Fortran modules
 jitted       Numba's functions and classes
 singletons   the names of installed packages' sentinels and generators
+generators   random generators, whose copies must not repeat each other's noise
+settings     the constants of installed packages, which a worker compares with its own
 caches       the entries of a `functools.cache`
 views        arrays that share their memory
 tables       large arrays, which travel once however many copies hold them

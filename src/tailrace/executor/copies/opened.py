@@ -11,15 +11,25 @@ from typing import Any
 import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
 
-from tailrace.executor.copies import caches, compiled, rebuilding
+from tailrace.executor.copies import caches, compiled, generators, rebuilding
 from tailrace.executor.copies.ownership import import_folder
+from tailrace.executor.copies.settings import Setting, compare
 from tailrace.executor.copies.tables import Table
 
 
 class Opened:
-    def __init__(self, data: bytes, tables: Sequence[tuple[Table, bool]]) -> None:
-        """`tables` has the contents of the pickle's large arrays, and whether each is read-only."""
-        self._packed = data, tables
+    def __init__(
+        self,
+        data: bytes,
+        tables: Sequence[tuple[Table, bool]],
+        settings: Sequence[Setting] = (),
+        claims: Sequence[tuple[int, generators.Claim]] = (),
+    ) -> None:
+        """`tables` has the contents of the pickle's large arrays, and whether each is read-only.
+
+        `claims` names each random generator by its place in the pickle's memo.
+        """
+        self._packed = data, tables, settings, claims
         self.modules: dict[str, ModuleType] = {}
         """The copies of imported modules, by name."""
         self._classes: dict[str, type] = {}
@@ -41,10 +51,14 @@ class Opened:
                 return own.get(found, found) if module in (rebuilding.__name__, compiled.__name__) else found
 
         buffers = (table.contents if is_read_only else table.private() for table, is_read_only in tables)
+        unpickler = Unpickler(io.BytesIO(data), buffers=buffers)
         try:  # Loading may run the analyst's code, or have Numba compile it. So each module is shown at once.
-            self.values: Sequence[Any] = Unpickler(io.BytesIO(data), buffers=buffers).load()
+            self.values: Sequence[Any] = unpickler.load()
         finally:
             self._hide_modules()
+        compare(settings)
+        memo = unpickler.memo.copy() if claims else {}
+        self._claims = [(memo[place], claim) for place, claim in claims]
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Opened, self._packed
@@ -68,6 +82,8 @@ class Opened:
         if self._classes:
             arguments = (*arguments[:constants], *map(self._adopted, arguments[constants:]))
         with self.entered():
+            if self._claims:
+                return generators.watching(self._claims, lambda: function(*arguments))
             return function(*arguments)
 
     def _swap_fortran_variables(self) -> None:

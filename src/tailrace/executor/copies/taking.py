@@ -12,10 +12,11 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
-from tailrace.executor.copies import compiled, jitted, views
+from tailrace.executor.copies import compiled, generators, jitted, singletons, views
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.pickler import Holder, importable_from
+from tailrace.executor.copies.settings import settings_behind
 from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
 from tailrace.executor.namespaces import closure_of
@@ -53,6 +54,12 @@ class Copy:
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
         self._undefined = set(_undefined(self._functions))
+        self._settings = settings_behind(written.functions, written.by_name)
+        memo = written.memo.copy() if written.generators else {}
+        self._generators = {memo[id(generator)][0]: generator for generator in written.generators}
+        """By their places in the pickle's memo. Holding them keeps their ids from being used again."""
+        self.origins = [(id(found), generators.state_of(found)) for found in self._generators.values()]
+        """Which random generators it has copied, and in which states."""
 
     @property
     def digest(self) -> str:
@@ -63,12 +70,21 @@ class Copy:
         return Opened(self.data, self.tables)
 
     def __reduce__(self) -> tuple[Any, ...]:
+        return self.reduce_with(())
+
+    def reduce_with(self, claims: Sequence[generators.Claim]) -> tuple[Any, ...]:
+        """`claims` has one for each of `origins`, or is empty if the draws need no watching."""
         if late := self._undefined and self._undefined - set(_undefined(self._functions)):
             raise CopyError(
                 f"{self._what} uses {min(name for _, name in late)!r}, which got its value only after the "
                 "call was written. A call takes its variables as they are on its line: define it before"
             )
-        return Opened, (self.data, self.tables)
+        return Opened, (
+            self.data,
+            self.tables,
+            self._settings,
+            [*zip(self._generators, claims, strict=False)],
+        )
 
 
 def _undefined(functions: Sequence[FunctionType]) -> Iterator[tuple[FunctionType, str]]:
@@ -98,6 +114,8 @@ class _Writer(bytecode.Pickler):
         self.arrays: list[Any] = []
         self.classes: list[type] = []
         self.functions: list[FunctionType] = []
+        self.by_name: list[Any] = []
+        self.generators: list[Any] = []
         self._postponed: list[Variable] = []
         self._jitted: set[int] = set()
         self._integers: dict[int, Holder] = {}
@@ -114,6 +132,8 @@ class _Writer(bytecode.Pickler):
                 raise ValueError("it is the address of an array in this process")
 
     def reducer_override(self, item: Any) -> Any:
+        if issubclass(type(item), FunctionType | type) and importable_from(item):
+            self.by_name.append(item)
         is_copied = jitted.is_numbas(item) and not importable_from(item)
         return (is_copied and jitted.reduce(item, self._jitted)) or super().reducer_override(item)
 
@@ -146,6 +166,8 @@ class _Writer(bytecode.Pickler):
         if kind is _Postponed:
             variables, self._postponed = self._postponed, []
             return len, ([*variables, _Postponed()] if variables else [],)
+        if issubclass(kind, generators.KINDS) and not singletons.name_of(item):
+            self.generators.append(item)
         if not issubclass(kind, np.ndarray):
             return super()._reduce_object(item)
         is_ours = kind.__module__.startswith("tailrace.")

@@ -132,7 +132,27 @@ def test_an_installed_package_travels_by_name_unless_it_is_registered(module):
     cloudpickle.register_pickle_by_value(own)
     by_value = sent(own.f)
     cloudpickle.unregister_pickle_by_value(own)
-    assert (on_a_worker(by_name)(), on_a_worker(by_value)()) == (5, 2)
+    assert on_a_worker(by_value)() == 2
+    with pytest.raises(RuntimeError, match=r"own.G was 2 .* is 5 .*register_pickle_by_value\(own\)"):
+        on_a_worker(by_name)
+
+
+@pytest.mark.parametrize("use", ["own.G", "own.f()", "own.Gas().g"])
+def test_a_changed_constant_of_an_installed_package_is_found_behind_other_code(module, use):
+    text = "G = 5\ndef f(): return Gas().g\nclass Gas:\n    @property\n    def g(self): return G"
+    own = module(text, folder="site-packages")
+    f = script(f"def f(): return {use}", own=own)["f"]
+    assert on_a_worker(sent(f))() == 5
+    own.G = 2
+    with pytest.raises(RuntimeError, match=r"own\.G was 2"):
+        on_a_worker(sent(f))
+
+
+def test_an_installed_packages_memo_and_paths_may_differ(module):
+    text = "M, HOME = None, '/a'\ndef f():\n    global M\n    M = M or len(HOME)\n    return M"
+    own = module(text, folder="site-packages")
+    own.HOME = "/b"
+    assert own.f() == on_a_worker(sent(own.f))()
 
 
 @pytest.mark.parametrize(
