@@ -21,3 +21,5 @@ What remains: a put that does wait, such as a run's first, must get the GIL back
 ## Test
 
 `tests/unit/bridge/test_handoff.py`, and the last test of `tests/unit/bridge/test_catch_up.py`.
+
+What remains has no expected failure, and we tried none. It needs real threads that compete for the GIL, which neither the simulator nor the false clock of those tests has. `tests.promises.traffic` has shown it under load.

@@ -39,6 +39,8 @@ Since [4406](4406-particle-steps-fail-until-ranks-are-spread.md), tiles that fit
 
 `test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities` and `test_a_lower_priority_that_overflows_the_room_fails_alone`, in `tests/simulated/jobs/test_excess.py`.
 
+For what is left, `test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room` beside them is an expected failure, and passes without the lower job. It needs no overloaded machine.
+
 ## Cost
 
 A second priority that reads particles reserves another eighth of each worker's limit, and is refused if that is not free. A third has a quarter of the first one's room, where it shared a half.

@@ -13,5 +13,8 @@ The invitation was made just as the first rank put that step, and a rank that ho
 
 ## Test
 
-`test_a_job_comes_is_replaced_and_goes_promptly_and_costs_an_alert_nothing` in `tests/simulated/jobs/test_offers.py` keeps its bound, and so may fail again. No test forces the missed turns.
+`test_a_job_comes_is_replaced_and_goes_promptly_and_costs_an_alert_nothing` in `tests/simulated/jobs/test_offers.py` keeps its bound, and so may fail again.
 Submitting at 15 moments within one step, on one seed, did not force them either: each job began four steps later, which is just within the bound.
+
+`test_a_job_starts_promptly_though_a_rank_that_holds_the_gil_misses_one_turn` beside it forces a missed turn, by holding one rank's messages up for 50 ms at one put. The job then starts two steps late.
+It is an expected failure, and not a strict one, since the order of the ranks' puts is drawn.

@@ -24,6 +24,8 @@ Each breaks a guarantee, while the present fault does not: the step was offered 
 
 `test_a_new_job_uses_the_step_that_was_admitted_for_it_alone_though_a_lower_one_catches_up` in `tests/unit/scheduler/test_admission.py`.
 
+For what remains, `test_a_new_job_uses_its_invited_steps_though_a_third_job_is_promised_a_later_one` beside it is an expected failure. It confirms the reading of the code, and passes if the third job's next step is far off.
+
 ## Cost
 
 A job that is already skipping gets its later offers one vote later, while a higher job starts.

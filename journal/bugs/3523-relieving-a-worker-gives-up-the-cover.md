@@ -11,3 +11,8 @@ Two of four runs of that seed failed so, and they were the two that relieved a w
 ## Cause
 
 It was not traced. Ranks seem to be moved off a slow worker as long as the reservations fit on the present workers, whether or not they would fit after a loss.
+
+## Test
+
+`test_relieving_a_slow_worker_keeps_the_cover_for_a_loss` in `tests/simulated/placement/test_capacity.py`, as an expected failure. It passes with more memory.
+It showed with four and six workers, but not with three and one job. `Balance._affordable` spends the reserve on purpose once a worker cannot keep up.

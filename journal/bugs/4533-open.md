@@ -14,4 +14,5 @@ None has landed.
 
 ## Test
 
-None yet.
+`test_a_lower_job_whose_document_is_long_on_its_way_costs_an_alert_no_step` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. The offers wait 14 s behind the document, and it passes without that wait.
+A wait of 7 s cost steps of 0.1 s, but none of 1 s. The six steps in 1 of 16 submits have no test, since the simulator has no page faults.

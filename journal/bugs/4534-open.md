@@ -20,6 +20,8 @@ That of 3423: jobs of one priority start together. Two exceptions remain, and th
 
 `tests.simulated.borders` demands that two jobs of one priority get the same steps, and every step that was waited for. Its seeds 2 to 41 passed.
 
+For the first exception, `test_jobs_of_one_priority_skip_the_same_steps_though_one_is_slow_to_load` in `tests/simulated/jobs/test_redistribution.py` is an expected failure. It passes if loading takes 4 s in place of 35.
+
 ## Cost
 
 See 3423.

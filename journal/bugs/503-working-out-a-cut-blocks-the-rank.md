@@ -29,6 +29,8 @@ The test of 502. In the case the alert now skips none of 87 steps.
 With a step every 10 ms and the work drawn out to 1.5 s, an alert skipped 22 to 39 steps in ten runs before, and none in ten after.
 With a step every 4 ms and 8,000 real probes, it skipped 155 and 178 steps before, and 103 and 104 after. In one more run, all 95 skips came before the work began.
 
+What remains has no expected failure, and we tried none. It is a matter of real processor time, which the simulator does not count, and its cause must be profiled before a unit test can pin it.
+
 ## Cost
 
 Beyond the budget, a receipt's `nbytes` counts second copies too. A lent block that only several pipelines together read wholly is cut in `put`, not after it.

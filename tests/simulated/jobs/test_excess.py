@@ -134,6 +134,29 @@ def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower)
     assert statuses(middle) - {"skipped"} == {"ok"}
 
 
+@pytest.mark.parametrize(
+    "has_lower_job",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2882")),
+    ],
+)
+def test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room(has_lower_job):
+    """The higher job fits only while ranks 0 and 1 share a worker, and the lower one only if they do not."""
+
+    def columns(share, u):
+        rows = int(share * ROOM_STEPS * particles.MOST_ROWS)
+        return {"w": np.ones(rows, "i8"), "v": np.ones(rows, "i8"), "u": np.full(rows, u, "f4")}
+
+    tables = [columns(0.45, 1), columns(0.45, 1), columns(0.05, -1), columns(0.6, -1)]
+    with mock.patch.object(particles, "by_rank", lambda *_: tables):
+        story = Story()
+        if has_lower_job:
+            story.submit(200, "fast", priority=-1)
+        story.world.run(10)
+    assert statuses(story.reader) == {"ok"}
+
+
 def test_particles_wait_for_a_pipeline_that_only_its_reader_holds_up(no_floods):
     story = Story()
     with mock.patch.object(ResultStore, "awaits_recorder", return_value=True):

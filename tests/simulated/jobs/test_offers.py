@@ -58,6 +58,32 @@ def test_a_job_comes_is_replaced_and_goes_promptly_and_costs_an_alert_nothing(pe
     assert [statuses(reader) for reader in (story.reader, *readers)] == [{"ok"}] * 3
 
 
+@pytest.mark.parametrize(
+    "misses_turn",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 2964")),
+    ],
+)
+def test_a_job_starts_promptly_though_a_rank_that_holds_the_gil_misses_one_turn(misses_turn, monkeypatch):
+    story = Story(analysis="peak", period_s=5, buffer_bytes=4 * PIECE_BYTES, holds_gil=True)
+    world, simulation = story.world, story.simulation
+    world.run(FIRST_AHEAD * simulation.period_s)
+    submitted_at, begin = simulation.position, simulation._begin
+
+    def begin_without_news(rank, due):
+        if misses_turn and rank == 0 and len(simulation.receipts[0]) == submitted_at + 1:
+            story.cut_off(simulation.nodes[0])
+            world.after(0.05, world.heal, set(world.cuts))
+        begin(rank, due)
+
+    monkeypatch.setattr(simulation, "_begin", begin_without_news)
+    story.cluster.submit(200, SIZE, ("total",))
+    (reader,) = story.cluster.read(200, ("total",))
+    assert world.run(90, lambda: reader.reading.results)
+    assert reader.reading.results[0].step <= submitted_at + MIN_AHEAD + 2
+
+
 @pytest.mark.parametrize("holds_gil", [False, True])
 @pytest.mark.parametrize("period_s", [5, 20])
 def test_a_replacement_takes_over_steps_that_were_promised_long_ahead(period_s, holds_gil):

@@ -1,5 +1,7 @@
 """Ranks that redistribute their blocks, amid faults and mistakes."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from tailrace.protocol.state import lineage
@@ -85,6 +87,33 @@ def test_jobs_of_one_priority_skip_the_same_steps_if_the_ranks_do_not_wait(story
     assert story.world.run(30, lambda: not registry.unfinished())
     first, second = ([result.status for result in story.results("total", [job])] for job in equals)
     assert first == second and {*first} == {"skipped", "ok"}
+
+
+@pytest.mark.parametrize(
+    "load_s",
+    [4, pytest.param(35, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4534"))],
+)
+def test_jobs_of_one_priority_skip_the_same_steps_though_one_is_slow_to_load(story, load_s):
+    run, world, registry = story.run, story.world, story.cluster.scheduler.machine.registry
+    story.submit_dict(100_000, 0)
+    for _ in range(12):
+        run.step(waits=True)
+
+    def load_s_of(pipeline):
+        """The dict's pipelines have new ids in each leg."""
+        own = (job for job in registry.own_jobs() if job.name == "100000")
+        return load_s * any(known.id == pipeline for job in own for known in job.pipelines)
+
+    world.pipeline_load_s = SimpleNamespace(get=load_s_of)
+    run.redistribute()
+    for _ in range(load_s + 10):
+        run.step(waits=False)
+        world.run(1)
+    equals = list(registry.own_jobs())
+    run.end(killed=False)
+    assert world.run(30, lambda: not registry.unfinished())
+    first, second = ([result.status for result in story.results("total", [job])] for job in equals)
+    assert first == second and "ok" in first
 
 
 def test_a_checkpoint_at_the_end_of_a_leg_serves_a_restart_after_any_number_of_legs(story, monkeypatch):

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from tailrace.protocol.control.jobs import MOST_STEPS
+from tailrace.protocol.wire.messages import Fetched
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -257,6 +258,29 @@ def test_an_alert_and_a_large_job_that_are_submitted_before_the_first_step_both_
         simulation.start()
         world.run(8)
     assert [reader.reading.results[0].step for reader in readers] == [0, 0]
+
+
+@pytest.mark.parametrize(
+    "transfer_s",
+    [0, pytest.param(14, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4533"))],
+)
+def test_a_lower_job_whose_document_is_long_on_its_way_costs_an_alert_no_step(transfer_s, monkeypatch):
+    story = Story(analysis="peak", period_s=1.0)
+    world, post = story.world, story.world._post
+    world.run(10)
+
+    def post_documents_slowly(end, item):
+        """Later messages on the link wait behind the document, whose bytes show that the sender lives."""
+        if type(item) is tuple and isinstance(item[0], Fetched):
+            end.due = max(end.due, world.now) + transfer_s
+            for moment in range(20 * transfer_s):
+                world.after(moment / 20, lambda: end.node.heard.add(end.link))
+        post(end, item)
+
+    monkeypatch.setattr(world, "_post", post_documents_slowly)
+    story.submit(200, "total", priority=-1)
+    world.run(10)
+    assert {got.status for got in story.results} == {"ok"}
 
 
 @pytest.mark.parametrize("fault", ["reset", "silence"])

@@ -17,7 +17,9 @@ from tailrace.scheduler import rebalance, trials
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
 from tests.simulated.gauges import keep_measuring
+from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.seeds import mostly_slow
+from tests.simulated.world import Executor
 
 WORKERS, RANKS = 4, 16
 PIECE_BYTES, PERIOD_S = 100, 5.0
@@ -38,6 +40,8 @@ class Measured(story.Story):
         """The workers and the ranks on which a task really does not end. See `block`."""
         self.starts = []
         """The worker of each such task, in the order in which they began."""
+        self.start_s = 0
+        """How long a worker takes to begin such a task, as on a busy machine."""
         self._began_at = {}
         self.untimed = set()
         """The workers that have yet to time their tasks, as is usual for some steps after a move."""
@@ -59,7 +63,7 @@ class Measured(story.Story):
         if node.name in self.untimed:
             return {LINK: link, 100: None}
         if node.name in self._began_at:
-            hung_s = (self.world.now - self._began_at[node.name]) // HUNG_S * HUNG_S
+            hung_s = max(0, self.world.now - self._began_at[node.name]) // HUNG_S * HUNG_S
             hang = Timing(view.me, size_bytes, PERIOD_S, hung_s, hung_s, is_hung=True)
             return {LINK: link, 100: hang if hung_s else None}
         if node.name in self.hangs:
@@ -77,7 +81,7 @@ class Measured(story.Story):
         primaries = {rank: self.primary(rank).name for rank in range(RANKS)}
         workers = sorted({name for rank, name in primaries.items() if self.blocked & {rank, name}})
         self.starts += [name for name in workers if name not in self._began_at]
-        self._began_at = {name: self._began_at.get(name, self.world.now) for name in workers}
+        self._began_at = {name: self._began_at.get(name, self.world.now + self.start_s) for name in workers}
         self.world.hung = {100} if workers else set()
         self.world.after(0.1, self._follow_blocked_tasks)
 
@@ -111,6 +115,23 @@ def test_a_slow_worker_is_relieved_once_and_gets_its_ranks_back(run, part, rate,
     assert run.scheduler.membership.evictions == 0
     assert {got.status for got in run.results} <= set(USED)
     assert not run.finish()
+
+
+@pytest.mark.parametrize(
+    "room_steps",
+    [20, pytest.param(11, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3523"))],
+)
+def test_relieving_a_slow_worker_keeps_the_cover_for_a_loss(room_steps):
+    rows = 1000
+    room_bytes = room_steps * 8 * rows * RANKS / WORKERS
+    with mock.patch.object(story, "SIZE", RANKS), users.rows_by_rank(rows), data_room(room_bytes):
+        run = Measured()
+        run.simulation.period_s = 1.0
+        run.world.run(2)
+        assert run.scheduler.registry.admission.run_state.is_covered
+        run.cores["worker1"] = 5
+        run.world.run(25)
+        assert run.scheduler.registry.admission.run_state.is_covered, "the move gave up the cover"
 
 
 def test_a_worker_with_a_very_slow_link_gives_up_its_second_copies_too(run):
@@ -204,6 +225,25 @@ def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(slow_run, mo
     assert (slow_run.moves, slow_run.scheduler.registry.admission.tried_elsewhere) == (1, {100})
     slow_run.world.run(40)
     assert (slow_run.moves, slow_run.scheduler.placement.speeds) == (2, [1] * WORKERS)
+
+
+@pytest.mark.parametrize(
+    "start_s",
+    [0, pytest.param(4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3528"))],
+)
+def test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds(run, start_s, monkeypatch):
+    def time_only_the_blocked_task(executor, _, stuck, work=Executor._work):
+        work(executor, run._began_at.get(executor.node.host.name, run.world.now), stuck)
+
+    monkeypatch.setattr(Executor, "_work", time_only_the_blocked_task)
+    equal = run.submit(200, "corner")
+    run.world.run(2)
+    run.start_s = start_s
+    run.block(0)
+    run.world.run(25)
+    since = run.simulation.position
+    run.world.run(10)
+    assert {got.status for got in equal.reading.results if got.step >= since} == {"ok"}
 
 
 def test_a_long_task_starts_only_twice_and_its_first_worker_returns_afterwards(slow_run):

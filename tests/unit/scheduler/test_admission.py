@@ -289,6 +289,23 @@ def test_a_new_job_uses_the_step_that_was_admitted_for_it_alone_though_a_lower_o
     assert driven.offered == {6: [2, 1]}
 
 
+@pytest.mark.parametrize(
+    "stride",
+    [50, pytest.param(7, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3222"))],
+)
+def test_a_new_job_uses_its_invited_steps_though_a_third_job_is_promised_a_later_one(stride):
+    overloaded, rare = job(1), job(3, 1, steps=Steps(stride=stride))
+    driven = Driven(overloaded, rare)
+    driven.step(12, committing=[3])
+    driven.amend(overloaded, rare, job(2, 2, revision=2))
+    driven.hear(revision=2, adopted=2)
+    assert driven.offered == {12: [2], 13: [2]}
+    driven.hear(reached=13)
+    driven.hear(driven.offered)
+    leased = {step for cursor in driven.run_state.cursors.values() for step in cursor.leased}
+    assert {12, 13}.intersection(driven.schedule.admitted) <= leased
+
+
 def test_a_new_job_waits_for_no_open_offer_that_has_lost_its_slot():
     driven = Driven(job(1), run_state=RunState(), slots=8)
     driven.hear(yes=range(7))
