@@ -49,6 +49,27 @@ with io.open("unused", Mode.Write) as engine:
         assert values(published(job.latest())["peak"]) == [1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4720")
+@pytest.mark.parametrize(
+    "ending",
+    ["engine.end_step(); engine.flush()", "if engine.between_step_pairs(): engine.end_step()"],
+    ids=["Flush", "BetweenStepPairs"],
+)
+def test_a_program_may_flush_or_ask_whether_a_step_is_open(ending, launch, client):
+    program = f"""
+u = io.define_variable("u", np.ones(2), [2], [0], [2])
+with io.open("unused", Mode.Write) as engine:
+    for step in range(3):
+        engine.begin_step()
+        engine.put(u, np.full(2, float(step)), Mode.Sync)
+        {ending}
+"""
+    with submitted(client, peaks, "ending") as job:
+        ended = launch(program)
+        assert ended.returncode == 0, ended.stderr
+        assert values(published(job.latest())["peak"]) == [0, 1, 2]
+
+
 ROWS = """
 column = io.define_variable("e/x", np.ones(1), [6], [0], [0])
 with io.open("unused", Mode.Write) as engine:

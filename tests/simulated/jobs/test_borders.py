@@ -84,13 +84,15 @@ def watching(arrays):
     return {"event": tailrace.capture(x, when=x.time % 50 == 2, after=30)}
 
 
-def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_room():
-    def captures():
-        run_state = story.cluster.scheduler.machine.registry.admission.run_state
-        watermarks = map(run_state.watermark_of, story.placement.pipelines().values())
-        indices = filter(None, (watermark.capture_index for watermark in watermarks))
-        return [(event.step, len(event.steps), event.dropped) for index in indices for event in index.events]
+def captures(story):
+    """The step and the length of each capture, and the steps of those that it lists as dropped."""
+    run_state = story.cluster.scheduler.machine.registry.admission.run_state
+    watermarks = map(run_state.watermark_of, story.placement.pipelines().values())
+    indices = filter(None, (watermark.capture_index for watermark in watermarks))
+    return [(event.step, len(event.steps), event.dropped) for index in indices for event in index.events]
 
+
+def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_room():
     with data_room(55 * 8 * LENGTH):
         story = Borders(0)
         story.submit(watching)
@@ -99,10 +101,22 @@ def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_roo
             put(story, steps)
             open_next_leg(story)
         put(story, 1)
-        assert captures() == [(2, 31, ())]
+        assert captures(story) == [(2, 31, ())]
         put(story, 40)
-        assert captures() == [(52, 31, (2,))]
+        assert captures(story) == [(52, 31, (2,))]
         assert not any(span.why_skipped for span in story.placement.campaigns[0].spans)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4111")
+def test_a_capture_is_kept_or_listed_as_dropped_after_a_very_uneven_redistribution():
+    with data_room(55 * 8 * LENGTH):
+        story = Borders(0)
+        story.submit(watching)
+        story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 4, 8, LENGTH])
+        put(story, 40)
+        story.run.redistribute([0, LENGTH, LENGTH, LENGTH])
+        put(story, 2)
+        assert any(2 in (step, *dropped) for step, _, dropped in captures(story))
 
 
 @pytest.mark.parametrize("is_alone", [False, True])
@@ -164,11 +178,30 @@ def test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skippe
     assert story.finish(story.run) == ["ok"] * 3 + ["skipped"] * 3
 
 
-def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(story, monkeypatch):
-    def plan_without_room(registry, request, spec, *others):
-        is_large = any(analysis.name == "lagged" and analysis.state_bytes for analysis in spec.analyses)
-        return "there is no room" if is_large else plan(registry, request, spec, *others)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4139")
+def test_steps_before_a_close_are_reported_as_skipped_although_their_leg_is_slow_to_form(story):
+    story.run.nodes[1].paused = True
+    story.world.after(8, story.world.resume, story.run.nodes[1])
+    test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skipped(story)
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4523")
+def test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_over_its_quota(story):
+    story.world.folder.is_over_quota = True
+    story.run.redistribute()
+    story.world.run(30)
+    put(story, 3, waits=False)
+    story.world.folder.is_over_quota = False
+    put(story, 1)
+    assert story.finish(story.run) == ["ok"] * 7
+
+
+def plan_without_room(registry, request, spec, *others, plan=submission._plan):
+    is_large = any(analysis.name == "lagged" and analysis.state_bytes for analysis in spec.analyses)
+    return "there is no room" if is_large else plan(registry, request, spec, *others)
+
+
+def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(story, monkeypatch):
     plan = submission._plan
     put(story, 6)
     for leg_plan in plan_without_room, plan_without_room, plan:
@@ -178,6 +211,17 @@ def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(s
     assert story.finish(story.run) == ["ok"] * 18
     left_out = [step for step, got, _ in story.followed("edge", "lagged") if "there is no room" in got.reason]
     assert left_out == [*range(9, 15)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4129")
+def test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_missing(story, monkeypatch):
+    story.world.kill(story.cluster.workers[-1])
+    story.world.run(30)
+    monkeypatch.setattr(submission, "_plan", plan_without_room)
+    open_next_leg(story)
+    story.world.run(10)
+    put(story, 3, waits=False)
+    assert story.finish(story.run) == ["ok"] * 6
 
 
 def test_a_state_with_one_checkpoint_outlives_a_leg_without_a_program(story):

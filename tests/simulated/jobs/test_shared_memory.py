@@ -81,3 +81,10 @@ def test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for(monkey
         story.cluster.restart_scheduler()
         assert story.world.run(20, story.cluster.is_repaired)
         assert booked_bytes() >= held_bytes > 96
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4412")
+def test_a_new_scheduler_prices_a_backlog_that_was_cut_for_a_forgotten_job(monkeypatch):
+    """The cancelled job is forgotten at once, as a closed stream or a peek is."""
+    monkeypatch.setattr("tailrace.scheduler.jobs.registry.RETAINED_JOBS", 0)
+    test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for(monkeypatch)

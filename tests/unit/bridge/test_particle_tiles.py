@@ -247,3 +247,15 @@ def test_no_spare_buffer_is_kept_beside_one_that_put_has_allocated_unless_both_f
     memory.add_buffer()
     assert memory.pool.current_bytes == 1250
     assert len(memory.take(1500)) + memory.pool.current_bytes == 1500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4416")
+def test_a_sudden_large_step_beside_a_partly_used_buffer_keeps_to_the_budget():
+    memory = ParticleMemory(2000)
+    memory.take(1000)
+    memory.follow_steps()
+    memory.add_buffer()
+    held = memory.take(600)
+    limits = PutLimits(3, 0.2, 2000, Outbox(print), lambda: len(held), print)
+    sudden = b"" if limits.why_too_large(1400, priority=0) else memory.take(1400)
+    assert len(sudden) + memory.pool.current_bytes <= 2000

@@ -416,6 +416,13 @@ def test_a_trial_that_has_closed_hides_no_later_checkpoint(trial_steps, first_st
     assert parent([production, trial], first_step, first_step if has_time else None) == "a"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4218")
+def test_a_trial_that_was_killed_hides_no_later_checkpoint():
+    production = timed("a", 0, range(40), (30, 40))
+    trial = timed("b", 10, range(10, 13), follows="a")
+    assert parent([production, trial], 40, 40) == "a"
+
+
 def test_a_rollback_that_has_closed_is_followed_as_far_as_it_came():
     rollback = replace(timed("b", 10, range(10, 30), (20, 30), "a"), has_known_end=True)
     assert parent([timed("a", 0, range(40), (30, 40)), rollback], 30, 30) == "b"

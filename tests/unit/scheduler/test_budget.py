@@ -18,6 +18,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.placement import assignment, memory_plan, weights
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, Claim, Demand
+from tailrace.scheduler.placement.loads import AFTER_LOSS
 
 MB = 1_000_000
 RANKS = 24
@@ -337,3 +338,18 @@ def test_more_workers_are_advised_only_if_enough_of_them_would_make_room(analysi
     shortfall = plan([analysis]).shortfall
     assert shortfall and ("Add workers" in shortfall) == do_workers_help
     assert (not plan([analysis], limits=[1000 * MB] * 200).shortfall) == do_workers_help
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4413")
+def test_the_least_limit_has_room_for_the_exchanged_values_of_all_steps_that_run_at_once():
+    exchanged = Amounts.of(dict.fromkeys(range(RANKS), 4 * MB))
+    analyses = [
+        replace(reading(20 * MB), scratch_bytes=exchanged, sent_bytes=exchanged, received_bytes=exchanged)
+    ]
+    limits = range(110 * MB, 4000 * MB, MB)
+    least = limits[bisect_left(limits, True, key=lambda limit: not plan(analyses, [limit] * 4).shortfall)]
+    budget = plan(analyses, [least] * 4)
+    steps = min(budget.credits, budget.reservations.at_once[0])
+    # Three workers are left after a loss. Both the store and the executor hold what comes and what goes.
+    step_bytes = RANKS // 3 * 2 * 2 * exchanged.largest
+    assert memory.BASE_BYTES + budget.reservations.reserved[AFTER_LOSS].max() + steps * step_bytes <= least
