@@ -20,6 +20,9 @@ A leg is no restart ([rule 4](../one-record-for-each-job.md)). If the next quota
 
 `test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_room` in `tests/simulated/jobs/test_borders.py`.
 
+`test_a_capture_is_kept_or_listed_as_dropped_after_a_very_uneven_redistribution`, in the same file, is expected to fail. One of three ranks gets everything, and the capture is gone unlisted. It passes if the blocks stay even.
+When that run was continued, the job's next capture did list the lost one as dropped. So there the loss is silent only until a later capture comes.
+
 ## Cost
 
 A job with room for only one capture waits in each leg, for up to 30 s, until its last program is over and recorded. The captures of many legs can make the cluster refuse a new job.

@@ -22,6 +22,8 @@ The job is still refused whole for that leg while a lost worker has not been rep
 
 `test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing` in `tests/simulated/jobs/test_borders.py`. It plants the plan's refusal. The tester's case, which has real memory limits, passed once.
 
+`test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_missing`, in the same file, is expected to fail: the same planted refusal stops the whole job for the leg. It passes if no worker is killed.
+
 ## Cost
 
 An analysis that is left out stays so until the next redistribution or a replacement, even if workers are added.

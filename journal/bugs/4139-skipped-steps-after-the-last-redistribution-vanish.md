@@ -20,6 +20,11 @@ A rank that has put steps since it redistributed puts off its close until the ne
 
 `test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skipped` in `tests/simulated/jobs/test_borders.py`.
 
+`test_steps_before_a_close_are_reported_as_skipped_although_their_leg_is_slow_to_form`, in the same file, is expected to fail. One rank's thread stalls for 8 s, and only 3 of 6 steps have results. It passes with a stall of 2 s.
+
+A scheduler that was dead for 15 s or paused for 60 s did not show the bug. Nor did a stall of both ranks for 15 s, or a leadership log that was full for 20 s.
+With the log full for 60 s, the run ended as aborted ("ranks 0, 1 vanished"), although both had called `close`. That was not looked into.
+
 ## Cost
 
 Such a `close` takes as much longer as the leg needs to form, and 5 s at most.

@@ -27,3 +27,5 @@ Counting a crash that the cluster saw as a known end was written and taken out a
 ## Test
 
 `test_a_trial_that_has_closed_hides_no_later_checkpoint` in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
+
+`test_a_trial_that_was_killed_hides_no_later_checkpoint`, in the former file, is expected to fail: the restart follows the trial. It passes if the trial's end is known.

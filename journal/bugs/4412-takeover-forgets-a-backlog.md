@@ -24,6 +24,9 @@ The simulator has no general invariant that compares the books with the stores.
 
 `test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for` in `tests/simulated/jobs/test_shared_memory.py` makes that comparison after two takeovers. Without the fix the books have 400 of 1,080 bytes.
 
+`test_a_new_scheduler_prices_a_backlog_that_was_cut_for_a_forgotten_job`, in the same file, is expected to fail, with the same figures. It keeps no finished job, which stands in for a closed stream or a peek. It passes if one is kept.
+A scheduler that dies right after the cancel has no test.
+
 ## Cost
 
 The run state is larger while steps from before a change of the jobs are held. A takeover then works out one more demand for each such change. Neither was measured.

@@ -38,6 +38,9 @@ It now surveys in a thread, sees a new process at once, and fails on a gap of 5 
 
 The load average was 50 or more. The last series was stopped at 74 to free the cores. At the higher limit the test probably no longer depends on the claim, which only the unit tests then guard.
 
+`test_the_least_limit_has_room_for_the_exchanged_values_of_all_steps_that_run_at_once` in `tests/unit/scheduler/test_budget.py` is expected to fail. At a least limit of 1,455 MB the plan lets three steps run at once, with which a worker could need 1,569 MB. It passes if it counts one step.
+That is a worst case worked out from the plan. No test shows a real worker past its limit for this reason, or that values from peers need no loan.
+
 ## Cost
 
 The test's refusal names 896 MB in place of 572. First steps take turns on a tight worker. The time that this costs was not measured.

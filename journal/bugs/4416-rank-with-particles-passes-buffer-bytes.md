@@ -24,6 +24,8 @@ Counting that part would fail steps that fit today. Giving its pages back was no
 
 `test_no_spare_buffer_is_kept_beside_one_that_put_has_allocated_unless_both_fit_the_budget` in `tests/unit/bridge/test_particle_tiles.py`. It fails without the fix.
 
+`test_a_sudden_large_step_beside_a_partly_used_buffer_keeps_to_the_budget`, in the same file, is expected to fail: the buffers take 2,650 bytes of a budget of 2,000. It passes with the same total if the earlier step fills its buffer.
+
 ## Cost
 
 Near the budget, more puts pay for fresh pages. That was not timed.

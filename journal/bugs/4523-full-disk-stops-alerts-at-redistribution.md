@@ -19,6 +19,8 @@ A leg that needs no entry would end both, but a claim would then have to fence o
 
 `test_on_a_full_disk_each_entry_takes_the_room_of_an_older_one` in `tests/unit/scheduler/test_leadership_log.py`.
 
+`test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_over_its_quota` in `tests/simulated/jobs/test_borders.py` is expected to fail: steps are still skipped 30 s after the redistribution. It passes if the disk has room.
+
 ## Cost
 
 None while there is room.

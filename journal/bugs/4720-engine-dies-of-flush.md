@@ -18,7 +18,9 @@ None is possible through the interface. The manual lists both calls. ADIOS2 woul
 
 ## Test
 
-None. The case passes, but only because the manual now names `Flush`.
+The case passes, but only because the manual now names `Flush`.
+
+`test_a_program_may_flush_or_ask_whether_a_step_is_open` in `tests/cluster/engine/test_engine_steps.py` is expected to fail, once for each call, with the two messages above. Both programs pass without the call.
 
 ## What did not work
 
