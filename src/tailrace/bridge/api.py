@@ -183,7 +183,7 @@ class Bridge:
         self._check_process()
         self._arguments.require(name)
         with self._step_lock, self._lock:
-            return self._machine.wants(name)
+            return self._refusals.is_pending or self._machine.wants(name)
 
     def buffer(self, name: str, order: Literal["C", "F"] = "C") -> Any:
         """An array to compute the next step's block into, so that `put` has nothing to copy.
@@ -232,7 +232,7 @@ class Bridge:
                 arrays, time, wait, checkpoint, () if shift is None else self._check_shift(shift)
             )
         except BaseException:
-            self._refusals.note(step, time, checkpoint)
+            self._refusals.note(step, time, checkpoint, arrays)
             raise
         finally:
             if is_collecting:
@@ -347,6 +347,7 @@ class Bridge:
         with self._step_lock, self._lock:
             if self._machine.closing:
                 raise ValueError("the bridge is closed")
+            self._refusals.leave_blocks(self._arguments, arguments)
             self._arguments = arguments
             self._machine.redistribute(blocks, packed, statics)
         self._loop.call_soon_threadsafe(self._shell.flush)

@@ -49,6 +49,80 @@ def test_a_rank_without_the_window_takes_its_shift(tmp_path):
         assert bridge.put({"profile": np.ones(1)}, shift={"z": 0.5}).step == 0
 
 
+def half(length=1, **options):
+    return {"u": tailrace.Block((4,), (0,), (length,), "f8", **options)}
+
+
+@pytest.fixture
+def refused(tmp_path):
+    """One of two ranks, whose put of step 1 had two elements for one."""
+    with tailrace.Bridge(tmp_path / "none.json", rank=0, size=2, arrays=half()) as bridge:
+        bridge.put({"u": np.ones(1)}, 0)
+        with pytest.raises(ValueError, match="shape"):
+            bridge.put({"u": np.ones(2)}, 1)
+        yield bridge
+
+
+@pytest.mark.parametrize("step", [1, 2])
+def test_wants_holds_for_either_step_after_a_refused_put(step, refused):
+    assert refused.put({"u": np.ones(1)} if refused.wants("u") else {}, step).step == step
+
+
+def test_ranks_agree_on_a_redistribution_after_a_refused_put(cluster, client):
+    with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
+        job = client.submit(lambda arrays: {"u": arrays["u"] + 0})
+        assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in ranks.bridges)
+        ranks.bridges[0].put({"u": np.zeros(1)}, 0)
+        with pytest.raises(ValueError, match="shape"):
+            ranks.bridges[1].put({"u": np.zeros(7)}, 0)
+        for bridge in ranks.bridges:
+            bridge.redistribute({"u": tailrace.Block((2,), (1 - bridge.rank,), (1,), "f8")})
+        assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in ranks.bridges)
+        assert [bridge.put({"u": np.ones(1)}, 1).step for bridge in ranks.bridges] == [1, 1]
+    good = next(result for result in job.results("u", timeout=PATIENCE_S) if result.status == "ok")
+    job.cancel()
+    assert (good.step, good.value.tolist()) == (1, [1, 1])
+
+
+def test_a_put_that_came_before_its_blocks_can_be_tried_again(refused):
+    refused.redistribute(half(2))
+    assert refused.put({"u": np.ones(2)}, 1).step == 1
+
+
+def test_a_step_that_a_redistribution_gave_up_does_not_become_the_next(refused):
+    refused.redistribute(half(3))
+    with pytest.raises(ValueError, match="given up"):
+        refused.put({"u": np.ones(3)}, 1)
+    assert refused.put({"u": np.ones(3)}, 2).step == 2
+
+
+def test_a_rank_with_one_moving_axis_takes_a_shift_along_two(tmp_path):
+    arrays = half(dims=("z",), coords={"z": np.arange(4.0)}, moving="z")
+    with tailrace.Bridge(tmp_path / "none.json", rank=0, size=2, arrays=arrays) as bridge:
+        assert bridge.put({"u": np.ones(1)}, shift={"x": 1.0, "z": 2.0}).step == 0
+
+
+def test_a_step_fails_if_its_shift_names_no_axis_of_any_rank(cluster, client):
+    declared = [
+        {"probe": tailrace.Block((4,), (0,), (4,), "f8")},
+        half(4, dims=("z",), coords={"z": np.arange(4.0)}, moving="z"),
+    ]
+    with ExitStack() as stack:
+        bridges = [
+            stack.enter_context(tailrace.Bridge(cluster.address, rank=rank, size=2, arrays=arrays))
+            for rank, arrays in enumerate(declared)
+        ]
+        u = client.array("u", timeout=PATIENCE_S)
+        job = client.submit({"front": (u * u.coords["z"]).max("z")})
+        for axis in "Zz":
+            assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
+            bridges[0].put({"probe": np.ones(4)}, shift={axis: 50.0})
+            bridges[1].put({"u": np.ones(4)})
+    misspelt, right = published(job)["front"]
+    assert misspelt.status == "failed" and "'Z'" in misspelt.reason
+    assert right.value == 53
+
+
 def test_a_c_rank_keeps_its_shift_and_its_step_through_mistakes(cluster, client, tmp_path):
     program = build(HERE / "window.c", tmp_path, "-Wall", "-Wextra", "-Werror")
     job = client.submit(lambda arrays: {"u": arrays["u"] + 0})

@@ -35,7 +35,7 @@ class PutArguments:
         }
         """For the nodal blocks that hold a neighbour's face: the index of what is left without it."""
         self._axes = {axis for block in self._blocks.values() for axis in block.dims or ()}
-        self._holds_window = any(block.moving for block in self._blocks.values())
+        self._moving_axes = {axis for block in self._blocks.values() for axis in block.moving or ()}
         self._has_lists = any(isinstance(held, list) for held in declared.values())
         self._scratch: dict[BlockKey, Pool] = {}
         self._lent: dict[BlockKey, NDArray[Any]] = {}
@@ -47,12 +47,12 @@ class PutArguments:
         return self._declared[name]
 
     def check_shift(self, given: Mapping[str, float], ranks: int) -> Shift:
-        """A name may be that of an array on other ranks, so not every rank can tell that it is wrong."""
-        knows_names = self._holds_window or (ranks == 1 and self._axes)
+        """A name may be that of an array on other ranks, so the cluster has the last word on names."""
         if not isinstance(given, Mapping):
             raise TypeError(f'shift is a dict by the names of axes, such as {{"z": 0.5}}, not {given!r}')
         for axis, distance in given.items():
-            if knows_names and axis not in self._axes:
+            can_tell = (ranks == 1 and self._axes) or str(axis).swapcase() in self._moving_axes
+            if can_tell and axis not in self._axes:
                 raise ValueError(
                     f"shift names the axis {axis!r}, but this rank declared {sorted(self._axes)}"
                 )
@@ -82,6 +82,13 @@ class PutArguments:
                 if due and name not in checked and array_name(name) not in unwanted:
                     raise ValueError(f"{array_name(name)!r} was declared, and is missing from step {step}")
         return checked
+
+    def fits(self, arrays: Any, step: int, unwanted: Collection[str]) -> bool:
+        try:
+            self.check(arrays, step, unwanted)
+        except Exception:  # An array of another library may raise anything when it is converted.
+            return False
+        return True
 
     def give_up(self, step: int) -> None:
         """The step will never be put. If it was to bring the static arrays, the next one must."""

@@ -97,8 +97,6 @@ class Engines:
 
     def _put(self, engine: Engine, series: Series, call: m.Put) -> None:
         values, feed = call.view(), series.feed
-        if feed:
-            feed.begin_output()
         # A single value may be the time. If several files are open, any of them may be the next step.
         if feed and values.size > 1 and len(self._open) == 1 and not feed.may_read(call.name):
             engine.dropped_for = engine.dropped_for or (feed, feed.latest_iteration)
@@ -114,7 +112,7 @@ class Engines:
             raise ValueError("a step ended in the middle of an earlier one: close each file before the next")
         series.settings = engine.settings
         engine.steps += series.take(output, call.is_explicit)
-        if series.feed and series.feed.holds_first_outputs:
+        if series.feed and series.feed.holds_output:
             engine.staging = Staging()
         engine.staging.clear()
 

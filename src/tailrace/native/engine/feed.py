@@ -8,7 +8,7 @@ from typing import Any
 from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
 from tailrace.native.engine.bridge import EngineBridge
-from tailrace.native.engine.iterations import first_regular, number_of, steps_ahead
+from tailrace.native.engine.iterations import first_regular, likeliest_regular, number_of, steps_ahead
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
@@ -31,7 +31,9 @@ class Feed:
         self._first_outputs: dict[int, Step] = {}
         """By iteration: the run's first outputs, while they do not show which are regular."""
         self._extra: Step | None = None
-        """The latest output, if it is not regular. It becomes a step only if no other follows."""
+        """The latest output, if it is not regular. It is a step if it ends the run or begins a new beat."""
+        self._before_extra = 0
+        """The iteration of the output before that one."""
         self._dropped: set[str] = set()
         """The arrays whose values the present output has not kept."""
         self._has_waited = False
@@ -72,27 +74,14 @@ class Feed:
         return bool(self._boxes)
 
     @property
-    def holds_first_outputs(self) -> bool:
+    def holds_output(self) -> bool:
         """Whether it needs the values of the latest output even after the next has been written."""
-        return bool(self._first_outputs)
-
-    def begin_output(self) -> None:
-        """The program is writing another output, so the one before was not its last."""
-        if self._extra:
-            self._report(
-                f"the output at iteration {self._extra.iteration} is left out, since Interval is "
-                f"{self._settings.interval} and the last step was at iteration {self._regular_iteration}"
-            )
-            self._extra, self._dropped, self._has_waited = None, set(), False
+        return bool(self._first_outputs or self._extra)
 
     def may_read(self, variable: str) -> bool:
         """Whether the next step needs this ADIOS2 variable's values. A no holds until that step is put."""
         name = self._arrays.get(without_iteration(variable))
-        if (
-            name is None
-            or self._first_outputs
-            or self._settings.may_redistribute_next(self._regular_iteration)
-        ):
+        if name is None or self.holds_output or self._settings.may_redistribute_next(self._regular_iteration):
             return True
         if is_wanted := name in self._boxes or name in self._species:  # Others are ignored, or static.
             self._wait_once(self._settings.step_wait)
@@ -123,7 +112,7 @@ class Feed:
     def put_held(self) -> None:
         """The run is ending. A restart replaces a last output that is not regular."""
         if self._first_outputs:
-            self._put_first_outputs(0)
+            self._put_first_outputs(likeliest_regular([*self._first_outputs], self._settings.interval or 1))
         step, self._extra = self._extra, None
         if step and step.iteration is not None:
             self._go_to(step, step.iteration, 0)
@@ -144,11 +133,28 @@ class Feed:
 
     def _follow(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
         """Takes the output that comes after the one at the iteration `latest`."""
-        self.begin_output()
-        regular, interval = self._regular_iteration, self._settings.interval
-        if not (ahead := steps_ahead(iteration, regular, latest, interval) if interval else 1):
-            self._extra = step
-            return
+        interval = self._settings.interval or 1
+        extra, self._extra = self._extra, None
+        if extra:
+            ahead = number_of(latest, interval) - number_of(self._regular_iteration, interval)
+            if ahead and (iteration - latest) % interval == 0:  # It has begun a new beat.
+                self._put_regular(extra, latest, self._before_extra, ahead, is_patient)
+                is_patient = True  # Two steps come at once.
+            else:
+                self._report(
+                    f"the output at iteration {latest} is left out, since Interval is "
+                    f"{interval} and the last step was at iteration {self._regular_iteration}"
+                )
+                self._dropped, self._has_waited = set(), False
+        regular = self._regular_iteration
+        if ahead := steps_ahead(iteration, regular, latest, interval) if self._settings.interval else 1:
+            self._put_regular(step, iteration, latest, ahead, is_patient)
+        else:
+            self._extra, self._before_extra = step, latest
+
+    def _put_regular(self, step: Step, iteration: int, latest: int, ahead: int, is_patient: bool) -> None:
+        """Puts an output that is `ahead` steps after the last regular one."""
+        regular = self._regular_iteration
         is_new_leg = self._go_to(step, iteration, ahead - 1)
         # A code adds an output where it writes a checkpoint out of turn.
         if latest != regular or self._settings.has_checkpoint(regular, iteration):

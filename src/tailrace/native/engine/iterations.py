@@ -5,7 +5,11 @@ only the regular outputs, which are `Interval` apart, count. Codes add others wh
 told to write a checkpoint, and where they restart.
 """
 
+from collections import Counter
 from collections.abc import Sequence
+
+MOST_HELD = 4
+"""How many of a run's first outputs a rank keeps, while they do not show which are regular."""
 
 
 def number_of(iteration: int, interval: int) -> int:
@@ -14,12 +18,21 @@ def number_of(iteration: int, interval: int) -> int:
 
 
 def first_regular(iterations: Sequence[int], interval: int) -> int | None:
-    """The place of the first regular output among a run's first ones. None if those do not tell yet."""
-    for place, iteration in enumerate(iterations):
-        later = iterations[place + 1 :]
-        if iterations[0] % interval == 0 or any((other - iteration) % interval == 0 for other in later):
-            return place
-    return 0 if len(iterations) > 2 else None
+    """The place of the first regular output among a run's first ones. None if those do not tell yet.
+
+    A beat off the multiples of the interval needs a lead of two, since irregular outputs may agree by chance.
+    """
+    beats = Counter(iteration % interval for iteration in iterations)
+    is_clear = iterations[0] % interval == 0 or beats[0] > 1 or max(beats.values()) > beats[0] + 1
+    return likeliest_regular(iterations, interval) if is_clear or len(iterations) > MOST_HELD else None
+
+
+def likeliest_regular(iterations: Sequence[int], interval: int) -> int:
+    """The best guess at `first_regular`. A multiple counts double, unless the run may have stopped there."""
+    beats = [iteration % interval for iteration in iterations]
+    votes = Counter(beats)
+    votes[0] += beats[:-1].count(0)
+    return beats.index(max(beats, key=lambda beat: (votes[beat], beat == 0 and votes[0] > 1)))
 
 
 def steps_ahead(iteration: int, regular: int, latest: int, interval: int) -> int:

@@ -165,7 +165,7 @@ class Coordinator:
         state_version, timestamp = self._written.state_version, self._timestamps.get(step)
         time, shift = (timestamp.time, timestamp.shift) if timestamp else (None, ())
         ended, payload = self._outcomes.get(step, (None, b""))
-        if ended and (refusal := shifts.refusal(self._fixed_axes, shift)):
+        if ended and shift and (refusal := self._refusal_of(shift)):
             ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
         unsure = False
         if ended and time is not None and ended.status == "failed":
@@ -328,6 +328,10 @@ class Coordinator:
             Checkpoint(step + 1, state_version, *state) for step in named if first <= step < watermark.step
         ]
         return replace(watermark, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else watermark
+
+    def _refusal_of(self, shift: shifts.Shift) -> str:
+        layouts = self._view.run_of(self._pipeline).layouts.values()
+        return shifts.misnamed(layouts, shift) or shifts.refusal(self._fixed_axes, shift)
 
     def _write(
         self,
