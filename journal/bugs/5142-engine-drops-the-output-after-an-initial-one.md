@@ -1,6 +1,6 @@
 # 5142: The engine drops the first regular output after an initial one
 
-State: open. Harm: lost. Found by the tester `connectors`, a model.
+State: fixed. Harm: lost. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -13,8 +13,16 @@ A restart meets it too: after 5, 15, 25 and a stop at 30, the run 30, 35, 45, 55
 
 ## Fix
 
-None has landed.
+An irregular output is kept until the next one has ended. If that keeps the interval to it, and its number is free, both become steps. See [the design](../engine-steps.md).
 
 ## Test
 
-`tests/known/cases/physicist/engine_drops_the_output_after_an_initial_one.py`, as an expected failure.
+The stories "an initial output off the beat" and "a repeated stop at a multiple" in `tests/cluster/engine/test_engine_restarts.py`. WarpX was not run again.
+
+## Cost
+
+After an irregular output a rank holds two outputs at once, and copies all arrays of the second. The first output of a new beat is published one output late. It is still left out if an irregular one follows it, as in 0, 9, 14, 19. The steps of a real pause still have the reason `late offer`.
+
+## What did not work
+
+Nothing else was tried.

@@ -1,6 +1,6 @@
 # 5143: A restart's repeated output displaces regular ones, if a checkpoint or stop soon follows
 
-State: open. Harm: lost. Found by the tester `connectors`, a model.
+State: fixed. Harm: lost. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -13,8 +13,16 @@ After three outputs that do not agree, `first_regular` falls back on the first, 
 
 ## Fix
 
-None has landed.
+Two multiples of `Interval` settle the beat. Any other beat needs a lead of two outputs over the multiples. If the run ends first, or five outputs do not tell, the beat with most outputs wins. A multiple then counts double, unless it is the latest output. See [the design](../engine-steps.md).
 
 ## Test
 
-`tests/known/cases/physicist/engine_takes_a_repeated_stop_for_the_beat.py`, as an expected failure.
+The stories "a repeated stop and a checkpoint", "stops an interval apart" and "a checkpoint an interval after a stop" in `tests/cluster/engine/test_engine_restarts.py`.
+
+## Cost
+
+A rank may hold four first outputs in place of two. A whole run of 35, 40 and 45, with a checkpoint at 40, looks like 25, 30 and 35, so 40 now counts in place of 35.
+
+## What did not work
+
+Always preferring a multiple was rejected on paper. A run of 35 and a stop at 40 would lose 35.

@@ -1,6 +1,6 @@
 # 5149: A refused put just before `redistribute` raises on every rank
 
-State: open. Harm: stops. Found by the tester `connectors`, a model.
+State: fixed. Harm: stops. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ The refused step is given up only in the next `put`, so `redistribute` still see
 
 ## Fix
 
-None has landed.
+`redistribute` gives a refused step up, unless its arrays fit the new blocks and not the old ones. Such a put came too early, and can be tried again. If the next put has the time of the step that was given up, it raises, since it would otherwise be joined with the other ranks' next step.
 
 ## Test
 
-`tests/known/cases/clients/refused_put_before_redistribute_stops_all_ranks.py`, as an expected failure.
+`test_ranks_agree_on_a_redistribution_after_a_refused_put` and the two tests after it in `tests/cluster/bridge/test_refused_puts.py`.
+
+## Cost
+
+A put that was refused for another mistake can no longer be tried again after `redistribute`. Nor can one from C that named an array of the new blocks. If the refused put had no time, or none later than the step before, the ranks still disagree and raise (see 5148).
+
+## What did not work
+
+Two ways were rejected on paper. Always giving the step up would break a program that learns from the error that its blocks have changed. Putting the redistribution off until the next put would hold up every rank in `wait_for_analysis`.

@@ -1,6 +1,6 @@
 # 5150: After a refused put, `wants` answers for the wrong step, and a good step is lost
 
-State: open. Harm: lost. Found by the tester `connectors`, a model.
+State: fixed. Harm: lost. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ A job reads `u[::2]`. Rank 1's put of step 1, which nobody reads, is refused. Be
 
 ## Fix
 
-None has landed.
+While a refused step may still be tried again, `wants` says yes. That answer is safe for either step.
 
 ## Test
 
-`tests/known/cases/clients/wants_answers_for_the_refused_step.py`, as an expected failure.
+`test_wants_holds_for_either_step_after_a_refused_put` in `tests/cluster/bridge/test_refused_puts.py`.
+
+## Cost
+
+After a refused put, a rank may compute one step's arrays for nothing.
+
+## What did not work
+
+The first test had no cluster. It passed without the fix, so it now also asserts the answer of `wants`.

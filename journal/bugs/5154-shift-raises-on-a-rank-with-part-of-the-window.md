@@ -1,6 +1,6 @@
 # 5154: A shift still raises on a rank that holds only one of two moving axes
 
-State: open. Harm: stops. Found by the tester `connectors`, a model.
+State: fixed. Harm: stops. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ A window moves along x and z. Rank 1 holds only a profile along z. The same `shi
 
 ## Fix
 
-None has landed.
+One of several ranks leaves unknown names to the cluster (5155). It still refuses the name of one of its own moving axes in the other case, such as `Z` for `z`.
 
 ## Test
 
-`tests/known/cases/clients/shift_raises_on_a_rank_with_part_of_the_window.py`, as an expected failure.
+`test_a_rank_with_one_moving_axis_takes_a_shift_along_two` in `tests/cluster/bridge/test_refused_puts.py`.
+
+## Cost
+
+With several ranks, any other misspelling now fails the steps, where it raised in `put`.
+
+## What did not work
+
+Nothing else was tried.

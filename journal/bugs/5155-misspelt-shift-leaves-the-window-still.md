@@ -1,6 +1,6 @@
 # 5155: A misspelt shift silently leaves a declared window's coordinates still
 
-State: open. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ No rank checks the name, and the cluster, which knows all axes, does not either.
 
 ## Fix
 
-None has landed.
+The cluster checks the names, since it knows the axes of all ranks. In a run that declares a moving axis, a step fails if it is shifted along a name that is no axis or column. The reason lists the axes.
 
 ## Test
 
-`tests/known/cases/clients/misspelt_shift_leaves_the_window_still.py`, as an expected failure.
+`test_a_step_fails_if_its_shift_names_no_axis_of_any_rank` in `tests/cluster/bridge/test_refused_puts.py`.
+
+## Cost
+
+A pass over the run's arrays for each result with a shift, which was not timed. Without `moving=`, the cost of 4715 remains.
+
+## What did not work
+
+Nothing else was tried.

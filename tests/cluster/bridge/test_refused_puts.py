@@ -65,7 +65,8 @@ def refused(tmp_path):
 
 @pytest.mark.parametrize("step", [1, 2])
 def test_wants_holds_for_either_step_after_a_refused_put(step, refused):
-    assert refused.put({"u": np.ones(1)} if refused.wants("u") else {}, step).step == step
+    assert refused.wants("u")
+    assert refused.put({"u": np.ones(1)}, step).step == step
 
 
 def test_ranks_agree_on_a_redistribution_after_a_refused_put(cluster, client):
