@@ -12,7 +12,8 @@ Two ranks call `put(arrays)` with the default `time`. Rank 1's put of step 1 is 
 
 ## Fix
 
-None has landed.
+None has been built. Without a time, a rank that tries again and one that goes on make the same calls, so either guess mixes the steps of one of them.
+The rank could refuse every put without a time after a refused one. That would end the second try without a time, which the manual allows.
 
 ## Test
 

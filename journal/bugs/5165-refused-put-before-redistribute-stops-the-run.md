@@ -1,6 +1,6 @@
 # 5165: One refused put just before a redistribution stops all analysis for the rest of the run
 
-State: open. Harm: stops. Found by the tester `redistribution`, a model.
+State: fixed. Harm: stops. Found by the tester `redistribution`, a model.
 
 ## How it showed
 
@@ -14,8 +14,8 @@ A refused step is given up only by the next `put` (`Refusals.move_on`). `Bridge.
 
 ## Fix
 
-None has landed.
+It is the same bug as [5149](5149-refused-put-before-redistribute-stops-all-ranks.md), which has the fix and its cost.
 
 ## Test
 
-`tests/known/cases/leads/refused_put_before_redistribute_stops_the_run.py`, as an expected failure.
+`test_ranks_agree_on_a_redistribution_after_a_refused_put` in `tests/cluster/bridge/test_refused_puts.py`.
