@@ -101,6 +101,24 @@ def test_a_worker_gets_work_once_its_missing_module_is_installed():
     assert story.finish() == []
 
 
+@pytest.mark.parametrize(
+    "lacks_module",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 982")),
+    ],
+)
+def test_a_joiner_works_for_a_higher_job_whether_or_not_it_can_load_a_lower_one(lacks_module):
+    story = Story()
+    story.submit(200, "total", priority=-1)
+    if lacks_module:
+        add_unfit(story, 1, 200)
+    else:
+        story.cluster.add_worker()
+    story.world.run(20)
+    assert len(working(story)) == 3
+
+
 def statuses(reader):
     return {got.status for got in reader.reading.results}
 
