@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+import tailrace
 from tests.unit.harness import Simulation
 
 
@@ -43,3 +44,14 @@ def test_a_table_that_is_drawn_once_is_the_same_for_all_blocks():
         return block + memo[0]
 
     assert (np.array(sim.values(sim["x"].map_blocks(shifted, dtype=float))) == rng.random()).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4614")
+def test_two_analyses_get_different_noise():
+    rng = np.random.default_rng()
+
+    def recipe(arrays):
+        return {name: arrays["x"].apply(lambda a: a + rng.random(), shape=(), dtype=float) for name in "ab"}
+
+    (one,), (other,) = tailrace.evaluate(recipe, {"x": [0.0]}).values()
+    assert "failed" in (one.status, other.status) or one.value != other.value
