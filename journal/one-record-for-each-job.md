@@ -66,6 +66,6 @@ The protocol has changed, but no stored format has. We measured no times.
 
 ## What did not work
 
-- The first version lay in one commit of 1,400 lines without tests, and was not landed in its session.
+- The first version lay in one commit of 1,400 lines without tests.
 - In it, the case of 4132 gave no verdict. Merging spans set a field that `Span` did not have, so the scheduler would raise at about the 50th leg. The type checker does not check the names given to `msgspec`'s `replace`.
   A second model found that by reading. A test now runs 52 legs.

@@ -18,7 +18,7 @@ Ranks and analysts that start in the copy before its scheduler still reach the o
 
 ## Test
 
-`test_workers_in_a_copy_of_the_folder_wait_for_its_own_scheduler` in `tests/cluster/test_succession.py`.
+`test_workers_in_a_copy_of_the_folder_wait_for_its_own_scheduler` in `tests/cluster/test_succession.py`. What remains has no test, and the tester's case now passes.
 
 ## Cost
 

@@ -45,7 +45,7 @@ def test_a_recipe_that_is_replaced_before_it_has_started_in_a_leg_serves_until_t
     put(story, 3, waits=False)
     story.submit(sums, compile_s=6)
     put(story, 100, waits=False)
-    assert set(story.finish(story.run)[50:]) == {"ok"}
+    assert set(story.finish(story.run)[40:]) == {"ok"}
     assert story.placement.campaigns[-1].spans[-1].job
 
 

@@ -5,8 +5,11 @@ import io
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+import tailrace
 from tailrace import Block, storage
 from tailrace.campaign import files, recipes
 from tailrace.campaign.helper_tasks import HelperTask
@@ -14,8 +17,11 @@ from tailrace.cli import submit
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.wire import campaign_messages, documents
+from tailrace.protocol.wire.documents import Run
 from tailrace.recording.captures import CaptureSaver
+from tests.unit.campaign.chain import Chain, answered
 from tests.unit.campaign.test_campaign_states import SAMPLE, average, compiled
+from tests.unit.harness import Simulation
 
 
 @pytest.fixture
@@ -97,3 +103,22 @@ def test_saved_captures_count_against_the_quota_after_a_failed_read(tmp_path, fa
 def test_a_batch_job_waits_to_see_whether_the_last_recorder_was_killed(tmp_path, fail_stat):
     fail_stat()
     assert not submit.is_left_running(None, tmp_path)
+
+
+def test_a_state_that_a_save_has_just_dropped_hides_no_other_from_the_compiler(tmp_path, monkeypatch):
+    def one_element(u):
+        return tailrace.time_average(u)[:, 0, 0]
+
+    chain = Chain(tmp_path)
+    chain.run(one_element, (4,))
+    sim, history = Simulation({"u": np.zeros((1, 36, 6))}, (2,)), files.read_history(tmp_path)
+    run = Run("next", sim.layouts, [""] * sim.ranks, [None] * sim.ranks, 0.2, first_step=3)
+    (state,) = history.snapshots
+    chain._write(replace(history, snapshots=[replace(state, folder=str(tmp_path / f"step-1-{0:012}"))]))
+    running = replace(state, state_version=0)  # The cluster knows a running analysis by its first step.
+    monkeypatch.setattr(
+        "tests.unit.campaign.chain.answered",
+        lambda order, documents: answered(replace(order, earlier=[running]), documents),
+    )
+    job, _ = chain._compiled(one_element, run)
+    assert job.analyses[0].states.signature.kept == state.signature.kept
