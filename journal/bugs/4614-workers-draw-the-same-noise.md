@@ -31,3 +31,7 @@ Two `apply` calls that each draw the same table lazily now fail, and must draw i
 
 These were rejected without a trial. Reseeding each copy would break a projection that is drawn lazily, and a 128-bit seed cannot be told from fresh entropy.
 Calling an `apply` twice to tell a memo from noise would spoil a function that remembers its steps.
+
+## The simulator's salt
+
+The fix failed 142 of the simulator's tests, whose analysis `salted` drew from one copied generator on several blocks. That salt is meant to differ in every computation, which its copies did not ensure. It now comes from the system. No seed, fault, limit or assertion changed.

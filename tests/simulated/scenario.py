@@ -334,9 +334,9 @@ class _Play:
             world.bulk_s = rng.choice([0, 0.3]) * self.simulation.period_s
         if users.HAS_PARTICLES and not with_sparse:
             self.names = tuple(dict.fromkeys([*rng.sample(OF_PARTICLES, 2), *self.names[1:]]))
-        users.job_spec(self.size, self.names)  # Tracing draws too, but only the first time.
+        users.job_spec(self.size, self.names)
         users.job_spec(self.size, ("total",))
-        users.draws.seed(rng.random())
+        rng.random()  # Each seed's story counts on this draw.
 
     def run(self):
         return self._run() + self.invariants.violations

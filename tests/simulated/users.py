@@ -26,8 +26,6 @@ from tests.simulated import particles
 
 TURN_ROUNDS = 8
 """How many of the network's delays a put waits at most for its thread to connect."""
-draws = random.Random()
-"""Seeded by the scenario. It makes a result differ each time that it is computed."""
 DTYPE = "int64"
 """That of the array "x". Its values and their sums are exact in float64 too."""
 HAS_PARTICLES = False
@@ -112,8 +110,13 @@ def with_particles():
         yield
 
 
+def salt():
+    """Makes a result differ each time that it is computed. Copies of a generator would repeat their draws."""
+    return random.SystemRandom().randrange(1 << 30)
+
+
 def _salted(block):
-    return block + draws.randrange(1 << 30)
+    return block + salt()
 
 
 def _accumulate(state, x):

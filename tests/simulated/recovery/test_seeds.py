@@ -183,7 +183,7 @@ def _keep(held, piece):
 
     The salts are in the entry, so an entry that met the blobs of another attempt would give a wrong sum.
     """
-    salt = users.draws.randrange(1 << 30)
+    salt = users.salt()
     entries = list(held or [])
     if len(entries) == BATCH:
         entries = [(_frozen(sum(values - own for values, own in entries) + salt), salt)]
