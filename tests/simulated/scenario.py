@@ -260,7 +260,7 @@ class Scenario:
     has_racks: bool = False
 
     def run(self, seed, trace=None):
-        """Returns the violations. The same seed always gives the same run."""
+        """Returns the violations. A seed always gives the same run, but for its salts."""
         rng = random.Random(seed)
         with ExitStack() as patches:
             patches.enter_context(mock.patch.object(relay, "FAN_IN", rng.choice([2, 16])))
