@@ -34,5 +34,5 @@ Calling an `apply` twice to tell a memo from noise would spoil a function that r
 
 ## The simulator's salt
 
-The fix failed 142 of the simulator's tests, whose analysis `salted` drew from one copied generator on several blocks. That salt is meant to differ in every computation, which its copies did not ensure. It now comes from the system. No seed, fault, limit or assertion changed.
-Another model read the change, and finds it as strict. A seed replays its story, but not the salted values.
+The fix failed 142 of the simulator's tests, whose analysis `salted` drew from one copied generator on several blocks. That salt is meant to differ in every computation, which its copies did not ensure. It now comes from the global generator, which the scenario seeds and no task copies. No seed, fault, limit or assertion changed.
+A first attempt took it from the system. Another model read that attempt and found it as strict, but it failed `test_a_seed_replays_exactly`, which compares the bytes of messages.

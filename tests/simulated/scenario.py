@@ -260,7 +260,7 @@ class Scenario:
     has_racks: bool = False
 
     def run(self, seed, trace=None):
-        """Returns the violations. A seed always gives the same run, but for its salts."""
+        """Returns the violations. The same seed always gives the same run."""
         rng = random.Random(seed)
         with ExitStack() as patches:
             patches.enter_context(mock.patch.object(relay, "FAN_IN", rng.choice([2, 16])))
@@ -334,9 +334,9 @@ class _Play:
             world.bulk_s = rng.choice([0, 0.3]) * self.simulation.period_s
         if users.HAS_PARTICLES and not with_sparse:
             self.names = tuple(dict.fromkeys([*rng.sample(OF_PARTICLES, 2), *self.names[1:]]))
-        users.job_spec(self.size, self.names)
+        users.job_spec(self.size, self.names)  # Tracing draws too, but only the first time.
         users.job_spec(self.size, ("total",))
-        rng.random()  # Each seed's story counts on this draw.
+        random.seed(rng.random())
 
     def run(self):
         return self._run() + self.invariants.violations

@@ -111,8 +111,11 @@ def with_particles():
 
 
 def salt():
-    """Makes a result differ each time that it is computed. Copies of a generator would repeat their draws."""
-    return random.SystemRandom().randrange(1 << 30)
+    """Makes a result differ each time that it is computed.
+
+    The scenario seeds the global generator, which is never copied. Copies would repeat their draws.
+    """
+    return random.randrange(1 << 30)
 
 
 def _salted(block):
