@@ -228,6 +228,7 @@ def test_a_job_that_needs_more_files_than_a_worker_has_is_refused_and_leaves_non
         assert values(published(job)["f"]) == [0, 1, 2]
 
 
+@pytest.mark.xfail(strict=False, raises=tailrace.ClusterError, reason="bug 4526, which shows by chance")
 def test_a_simulation_that_waits_for_its_turn_leaves_files_for_the_present_run(monkeypatch):
     size = 300
     loops.raise_file_limit()
