@@ -10,7 +10,7 @@ With `ulimit -n 256`, which workers accept, a second simulation of 700 ranks tha
 
 ## Fix
 
-A worker hangs up on a rank of another run unless that leaves it 128 free files, and logs that once. The rank keeps trying, at other workers too. A failed look at an executor's memory or CPU time no longer ends a tick.
+A worker hangs up on a rank of another run unless that leaves it 128 free files, and logs that once. The rank keeps trying, at other workers too. A failed look at an executor's memory or CPU time no longer ends a tick, though one at its status still does.
 
 ## Test
 
@@ -26,4 +26,4 @@ The test failed once, while two whole suites ran on one machine: a new client go
 
 So the product is at fault, in two places. `watch` lets that error end a tick. And the files still ran out. The likely cause, from reading alone, is that a rank is judged by its `Join`, but holds a file from the moment it is accepted, and ranks that were turned away dial again.
 
-No fix has been tried, for want of time. The test is unchanged, but for a mark that expects this `ClusterError`. The mark is not strict, since the bug shows by chance.
+No fix has been tried, for want of time. The test is unchanged, but for a mark that expects a `ClusterError`, which would also hide a return of the first fault. The mark is not strict, since the bug shows by chance.
