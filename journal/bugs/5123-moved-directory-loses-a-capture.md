@@ -1,6 +1,6 @@
 # 5123: A directory that is moved by a copy still loses captures and rows in silence
 
-State: open. Harm: lost. Found by the tester `campaigns`, a model.
+State: fixed. Harm: lost. Found by the tester `campaigns`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ As in 5065: `cp -a kept large` after step 9, and `mv kept old; ln -s large kept`
 
 ## Fix
 
-None has landed.
+One rule: each save ends with a check that the directory still has what was written to it, before a checkpoint is called saved and before the command exits. An analysis whose last row has gone is read again, whether its reader waits or has finished. A capture that has gone is named, and saved again if the cluster still holds it.
 
 ## Test
 
-`tests/known/cases/operator/moved_directory_loses_a_capture.py`, as an expected failure.
+`test_rare_rows_and_captures_that_an_older_copy_lacks_are_fetched_again` in `tests/cluster/campaign/test_recorder_backlogs.py`.
+
+## Cost
+
+For each save, one small read for each analysis, and a `stat` for each capture. A capture that the user moves away during the run comes back while the cluster holds it. What the cluster has dropped cannot come back, and is only in the directory that was replaced.
+
+## What else was tried or weighed
+
+A counter in the lock's folder would tell a copy of the whole directory at once, but not one store that is put back, nor a purge.

@@ -5,9 +5,10 @@ import logging
 import os
 import shutil
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from tailrace import storage
 from tailrace.client import Job, Result
@@ -24,6 +25,12 @@ class _QuotaError(Exception):
     """A capture does not fit in what is left of the quota."""
 
 
+class _Saved(NamedTuple):
+    job: int
+    analysis: str
+    step: int
+
+
 class CaptureSaver:
     """A saved capture is never removed. So once the quota is used up, the later ones are left out."""
 
@@ -35,6 +42,7 @@ class CaptureSaver:
         self._on_progress = on_progress
         self._folder, self._quota_bytes = directory / FOLDER, quota_bytes
         self._lock = threading.Lock()
+        self._saved: dict[Path, _Saved] = {}
         self._used_bytes = storage.despite_disk_faults(self._sweep, f"{self._folder} is not ready")
 
     def _sweep(self) -> int:
@@ -50,6 +58,19 @@ class CaptureSaver:
         held = job.captures()
         for _ in merged({analysis: self._saving(job, analysis, held[analysis]) for analysis in held}):
             pass
+
+    def mend(self, jobs: Mapping[int, Job]) -> None:
+        """Saves each capture again that has gone from the directory, or else names it."""
+        for path, saved in self._saved.copy().items():
+            if storage.exists(path):
+                continue
+            logger.warning("The capture of %r at step %d has gone from %s.", saved.analysis, saved.step, path)
+            if job := jobs.get(saved.job):
+                for capture in job.captures()[saved.analysis]:
+                    if capture.step == saved.step:
+                        self._save(capture, saved.analysis, job)
+            if not storage.exists(path):
+                del self._saved[path]
 
     def _saving(self, job: Job, analysis: str, held: list[Capture]) -> Iterator[None]:
         for capture in _captures(job, analysis, held):
@@ -68,11 +89,11 @@ class CaptureSaver:
             storage.despite_disk_faults, meanwhile=f"{what} is not yet saved", may_pass=lambda error: True
         )
         try:
-            if insist(lambda: _is_on_disk(path)):
-                return
-            reserved_bytes = self._reserve(capture.nbytes)
-            insist(lambda: _write(capture, path))
-            logger.info("%s is saved in %s.", what, path)
+            if not insist(lambda: _is_on_disk(path)):
+                reserved_bytes = 0 if path in self._saved else self._reserve(capture.nbytes)
+                insist(lambda: _write(capture, path))
+                logger.info("%s is saved in %s.", what, path)
+            self._saved[path] = _Saved(job.id, analysis, capture.step)
         except (ClusterError, _QuotaError) as error:
             with self._lock:
                 self._used_bytes -= reserved_bytes

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from threading import Event, Thread
+from threading import Event, Lock, Thread
 from typing import NamedTuple
 
 from tailrace import storage
@@ -124,6 +124,8 @@ class Keeper:
         self._capturing: dict[int, _Task] = {}
         """By job. It has every job that is followed."""
         self._followers: list[_Follower] = []
+        self._turn = Lock()
+        """The loop holds it while it judges the followers, so that a save sends none back meanwhile."""
         self._noting: _Task | None = None
         self._saver = _Saver()
         self._trusted: set[str] = set()
@@ -164,13 +166,14 @@ class Keeper:
     def _keep(self) -> ClusterError | None:
         while True:
             self._look()
-            self._follow()
-            recipes = [campaign.id for campaign in self._campaigns()]
-            self._confirmer.follow(self._campaign, recipes, self._newly_written())
-            occasion = self._occasion()
-            self._saver.advance(occasion, partial(self._save, occasion) if self._campaign.is_active else None)
-            is_ending, error = self._outcome()
-            self._announce()
+            with self._turn:
+                self._follow()
+                recipes = [campaign.id for campaign in self._campaigns()]
+                self._confirmer.follow(self._campaign, recipes, self._newly_written())
+                occasion = self._occasion()
+                self._saver.advance(occasion, partial(self._save, occasion))
+                is_ending, error = self._outcome()
+                self._announce()
             if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                 return error
             time.sleep(POLL_S)
@@ -405,11 +408,24 @@ class Keeper:
         )
 
     def _save(self, occasion: _Occasion) -> None:
-        campaign, room_bytes = self._campaign, self._states_bytes
-        save = saving.save(
-            self._directory, campaign.id, campaign.name, self._states, room_bytes, True, self._trusted
-        )
-        self._announcer.note_save(loops.call(save), occasion.run, occasion.checkpoint)
+        campaign, room_bytes, saved = self._campaign, self._states_bytes, None
+        if campaign.is_active:  # Otherwise the job has let go of its states.
+            save = saving.save(
+                self._directory, campaign.id, campaign.name, self._states, room_bytes, True, self._trusted
+            )
+            saved = loops.call(save)
+        self._mend()
+        if saved is not None:
+            self._announcer.note_save(saved, occasion.run, occasion.checkpoint)
+
+    def _mend(self) -> None:
+        """Checks that the directory still has all that was written to it, and fetches the rest again."""
+        for follower in (followers := list(self._followers)):
+            analysis, run = follower.pipeline.name, (follower.gap or follower.job).run
+            if self._recorder.has_lost_rows(analysis, run, follower.reading):
+                with self._turn:
+                    follower.reading, follower.task = Reading(on_progress=self._confirmer.wake), None
+        self._captures.mend({follower.job.id: follower.job for follower in followers})
 
     def _announce(self) -> None:
         listed = {job.id: job.by_name() for job in self._placement.jobs}
@@ -515,16 +531,13 @@ class _Saver:
         self._pause_s, self._retry_at = storage.RETRY_S, 0.0
         self._give_up_at: float | None = None
 
-    def advance(self, occasion: _Occasion, save: Callable[[], None] | None) -> None:
-        """Without `save`, the job has let go of its states."""
+    def advance(self, occasion: _Occasion, save: Callable[[], None]) -> None:
         if self.task and self.task.is_alive():
             return
         if self.task and self._begun:
             self._finish(self._begun, self.task.error)
             self.task = None
-        if save is None:
-            self._saved = occasion
-        elif occasion != self._saved and time.monotonic() >= self._retry_at:
+        if occasion != self._saved and time.monotonic() >= self._retry_at:
             self._begun, self.task = occasion, _Task(save)
 
     def has_saved(self, occasion: _Occasion) -> bool:

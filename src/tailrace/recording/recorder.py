@@ -47,6 +47,8 @@ class Reading:
 
     next_step: int = 0
     """The results before this step are on disk."""
+    last_row: int | None = None
+    """The latest step whose row it has written or found. It shows whether the store has lost rows since."""
     idle_polls: int | None = None
     """How often it was found waiting for the same result. None unless it is waiting for the cluster."""
     on_progress: Callable[[], None] = lambda: None
@@ -185,41 +187,54 @@ class Recorder:
             self._followed.add((analysis, run))
             add(lock, [])
             recorded = self._archive(lock, analysis).steps
-            if (last := recorded.last(run)) is None:
+            reading.last_row = last = recorded.last(run)
+            if last is None:
                 return 0
             first = next(noted.first_step for noted in self.manifest.runs if noted.id == run)
             lacking = (step for step in asked.between(first, last + 1) if not recorded.has_result(run, step))
             return next(lacking, last + 1)
 
-        def go_on(lock: storage.WriterLock, batch: list[Result], written: int | None) -> bool:
-            """Adds the batch, unless the row of the step that was last written has gone."""
-            if written is not None and not self._archive(lock, analysis).steps.has_row(run, written):
+        def go_on(lock: storage.WriterLock, batch: list[Result]) -> bool:
+            """Adds the batch, unless earlier rows have gone."""
+            if self._has_lost_rows(lock, analysis, run, reading):
                 return False
             add(lock, batch)
+            reading.last_row = self._archive(lock, analysis).steps.last(run)
             return True
 
         def follow() -> bool:
             """Returns whether it has come to the end of the results."""
             reading.reach(self._persist(begin))
-            results, written = job.results(analysis, start=reading.next_step), None
+            results = job.results(analysis, start=reading.next_step)
             results.is_strict = False
             reading.set_waiting(True)
             for batch in _batches(results, run):
                 reading.set_waiting(False)
-                if not self._persist(partial(go_on, batch=batch, written=written)):
+                if not self._persist(partial(go_on, batch=batch)):
                     return False
                 if batch:
-                    reading.reach((written := batch[-1].step) + 1)
+                    reading.reach(batch[-1].step + 1)
                 reading.set_waiting(True)
             return True
 
         if gap:
             steps = asked.between(max(gap.first, self._persist(begin)), gap.end)[:MOST_GAP_ROWS]
             rows = [Result(step, None, "skipped", reason=gap.why_skipped, run=run) for step in steps]
-            self._persist(partial(add, batch=rows))
+            self._persist(partial(go_on, batch=rows))
             return
         while not follow():
+            pass
+
+    def has_lost_rows(self, analysis: str, run: str, reading: Reading) -> bool:
+        """Whether recorded rows have gone, as when an older copy has taken the directory's place."""
+        return self._persist(lambda lock: self._has_lost_rows(lock, analysis, run, reading))
+
+    def _has_lost_rows(self, lock: storage.WriterLock, analysis: str, run: str, reading: Reading) -> bool:
+        step = reading.last_row
+        if has_lost := step is not None and not self._archive(lock, analysis).steps.has_row(run, step):
             logger.warning("%s has lost rows of %r, which are read again.", self.directory, analysis)
+            self._declared_in = ""
+        return has_lost
 
     def close(self) -> None:
         self._is_closed = True

@@ -1,6 +1,8 @@
 """What the recorder says and writes while an analysis is behind, replaced, or refused for one leg."""
 
 import itertools
+import shutil
+import signal
 import subprocess
 import time
 from contextlib import ExitStack, contextmanager
@@ -161,3 +163,32 @@ def test_the_recording_outlasts_a_leg_for_which_its_job_is_refused(cluster, clie
         stack.close()
         assert command.wait() == 0
     assert statuses(tmp_path, "cube")[accepted] == "ok"
+
+
+RARE = """import tailrace
+
+def analyses(arrays):
+    u = arrays["u"]
+    return {"rare": u[::3, 0], "early": u[:3, 0], "event": tailrace.capture(u, when=u[:, 0] > 1)}
+"""
+
+
+def test_rare_rows_and_captures_that_an_older_copy_lacks_are_fetched_again(cluster, keeping, tmp_path):
+    kept = tmp_path / "kept"
+    with keeping(RARE) as command:
+        with bridge_at(cluster.address, 0) as bridge:
+            put(bridge, range(2))
+            command.line(SAVED)
+            shutil.copytree(kept, tmp_path / "large")
+            put(bridge, range(2, 4))
+            eventually(lambda: all(news in "".join(command.err) for news in ("after step 3", "is saved in")))
+            command.process.send_signal(signal.SIGSTOP)  # It would make a new directory between these two.
+            kept.rename(tmp_path / "old")
+            kept.symlink_to("large")
+            command.process.send_signal(signal.SIGCONT)
+            put(bridge, range(4, 6))
+        assert command.wait() == 0
+    assert statuses(tmp_path, "rare") == {0: "ok", 3: "ok"}
+    assert statuses(tmp_path, "early") == {0: "ok", 1: "ok", 2: "ok"}
+    (capture,) = kept.glob("captures/event/step-2-*.zarr")
+    assert tailrace.open_capture(capture).to_dataarray().values.ravel().tolist() == [2, 2]
