@@ -1,6 +1,6 @@
 # 5122: A sum of a lag takes the old static array for an operand that is not lagged
 
-State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+State: fixed. Harm: wrong. Found by the tester `campaigns`, a model.
 
 ## How it showed
 
@@ -14,8 +14,19 @@ A fix changes which lags such an analysis carries, so earlier states need care.
 
 ## Fix
 
-None has landed.
+A reduction now takes over only as much of a lag as its static operands have too.
+
+Such an analysis carries other pasts than before, and a past is known by its number among them. An earlier state's sum could so have passed for another sum of the same type.
+So the numbers of these analyses have a letter. The pasts of the simulation's own arrays still go on, since those are known by name. If the scans need others, they fill up again, and the state names that gap.
 
 ## Test
 
-`tests/known/cases/operator/sum_of_a_lag_takes_the_old_static_array.py`, as an expected failure.
+`test_a_reduction_does_not_lag_a_static_operand_with_the_changing_ones` in `tests/unit/campaign/test_changed_static_arrays.py`. The test after it fails without the letter.
+
+## Cost
+
+`(u.lag(k) * w).sum(axis=1)` keeps `k` steps of `u` in place of `k` numbers. If that is over 1 MiB and feeds no scan, it warms up again at each restart. `(u * w).sum(axis=1).lag(k)`, which the manual advises, costs what it did.
+
+## What did not work
+
+Keeping the small lag, and warming up only if `w` has changed, was rejected on paper. It leaves out steps that can be had, and the gates of a scan would depend on data.

@@ -1,6 +1,6 @@
 # 5124: After the upgrade a lag still takes the new static array, and nothing says so
 
-State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+State: fixed. Harm: wrong. Found by the tester `campaigns`, a model.
 
 ## How it showed
 
@@ -12,8 +12,17 @@ As the entry of 5001 says, formats 1 to 4 lack the static operands, so `earlier_
 
 ## Fix
 
-None has landed.
+The present static values never stand in for unknown earlier ones: `earlier_or_present` is gone. A lag without its static operands fills up again, and a scan names the steps that it leaves out.
+That also covers an edit after which a lag's changing operand is recognised and its static one is not.
 
 ## Test
 
-`tests/known/cases/operator/upgrade_gives_a_lag_the_new_static_array.py`, as an expected failure.
+`test_a_lag_fills_up_again_if_its_state_lacks_the_static_arrays` in `tests/unit/campaign/test_changed_static_arrays.py`. It replaces a test which asserted that such lags go on.
+
+## Cost
+
+At the first restart after the upgrade, such a state leaves out its warm-up, which is one step for a derivative, even if the static array is the same. Every later value names that gap.
+
+## What did not work
+
+The finder's proposal was to go on, and to say that the array is taken to be unchanged. That costs nothing where it is unchanged, which is the commoner case. But the value would stay wrong for good where it is not, and only the first one would say so.

@@ -1,6 +1,6 @@
 # 5161: After a redistribution or restart, a lag takes an older step for the one that failed
 
-State: open. Harm: wrong. Found by the tester `redistribution`, a model.
+State: fixed. Harm: wrong. Found by the tester `redistribution`, a model.
 
 ## How it showed
 
@@ -18,8 +18,20 @@ Nothing tells the new pipeline that the steps between that state and the border 
 
 ## Fix
 
-None has landed.
+The inference was right. A state's coverage now lists the steps after its last one that failed or were lost. So they go wherever the state goes: into checkpoints, legs, replacements and files (format 6), and a rollback forgets them.
+A resumed lag counts them as it would have within one job. One such step leaves a hole. After two it has forgotten its values, so no more than two are listed.
+
+Earlier formats do not say why a state has stayed the same up to its checkpoint. If a step of the analysis lies between the two, the lags fill up again, and a scan names that gap.
 
 ## Test
 
-`tests/known/cases/leads/lag_passes_over_a_failed_step_at_a_border.py`, as an expected failure.
+`tests/cluster/campaign/test_lags_at_borders.py` has a redistribution under a recipe and a dict, a saved state, a run in which every step fails, a rollback, and an earlier format.
+
+## Cost
+
+At the first restart after the upgrade, a lag warms up if the last step before the checkpoint was merely skipped.
+
+## What did not work
+
+Two simpler rules were rejected on paper. Warming up after any unused step at a border would cost a step at most redistributions under overload.
+Appending a hole to each resumed history would also have changed a capture's remembered condition, which is stored as a lag.

@@ -1,6 +1,6 @@
 # 5166: A lost step costs a small lag one step more than it should
 
-State: open. Harm: lost. Found by the tester `redistribution`, a model.
+State: fixed. Harm: lost. Found by the tester `redistribution`, a model.
 
 ## How it showed
 
@@ -14,8 +14,9 @@ From reading: `_inputs` in worker/execution/task_driver.py asks for the pieces o
 
 ## Fix
 
-None has landed.
+The reading was right. The compiler now lists the lags at which the tasks read pieces and timestamps, and a step is lost only for those inputs.
+That also spares the steps between a lost one and a long lag that is leased. The lists are not by rank, so a lag that reads only some ranks is lost if any rank that the analysis reads lacks that step.
 
 ## Test
 
-`tests/known/cases/leads/lost_step_takes_the_next_with_it.py`, as an expected failure.
+`test_a_lost_step_costs_a_small_lag_only_the_value_that_needs_it` in `tests/cluster/campaign/test_lags_at_borders.py`, for rank 0, which has the time, and for another.

@@ -24,7 +24,7 @@ from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, S
 
 S = TypeVar("S", bound=Struct)
 
-FORMAT = 5
+FORMAT = 6
 _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
 """The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
@@ -100,6 +100,7 @@ class _State(Struct):
     times: tuple[float | None, float | None] = (None, None)
     gaps: tuple[tuple[int, int], ...] = ()
     stray: int | None = None
+    failed: tuple[int, ...] | None = None
 
 
 class _History(Struct):
@@ -166,6 +167,7 @@ def encode_history(history: History) -> bytes:
             folder=Path(state.folder).name,
             gaps=state.coverage.gaps,
             stray=state.coverage.stray,
+            failed=state.coverage.failed,
         )
         for state in history.snapshots
     ]
@@ -183,10 +185,10 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     ]
     states = [
         Snapshot(
-            **_fields_of(state, "signature", "times", "folder", "gaps", "stray"),
+            **_fields_of(state, "signature", "times", "folder", "gaps", "stray", "failed"),
             signature=_signature(state.signature),
             times=Times(*state.times),
-            coverage=Coverage(tuple(map(Gap._make, state.gaps)), state.stray),
+            coverage=Coverage(tuple(map(Gap._make, state.gaps)), state.stray, state.failed),
             held=False,
             folder=paths.text_of(path.parent / Path(state.folder).name),
         )

@@ -73,9 +73,12 @@ def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]
     return stored
 
 
-def to_carried(stored: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
+def to_carried(stored: Mapping[int, Any], states: StateMap, failed_steps: int = 0) -> dict[int, Any]:
     records = (slot for slot in states.history if slot.kind != "value" and slot.number in stored)
-    return {**stored, **{slot.number: _from_record(stored[slot.number], slot) for slot in records}}
+    return {
+        **stored,
+        **{slot.number: _from_record(stored[slot.number], slot, failed_steps) for slot in records},
+    }
 
 
 def zeros_like(value: Any, slot: StateSlot) -> Any:
@@ -140,15 +143,15 @@ def to_record(state: LagState | WindowState, slot: StateSlot) -> Any:
     return record
 
 
-def _from_record(record: Any, slot: StateSlot) -> LagState | WindowState:
+def _from_record(record: Any, slot: StateSlot, failed_steps: int) -> LagState | WindowState:
     last, length = int(record["last"]), int(record["length"])
     values, present = record["values"][:length][::-1].copy(), record["present"][:length][::-1]
     values.flags.writeable = False  # So a second worker is sent it once, and not on each step.
     if slot.kind == "window":
         return WindowState(last, length, (values,))
     if present.all() and values.ndim > 1:
-        return LagState(last, (values,), is_resumed=True)
+        return LagState(last, (values,), is_resumed=True, failed_steps=failed_steps)
     segment = tuple(copy(value) if exists else ABSENT for value, exists in zip(values, present, strict=True))
     is_timed = "time_before" in (record if isinstance(record, dict) else record.dtype.names)
     time_before = float(record["time_before"]) if is_timed else nan
-    return LagState(last, (segment,), is_resumed=True, time_before=time_before)
+    return LagState(last, (segment,), is_resumed=True, failed_steps=failed_steps, time_before=time_before)

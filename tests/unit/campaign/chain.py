@@ -54,7 +54,9 @@ class Chain:
         past = restore_sources.restore_source_of(first, spec, History(segments, saved.snapshots), None, first)
         seeds, self.remark = {}, past.remark
         for partition in spec.state_bytes if past.origin else ():  # Each has a worker of its own.
-            order = campaign_messages.Resume(7, 7, [partition], past.origin, past.with_history)
+            order = campaign_messages.Resume(
+                7, 7, [partition], past.origin, past.with_history, past.failed_steps
+            )
             *said, (done, _) = answered(order, {"7": documents.pack(job)})
             seeds |= {seed.partition: packing.PackedState(state, {}) for seed, state in said}
             if done.error:

@@ -367,11 +367,12 @@ def test_format_1_need_not_list_the_grid_behind_a_captured_average():
     assert "was made from" in why_unfit(snapshots.Signature("", "float64[36]", new.shapes), new)
 
 
-def test_the_sample_of_format_5_has_its_gaps_and_its_runs_ends():
-    history = files.read_history(SAMPLE.with_name("gaps-states-5"))
+@pytest.mark.parametrize(("number", "failed"), [(5, None), (6, ())])
+def test_a_sample_has_its_gaps_and_its_runs_ends(number, failed):
+    history = files.read_history(SAMPLE.with_name(f"gaps-states-{number}"))
     assert [segment.has_known_end for segment in history.segments] == [True, True]
     latest = {state.analysis: state.coverage for state in history.snapshots}
-    assert latest == {"average": (((4, 5),), 7)}
+    assert latest == {"average": (((4, 5),), 7, failed)}
 
 
 def test_an_earlier_checkpoint_of_format_1_has_the_same_first_step_as_the_later_one():

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from tailrace.executor.packing import APART_BYTES
 from tailrace.executor.program import ABSENT
+from tailrace.protocol.state.coverage import MOST_FAILED
 
 SEGMENT_SHARE = 1 / 16
 SEGMENT_BYTES = 8 << 20
@@ -37,9 +38,11 @@ class LagState(NamedTuple):
     segments: tuple[Segment, ...]
     """The values of the accepted steps up to `last`. ABSENT stands for a step without one."""
     is_resumed: bool = False
-    """Whether it comes from an earlier job, so that this job's first step follows on `last`."""
+    """Whether it comes from an earlier job, whose steps this job has no lease on."""
     time_before: float = nan
     """In a history of the simulation's time: the latest time that is no longer among the values."""
+    failed_steps: int = 0
+    """If it is resumed: how many steps after `last` have failed or were lost before this job began."""
 
 
 def _is_large(value: Any) -> bool:
@@ -90,7 +93,9 @@ def _appended(segments: Sequence[Segment], newest: Segment, length: int) -> tupl
 def _earlier(stride: int, past: LagState | None, steps: tuple[int, ...]) -> tuple[Segment, ...]:
     """The values of the accepted steps before this one, as far back as their order is certain."""
     if past is not None and past.is_resumed and len(steps) < 2:
-        return past.segments
+        if past.failed_steps >= MOST_FAILED:
+            return ()
+        return (*past.segments, (ABSENT,) * past.failed_steps) if past.failed_steps else past.segments
     if past is None or len(steps) < 2 or steps[1] < past.last:
         return ()
     missed = [step for step in steps[1:] if step > past.last]
@@ -120,9 +125,9 @@ def remember_static(
     return LagState(steps[0], _appended(_earlier(stride, past, steps), (newest,), length))
 
 
-def earlier_or_present(earlier: Any, present: Any) -> Any:
-    """It is a copy, since the next task may write to it."""
-    return copy(present if earlier is ABSENT else earlier)
+def unshared(value: Any) -> Any:
+    """A copy of a value that `remember_static` has kept, since the next task may write to it."""
+    return copy(value)
 
 
 def remember_flag(steps: tuple[int, ...], flag: Any) -> LagState:

@@ -128,10 +128,7 @@ def _compile(
     publish = graph.add(PUBLISH, (reaction.acts, len(shards_made)), [inputs], 0, COORDINATOR)
     place_the_rest(graph, is_needed := graph.behind(graph.mask(publish)))
     overwriting.copy_shared_arguments(graph, uses := uses_of(graph, is_needed))
-    depth = max(
-        (template.details[-1] or 0 for template in graph.having(is_needed, PIECE, TIMESTAMP, STEPS)),
-        default=0,
-    )
+    depth = max(_lags_of(graph, is_needed, PIECE, TIMESTAMP, STEPS), default=0)
     state_bytes, renewed_bytes = state_sizes(graph)
     states = resumable.with_blocks(map_state(graph, expressions), expressions)
     if is_recipe and state_bytes:
@@ -167,7 +164,14 @@ def _compile(
         received_bytes=footprint.received_bytes,
         working_bytes=footprint.working_bytes,
         runs_own_code=bool(applied) or any(trace and trace.has_foreign_calls for trace in traces),
+        piece_lags=_lags_of(graph, is_needed, PIECE),
+        time_lags=_lags_of(graph, is_needed, TIMESTAMP),
     )
+
+
+def _lags_of(graph: Graph, is_needed: Integers, *kinds: int) -> tuple[int, ...]:
+    """The lags above 0 that the needed tasks of these kinds have."""
+    return tuple(sorted({template.details[-1] for template in graph.having(is_needed, *kinds)} - {None, 0}))
 
 
 def _count_tasks(graph: Graph, is_needed: Integers) -> Amounts:

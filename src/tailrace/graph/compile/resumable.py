@@ -17,7 +17,7 @@ from tailrace.executor.program import ALWAYS, CALL, PIECE, RECALL, TIMESTAMP, as
 from tailrace.graph.blockwise.scans import scans_behind
 from tailrace.graph.compile.states import describe, longest_looks_back
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
-from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
+from tailrace.graph.ir.fields import TIME, Derived, Drawn, Reduction, Source
 from tailrace.graph.ir.history import Onset, Window, lagged_views, longest_leased_lag
 from tailrace.graph.ir.moving_windows import Distance
 from tailrace.graph.ir.subexpressions import fields_behind, inputs_of
@@ -99,7 +99,8 @@ def with_history(
     triggers = [slots for slots in pasts if isinstance(slots.field, Onset)]
     if not (graph.is_resumable or triggers):
         return states
-    behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
+    scanned = _inputs_of_scans(expressions)
+    behind = _fields_behind(graph, scanned) | _fields_behind(graph, expressions)
     with_past = {_original(graph, slots.field) for slots in pasts}
     feeds, is_scanned = _behind_scans(graph, pasts)
     # The optional ones come last, so that the others have the numbers that earlier formats gave them.
@@ -113,8 +114,10 @@ def with_history(
         or len(fields) < len(with_past)
     ):
         pasts, fields = triggers, [slots.field for slots in triggers]
-    numbers = {field: n for n, field in enumerate(fields)}
-    roles = _roles(fields, {_original(graph, slots.field) for slots in pasts if feeds[slots.recalls].any()})
+    series = _series(expressions)
+    numbers = {field: f"{n}{series}" for n, field in enumerate(fields)}
+    feeding = {_original(graph, slots.field) for slots in pasts if feeds[slots.recalls].any()}
+    roles = _roles(fields, feeding, _series(scanned))
     history = []
     for slots in pasts:
         kind, field, original = slots.kind, slots.field, _original(graph, slots.field)
@@ -130,6 +133,15 @@ def with_history(
                 StateSlot(number, partition, name, box, kind, length, fed, role, lists if any(lists) else ())
             )
     return replace(states, history=StateSlots.of(history))
+
+
+def _series(expressions: Sequence[Expression]) -> str:
+    """A letter for the numbers of the expressions' pasts, if formats 1 to 5 gave those numbers to others.
+
+    They carried the past of a reduction that `has_newer_static`, and not those of its operands.
+    """
+    reductions = (field for field in fields_behind(expressions) if isinstance(field, Reduction))
+    return "b" * any(reduction.has_newer_static for reduction in reductions)
 
 
 def _original(graph: Graph, field: Field) -> Field:
@@ -158,10 +170,10 @@ def _kind(field: Field) -> str:
     return describe([edges[-1] for edges in field.edges], field.dtype) + mark
 
 
-def _roles(fields: Sequence[Field], feeding: set[Field]) -> dict[Field, str]:
+def _roles(fields: Sequence[Field], feeding: set[Field], series: str) -> dict[Field, str]:
     """Names for the fields' pasts, which no edit after the scans can change."""
     computed = [field for field in fields if field in feeding and field.stage]
-    roles = {field: f"input {n}: {_kind(field)}" for n, field in enumerate(computed)}
+    roles = {field: f"input {n}{series}: {_kind(field)}" for n, field in enumerate(computed)}
     # Two pasts of one kind could pass for each other if an edit changes their order.
     kinds = Counter(map(_kind, computed))
     if alike := [field for field in computed if kinds[_kind(field)] > 1]:

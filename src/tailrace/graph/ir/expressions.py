@@ -212,13 +212,13 @@ class Field(ABC):
         return graph.once((self, lag, "remembered"), regions, look_back)
 
     def as_it_was(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
-        """For a field that `is_put_again`: as `remembered`, with the present values for unknown ones."""
+        """For a field that `is_put_again`: as `remembered`. The present values never stand in."""
 
-        def choose(wanted: Regions) -> Tasks:
-            inputs = [self.remembered(graph, wanted, lag), self.chunks(graph, wanted, 0)]
-            return graph.add(ALWAYS, (histories.earlier_or_present,), inputs, self.nbytes(wanted))
+        def copies(wanted: Regions) -> Tasks:
+            earlier = self.remembered(graph, wanted, lag)
+            return graph.add(CALL, (histories.unshared,), [earlier], self.nbytes(wanted))
 
-        return graph.once((self, lag, "as it was"), regions, choose)
+        return graph.once((self, lag, "as it was"), regions, copies)
 
     def to_carry(self, graph: Graph, regions: Regions) -> Tasks:
         """The tasks for the values that a lag keeps as state."""

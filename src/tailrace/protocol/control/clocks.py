@@ -95,9 +95,8 @@ def after_step_behind(
         assert latest is not None
         failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again"
         new_clock = NewClock(time, step if keep and not states.clock_slots else None)
-        return replace(
-            watermark, new_clock=new_clock, coverage=Coverage(watermark.coverage.gaps, step)
-        ), failure
+        coverage = watermark.coverage._replace(stray=step)
+        return replace(watermark, new_clock=new_clock, coverage=coverage), failure
     if states.clock_slots:
         remark = joined_remarks(watermark.remark, AVERAGES_AFTER_NEW_CLOCK)
         watermark = replace(watermark, remark=remark, coverage=Coverage(watermark.coverage.gaps))

@@ -180,7 +180,7 @@ IN_RANGE = " in range"
 WIDENED = " widened"
 """Ends the name of a float64 twin whose original has the same type, and would else have the same name."""
 OPTIONAL = " optional"
-"""In the name of a lag that an analysis can do without. States of formats 1 to 4 have none."""
+"""In the name of a static operand's lag, and of a capture's condition. Formats 1 to 4 have neither."""
 
 
 class StateSlot(Struct, frozen=True, array_like=True, gc=False):
@@ -375,6 +375,9 @@ class AnalysisSpec(Struct, frozen=True):
     """With `renewed_bytes`: each partition's state as it is saved, such as a mean without its log."""
     runs_own_code: bool = False
     """Whether its tasks call an analyst's functions, whose memory no plan knows."""
+    piece_lags: tuple[int, ...] = ()
+    time_lags: tuple[int, ...] = ()
+    """The lags at which it reads pieces and timestamps. A carried lag leases a step, but reads neither."""
 
     @property
     def executors(self) -> int:

@@ -1,13 +1,16 @@
 """What a state lacks of the steps since its first one.
 
 That is stored with the state, and every value that comes of it says so. A step that was skipped or has failed
-is not listed, since it has a result of its own that says so.
+is not among the gaps, since it has a result of its own that says so.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 MOST_GAPS = 8
 """Every record carries the gaps. Beyond this many, the two oldest are listed as one."""
+MOST_FAILED = 2
+"""After this many steps that made no state, a lag has forgotten all its values, so no more are listed."""
 
 
 class Gap(NamedTuple):
@@ -25,6 +28,16 @@ class Coverage(NamedTuple):
     """Oldest first."""
     stray: int | None = None
     """The latest step whose time went back, unless that has begun a new clock. See `clocks`."""
+    failed: tuple[int, ...] | None = ()
+    """The first steps after the state's last that failed or were lost. A lag counts those.
+
+    It is None if the state has format 5 or an earlier one, which do not say.
+    """
+
+    def with_failed(self, steps: Iterable[int]) -> "Coverage":
+        if self.failed is None:
+            return self
+        return self._replace(failed=(*self.failed, *steps)[:MOST_FAILED])
 
     def without(self, steps: range) -> "Coverage":
         """Adds a gap for these steps, if there are any."""
@@ -38,7 +51,8 @@ class Coverage(NamedTuple):
     def before(self, step: int) -> "Coverage":
         """Forgets the steps that a restart at this one supersedes."""
         gaps = (Gap(gap.first, min(gap.last, step - 1)) for gap in self.gaps if gap.first < step)
-        return Coverage(tuple(gaps), self.stray if (self.stray or 0) < step else None)
+        failed = self.failed and tuple(earlier for earlier in self.failed if earlier < step)
+        return Coverage(tuple(gaps), self.stray if (self.stray or 0) < step else None, failed)
 
     def has_gap_from(self, step: int) -> bool:
         """Whether this step or a later one is left out."""

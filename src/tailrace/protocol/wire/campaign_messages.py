@@ -151,6 +151,8 @@ class Resume(Message):
     partitions: list[int]
     origin: Snapshot
     with_history: bool = False
+    failed_steps: int | None = 0
+    """These two are as in `RestoreSource`."""
 
 
 class Unreadable(Message):

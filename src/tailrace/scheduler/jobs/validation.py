@@ -97,7 +97,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     figures += [analysis.snapshots, analysis.concurrent - 1, documents.MOST_CONCURRENT - analysis.concurrent]
     partitions = list(analysis.loan.partitions if analysis.loan else ())
     values = analysis.scratch_bytes, analysis.sent_bytes, analysis.received_bytes, analysis.restored_bytes
-    figures.append(analysis.working_bytes)
+    figures += [analysis.working_bytes, *(lag - 1 for lag in (*analysis.piece_lags, *analysis.time_lags))]
     for table in analysis.partitions, analysis.state_bytes, analysis.renewed_bytes, *values:
         own, amounts = table.columns()
         partitions += [own.min(initial=0), own.max(initial=0)]

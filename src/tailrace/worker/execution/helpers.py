@@ -287,7 +287,13 @@ class HelperManager:
         return self._helpers.get(self._resumption_key(pipeline, past)) if past else None
 
     def _resumption_key(self, pipeline: int, past: RestoreSource) -> Hashable:
-        return pipeline, self._view.epoch, past.origin and past.origin.id, past.with_history
+        return (
+            pipeline,
+            self._view.epoch,
+            past.origin and past.origin.id,
+            past.with_history,
+            past.failed_steps,
+        )
 
     def _is_unconfirmed(self, pipeline: int) -> bool:
         past = self._view.pipelines[pipeline].past
@@ -360,12 +366,8 @@ class HelperManager:
                     yield key, helper.order
                 else:
                     partitions = [*self._unseeded(analysis)][::-1]
-                    yield (
-                        key,
-                        cm.Resume(
-                            -analysis.static_step, pipeline, partitions, past.origin, past.with_history
-                        ),
-                    )
+                    source = past.origin, past.with_history, past.failed_steps
+                    yield key, cm.Resume(-analysis.static_step, pipeline, partitions, *source)
 
     def _lacks_a_seed(self, analysis: Analysis) -> bool:
         pipeline = analysis.pipeline.id

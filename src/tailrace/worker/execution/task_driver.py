@@ -362,9 +362,17 @@ class TaskDriver:
         return is_lost
 
     def _inputs(self, step: int) -> Iterator[m.Key]:
-        layouts, steps = self._view.run_of(self._pipeline).layouts, (step, *self._windows[step])
+        layouts, spec, window = (
+            self._view.run_of(self._pipeline).layouts,
+            self.analysis.spec,
+            self._windows[step],
+        )
+        timed, steps = (
+            [step, *(window[lag - 1] for lag in lags if lag <= len(window))]
+            for lags in (spec.time_lags, spec.piece_lags)
+        )
         if self._view.me == self._view.primary(0, self._pipeline):
-            yield from (m.Key(m.Kind.TIMESTAMP, step, 0) for step in steps)
+            yield from (m.Key(m.Kind.TIMESTAMP, step, 0) for step in timed)
         for rank, reads in self._reads.items():
             static = {layouts[read.array].static for read in reads}
             if False in static:

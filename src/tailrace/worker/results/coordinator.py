@@ -45,6 +45,15 @@ def _with_reads(watermark: Watermark, past: RestoreSource, step_reads: bytes) ->
     return replace(watermark, reads=after, remark=remark)
 
 
+def _noting_failure(watermark: Watermark, step: int) -> Watermark:
+    """Lists the step if it has made no state, for the lags of a job that goes on from the state before."""
+    coverage = watermark.coverage
+    has_failed = watermark.state_version != step
+    return replace(
+        watermark, coverage=coverage.with_failed([step]) if has_failed else coverage._replace(failed=())
+    )
+
+
 class Coordinator:
     def __init__(
         self, services: Services, results: ResultStore, view: View, analysis: Analysis, tree: CommitTree
@@ -208,6 +217,8 @@ class Coordinator:
                 capture_index, reason = self._index_capture(ended)
         else:
             watermark = self._with_state_version(watermark, state_version, time)
+        if self._has_state:
+            watermark = _noting_failure(watermark, step)
         if self._past and state_version == step:
             watermark = _with_reads(watermark, self._past, ended.reads)
         if ended.status == "ok":
@@ -256,7 +267,9 @@ class Coordinator:
         if past.origin is None or watermark.state_version != RESUMED:
             return watermark
         times = Times(past.origin.times.first, watermark.times.last)
-        return replace(watermark, since=past.origin.since, times=times, coverage=past.coverage)
+        return replace(
+            watermark, since=past.origin.since, times=times, coverage=past.covering(watermark.coverage)
+        )
 
     def _noting_warm_up(self, watermark: Watermark, ended: m.Ended) -> Watermark:
         """Leaves the step out, if the scans' lags have lost their past and are filling up again.
