@@ -1,6 +1,6 @@
 # 5148: A rank that goes on after a refused put still mixes steps if no time is given
 
-State: open. Harm: wrong. Found by the tester `connectors`, a model.
+State: partly fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -12,9 +12,26 @@ Two ranks call `put(arrays)` with the default `time`. Rank 1's put of step 1 is 
 
 ## Fix
 
-None has been built. Without a time, a rank that tries again and one that goes on make the same calls, so either guess mixes the steps of one of them.
-The rank could refuse every put without a time after a refused one. That would end the second try without a time, which the manual allows.
+A rank that tries again and one that goes on do make the same calls, so the rank no longer guesses. It knows two patterns. The same time is another try, if the rank's steps have never shared a time.
+A time beyond the refused one is the next step, if the refused time lay beyond the step before. Anything else is in doubt: no time, a time that is no number, a constant clock, or one that turns back.
+The rank then aborts the run with the reason, and all its later puts raise. The abort keeps the other ranks and the analysts from waiting for a rank that ignores the status.
+
+Three relatives were wrong in the same way, by reading: a C rank that always passes 0, a refused step that repeats the time before it, and a rollback just after a refused step.
+
+Still open: a rank with a constant clock whose very first put is refused, and which goes on. Its second put looks like the second try that the manual documents, so that one step is mixed.
+Its next put shows that the clock stands still, and aborts the run.
 
 ## Test
 
-`tests/known/cases/clients/refused_put_without_a_time_mixes_steps.py`, as an expected failure.
+`test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run` and the tests after it in `tests/cluster/bridge/test_refused_puts.py`.
+The tester's case demands the values of the later steps, which only a guess could give. It now gets step 0, and no wrong step.
+
+## Cost
+
+In a run of several ranks, a second try without a time now aborts the run. So does a mistake that all ranks make alike and ignore, though they stay in step: a rank cannot know that of the others.
+`beam.c` made its deliberate mistakes with the time 0, which is one of the doubtful patterns. It now makes them with the step's time.
+
+## What did not work
+
+These were rejected on paper. Comparing the arrays or the line of the two calls is a guess. Comparing the ranks' counts of refusals in the cluster would spare a mistake that all ranks share, but cannot tell a second try on one rank from its next step.
+Withholding a second try at the very first step would close the last gap, but would lose that step in plain, documented use.

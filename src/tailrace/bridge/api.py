@@ -143,7 +143,7 @@ class Bridge:
         """It makes the simulation's own threads take turns with the next step."""
         self._copying: int | None = None
         """The step that `put` is copying."""
-        self._refusals = Refusals(self._machine, self._give_up_step)
+        self._refusals = Refusals(self._machine, self._give_up_step, self._abort)
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
@@ -247,7 +247,7 @@ class Bridge:
         self._check_process()
         step, promise = machine.handoff.position, machine.promise
         checked = self._arguments.check(arrays, step, promise.unwanted if promise.step == step else ())
-        self._refusals.good_time = timestamp = float(step if time is None else time)
+        self._refusals.note_step(timestamp := float(step if time is None else time))
         if machine.statics.arrays is None:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
@@ -330,6 +330,13 @@ class Bridge:
             machine.interrupt(step)
             for name in unwanted:  # The simulation took those answers for the step that it now puts.
                 machine.wants(name)
+        self._loop.call_soon_threadsafe(self._shell.flush)
+
+    def _abort(self, failure: str) -> None:
+        """Ends the run without waiting, so that the other ranks and the analysts wait for no more steps."""
+        self._check_process()
+        with self._step_lock, self._lock:
+            self._machine.close(failure)
         self._loop.call_soon_threadsafe(self._shell.flush)
 
     def redistribute(self, arrays: Mapping[str, Block | Sequence[Block] | Particles]) -> None:

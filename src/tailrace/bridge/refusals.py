@@ -2,11 +2,12 @@
 
 Such a put uses up no step, so that the simulation can correct it. But the simulation may instead go on to
 its next time step. That must not get the number which the other ranks have given to the one before.
+Only the times of the puts tell the two apart. Where they do not, the rank aborts the run.
 """
 
 from collections.abc import Callable
 from math import isnan, nan
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -15,54 +16,88 @@ from tailrace.bridge.state_machine import Rank
 
 
 class Refusals:
-    def __init__(self, machine: Rank, give_up_step: Callable[[bool], None]) -> None:
-        self._machine, self._give_up_step = machine, give_up_step
+    def __init__(
+        self, machine: Rank, give_up_step: Callable[[bool], None], abort: Callable[[str], None]
+    ) -> None:
+        self._machine, self._give_up_step, self._abort = machine, give_up_step, abort
         self._latest = (-1, nan, False)
         """The step, time and checkpoint of the latest put that raised."""
         self._outline: Any = None
         """The names, shapes and types of that put's arrays."""
         self._closed_time: float | None = None
-        """The time of a step that a redistribution has given up, until the next put."""
-        self.good_time = nan
-        """The time of the latest put that did not raise."""
+        """The time of a step that a redistribution has given up, until a put has another."""
+        self._good_time = nan
+        """The time of the latest step that was put or given up."""
+        self._repeats_times = False
+        """Whether two steps in a row have had the same time."""
+        self._doubt = ""
+        """Why this rank no longer knows which step the simulation is at."""
 
     @property
     def is_pending(self) -> bool:
         """Whether the next put may be either another try at a refused step, or the step after it."""
         return self._latest[0] == self._machine.handoff.position and self._machine.join.size > 1
 
+    def note_step(self, time: float) -> None:
+        """A put has passed its checks."""
+        if time == self._good_time:
+            self._repeats_times = True
+            if self._latest[:2] == (self._machine.handoff.position - 1, time) and self._machine.join.size > 1:
+                self._lose_count()  # The put before this one was taken for another try, by its equal time.
+        self._good_time = time
+
     def note(self, step: int, time: Any, checkpoint: bool, arrays: Any = None) -> None:
         latest = (step, _number(time), checkpoint)
+        if latest[1] == self._closed_time:
+            return
         if arrays is not None or latest != self._latest:  # A put from C is noted again, without its arrays.
             self._latest, self._outline = latest, _outline(arrays)
 
     def leave_blocks(self, old: PutArguments, new: PutArguments) -> None:
         """Gives up a refused step, unless its put was meant for the new blocks and only came too early."""
         step, time, checkpoint = self._latest
-        if not self.is_pending or isnan(time) or time <= self.good_time:
+        if not self.is_pending or isnan(time) or time <= self._good_time:
             return
         put = (self._outline, step, self._machine.promise.unwanted)
         if old.fits(*put) or not new.fits(*put):
             self._give_up_step(checkpoint)
             new.give_up(step)
-            self.good_time = self._closed_time = time
+            self._good_time = self._closed_time = time
 
     def move_on(self, time: Any) -> bool:
         """Gives up the next step if it was refused, and its time has passed. Returns whether it did."""
+        if self._doubt:
+            raise ValueError(self._doubt)
         if self._closed_time is not None:
-            closed_time, self._closed_time = self._closed_time, None
-            if _number(time) == closed_time:
+            if self._is_another_try(self._closed_time, _number(time)):
                 raise ValueError(
                     f"the step at time {time} was given up: correct a refused put before redistribute"
                 )
-        if not self.is_pending:
+            self._closed_time = None
+        if not self.is_pending or self._machine.closing:
             return False
         _, refused_time, checkpoint = self._latest
-        before, after = refused_time - self.good_time, _number(time) - refused_time
-        # A time that does not lie between its neighbours was not that of a step.
-        if has_moved_on := abs(after) > 0 and not before * after <= 0:
-            self._give_up_step(checkpoint)
-        return has_moved_on
+        before, after = refused_time - self._good_time, _number(time) - refused_time
+        if before == 0 or before * after < 0:  # It was either a step on an odd clock, or a stray call.
+            self._lose_count()
+        if self._is_another_try(refused_time, _number(time)):
+            return False
+        self._give_up_step(checkpoint)
+        self._good_time = refused_time
+        return True
+
+    def _is_another_try(self, refused_time: float, time: float) -> bool:
+        if isnan(time - refused_time) or (time == refused_time and self._repeats_times):
+            self._lose_count()
+        return time == refused_time
+
+    def _lose_count(self) -> NoReturn:
+        self._doubt = (
+            f"the put of step {self._latest[0]} was refused, and the next put's time does not show whether "
+            "it is another try or the next step. Give each step its own rising `time`, on every rank"
+        )
+        self._abort(self._doubt)
+        raise ValueError(self._doubt)
 
 
 def _outline(given: Any) -> Any:

@@ -1,6 +1,6 @@
 """A mistake on one rank spoils no later call, and never joins the ranks' different time steps."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from itertools import islice
 
 import numpy as np
@@ -30,6 +30,61 @@ def test_a_rank_keeps_in_step_after_a_refused_put(careless_rank, tries_again, cl
     good = {result.step: result.value.tolist() for result in published(job)["u"] if result.status == "ok"}
     assert good == {step: [step, step] for step in good}
     assert {0, 5} <= good.keys() and (1 in good) == tries_again
+
+
+@pytest.mark.parametrize("careless_rank", [0, 1])
+def test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run(careless_rank, cluster, client):
+    with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
+        job = client.submit({"u": client.array("u", timeout=PATIENCE_S) + 0})
+        for step in range(5):
+            for bridge in ranks.bridges if step < 2 else ():
+                bridge.wait_for_analysis(PATIENCE_S)
+            for bridge in ranks.bridges:
+                length = 7 if (step, bridge.rank) == (1, careless_rank) else 1
+                with suppress(ValueError):
+                    bridge.put({"u": np.full(length, float(step))})
+    good = {result.step: result.value.tolist() for result in published(job)["u"] if result.status == "ok"}
+    assert "its own rising `time`" in job.aborted
+    assert good == {0: [0, 0]}
+
+
+@pytest.mark.parametrize(
+    ("good_times", "refused_time", "next_time"),
+    [
+        ([], None, None),
+        ([0], 1, None),
+        ([0], "soon", 2),
+        ([0], np.nan, 2),
+        ([0], 0, 0),
+        ([0], 0, 1),
+        ([0, 0], 1, 1),
+        ([1], 2, 0.5),
+    ],
+)
+def test_times_that_leave_the_step_in_doubt_refuse_all_later_puts(
+    good_times, refused_time, next_time, tmp_path
+):
+    with tailrace.Bridge(tmp_path / "none.json", rank=0, size=2, arrays=half()) as bridge:
+        for time in good_times:
+            bridge.put({"u": np.ones(1)}, time)
+        with pytest.raises(ValueError, match="shape"):
+            bridge.put({"u": np.ones(2)}, refused_time)
+        for time in (next_time, 3, 4):
+            with pytest.raises(ValueError, match="another try or the next step"):
+                bridge.put({"u": np.ones(1)}, time)
+
+
+def test_a_clock_that_proves_constant_after_a_second_try_ends_the_run(refused):
+    refused.put({"u": np.ones(1)}, 1)
+    with pytest.raises(ValueError, match="another try or the next step"):
+        refused.put({"u": np.ones(1)}, 1)
+
+
+def test_a_lone_rank_needs_no_time_to_try_again(tmp_path):
+    with tailrace.Bridge(tmp_path / "none.json", rank=0, size=1, arrays=half(4)) as bridge:
+        with pytest.raises(ValueError, match="shape"):
+            bridge.put({"u": np.ones(2)})
+        assert bridge.put({"u": np.ones(4)}).step == 0
 
 
 def test_no_step_is_put_without_the_static_arrays_of_one_that_was_given_up(tmp_path):

@@ -50,8 +50,8 @@ int main(int argc, char **argv) {
         tailrace_array arrays[2][3] = {
             {{"e/x", &p->x, &mixed}, {"e/u", &p->u, &mixed}, {"e/id", &p->id, &mixed}},
             {{"e/id", id, &apart}, {"e/u", u, &apart}, {"e/x", n ? x : NULL, &apart}}};
-        expect_error(tailrace_put(bridge, 0, &(tailrace_array){"e/x", x, NULL}, 1, 0, NULL) < 0, "a layout");
-        expect_error(tailrace_put(bridge, 0, arrays[0], 2, 0, NULL) < 0, "e['id'] was declared");
+        expect_error(tailrace_put(bridge, step, &(tailrace_array){"e/x", x, NULL}, 1, 0, NULL) < 0, "a layout");
+        expect_error(tailrace_put(bridge, step, arrays[0], 2, 0, NULL) < 0, "e['id'] was declared");
         tailrace_receipt receipt;
         tailrace_put(bridge, step, arrays[step % 2], 3, TAILRACE_DEFAULT_WAIT, &receipt);
         p[0].x = x[0] = -1e9;

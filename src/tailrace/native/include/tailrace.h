@@ -154,7 +154,8 @@ void *tailrace_block_buffer(tailrace_bridge *bridge, const char *name, int numbe
 
 /* Offers one step and returns its status. The arrays may be overwritten as soon as it returns.
  * `receipt` may be NULL. A failed call uses up no step, so it can be made again with the same `time`. If
- * one of several ranks goes on to another time instead, it gives that step up, and keeps up with the rest. */
+ * one of several ranks goes on to another time instead, it gives that step up, and keeps up with the rest.
+ * That needs a rising `time` on every rank. Otherwise its next put aborts the run, and all later ones fail. */
 int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
                  tailrace_receipt *receipt);
 
