@@ -1,6 +1,6 @@
 # 4614: Workers draw the same noise
 
-State: partly fixed. Harm: wrong. Found by the tester `leads`, a model.
+State: fixed. Harm: wrong. Found by the tester `leads`, a model.
 
 ## How it showed, and its likely cause
 
@@ -15,21 +15,32 @@ and the executor compares their states around each call. If two calls in one par
 If a copy runs in several partitions or callers, a call that draws is made once more. A function that has filled a memo then draws nothing, and is right on every block. One that draws again fails.
 The copy's pickle is unchanged, since generators are named by their places in its memo.
 
-Still open: two separate analyses that draw from one generator get the same numbers, and a copy starts again from its first state when its executor loads the program again.
-Both follow from the code, and were not run. A bare `SeedSequence` is not watched.
+That left two analyses with the same numbers, and a copy that started again whenever its program was loaded again. A second fixer made the right job-wide (`executor/copies/rights.py`):
+
+- The right belongs to a call, not to an analysis. Two analyses of one noisy array see the same noise, as in Python.
+- Pipelines cannot hear of each other's draws, so the compiler picks one. It prefers one whose code names a method of the generator, since a shared object of settings may hold a generator that only one analysis uses. A bad pick gives a refusal, never a wrong value.
+- A worker tells its executor whether the job has had earlier steps, legs or runs. After earlier steps or legs nobody has the right.
+- A NumPy generator without a seed promises only fresh noise. So such a copy is seeded anew between the two calls, and keeps that seed only if the second call draws. A table from the first call is still the same everywhere. This also holds for later runs, and for later jobs of one process.
+- A `SeedSequence` is watched too, so spawning counts as drawing.
 
 ## Test
 
-`tests/unit/executor/copies/test_generators.py`. The tester's case passes. `concurrent=` has no test.
+`tests/unit/executor/copies/test_generators.py`, and `tests/cluster/own_code/test_noise.py` for a killed executor, a redistribution and a second run. The tester's case passes. `concurrent=` has no test.
 
 ## Cost
 
 A program that holds a generator is pickled twice, and its tasks are listed once. A block's function that seeds a copied generator anew for each step runs twice. Neither was timed.
 Two `apply` calls that each draw the same table lazily now fail, and must draw it before the call. So does one drawing task of a `map` whose other functions run on several blocks.
 
+An `apply` that takes noise from a seeded generator now fails for the rest of its run after a fault, a change of workers or a redistribution. Before, it repeated its noise.
+Python's `random.Random` does not say whether it had a seed, so it counts as seeded. A seed of 97 to 128 bits, or a state that was assigned to an unseeded generator, passes for none: its other copies get fresh noise and no refusal.
+A function that counts its own calls sees the one extra call in a copy without the right.
+
 ## What did not work
 
-These were rejected without a trial. Reseeding each copy would break a projection that is drawn lazily, and a 128-bit seed cannot be told from fresh entropy.
+Going on with an independent stream after a move would keep a seeded analysis alive, but its values would not be Python's. Carrying the generator's state from step to step would be exact, but would make each such `apply` a scan, with a saved state. Neither was built.
+
+The first fixer rejected these without a trial. Reseeding each copy before its first call would break a projection that is drawn lazily, and a 128-bit seed cannot be told from fresh entropy.
 Calling an `apply` twice to tell a memo from noise would spoil a function that remembers its steps.
 
 ## The simulator's salt

@@ -10,7 +10,8 @@ refer to a call's copy of the analyst's code, and that to its tables, which are 
 
 import io
 import pickle
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum
 from functools import cache
@@ -24,8 +25,9 @@ from msgspec import msgpack
 from zstandard import ZstdCompressor, decompress
 
 from tailrace.executor import bytecode, own_modules, remote_calls, templates
-from tailrace.executor.copies.generators import Claim, claims_for
+from tailrace.executor.copies.generators import Claim
 from tailrace.executor.copies.opened import Opened
+from tailrace.executor.copies.rights import REPEATED, Rights
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
 from tailrace.executor.kernels import elementwise
@@ -164,7 +166,9 @@ class _SharedObjects:
         if id(value) not in self._known:
             pickled, needs = self._pickle(value)
             # A copy is numbered by its contents, so that equal pickles still mean equal values.
-            number = number_for(pickled) if isinstance(value, _APART) else len(self.pickles)
+            # A claim is not, since a peek has other claims than the job whose state it borrows.
+            contents = b"claim" if isinstance(value, Claim) else pickled
+            number = number_for(contents) if isinstance(value, _APART) else len(self.pickles)
             while number in self.pickles:  # Two calls have a copy each, however alike those are.
                 number += 1
             self.pickles[number] = pickled
@@ -195,19 +199,21 @@ class _SharedPickler(bytecode.Pickler):
         return _table if type(item) is Table else _shared, (numbers[0],)
 
 
-def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> Program:
+def dump(
+    pages: Mapping[int, Page], width: int, what: str = "the analysis", rights: Rights | None = None
+) -> Program:
     """`width` is as in `Program`, and `what` names the analysis in an error."""
     program = _dump(pages, width, shared := _SharedObjects(what, {}))
-    if not (copies := shared.with_generators):
+    if not shared.with_generators:
         return program
-    claims = claims_for({n: copy.origins for n, copy in copies.items()}, _places(pages.values(), shared))
-    return _dump(pages, width, _SharedObjects(what, {copy: claims[n] for n, copy in copies.items()}))
+    claims = (rights or Rights()).claims_for(_places(pages.values(), shared))
+    return _dump(pages, width, _SharedObjects(what, claims))
 
 
-def _places(pages: Iterable[Page], shared: _SharedObjects) -> dict[int, set[Hashable]]:
+def _places(pages: Collection[Page], shared: _SharedObjects) -> dict[Copy, set[Hashable]]:
     """For each copy that holds a random generator: the partitions and callers whose tasks use it."""
     places: dict[int, set[Hashable]] = {number: set() for number in shared.with_generators}
-    first_partitions: dict[int, int] = {}  # A task that several partitions repeat is meant to be alike.
+    instances = Counter(task for page in pages for task in page.numbers.tolist())
 
     class Finder(pickle.Pickler):
         def reducer_override(self, value: Any) -> Any:
@@ -220,11 +226,10 @@ def _places(pages: Iterable[Page], shared: _SharedObjects) -> dict[int, set[Hash
     for page in pages:
         for partition, (task, _, details, *_) in page.records(np.unique(page.partitions).tolist()):
             callers = remote_calls.most_callers(details)
-            own = {("caller", n) for n in range(callers)} or {
-                ("partition", first_partitions.setdefault(task, partition))
-            }
+            place = REPEATED if instances[task] > 1 else f"partition {partition}"
+            own = {f"caller {n}" for n in range(callers)} or {place}
             Finder(io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(details)
-    return places
+    return {copy: places[number] for number, copy in shared.with_generators.items()}
 
 
 def _dump(pages: Mapping[int, Page], width: int, shared: _SharedObjects) -> Program:

@@ -16,6 +16,7 @@ from typing import Any, Literal, Protocol, TypeAlias
 import numpy as np
 
 from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
+from tailrace.executor.copies import generators
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
@@ -174,7 +175,8 @@ class Runner:
             case Table(number):
                 self._tables[number] = payload
             case Load():
-                self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
+                with generators.loading_after(message.has_earlier_steps, message.has_earlier_runs):
+                    self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
 
     def take(self) -> Emitted:
         emitted, self._emitted = self._emitted, []

@@ -12,6 +12,7 @@ compiled     the names of compiled functions, and the variables of Fortran modul
 jitted       Numba's functions and classes
 singletons   the names of installed packages' sentinels and generators
 generators   random generators, whose copies must not repeat each other's noise
+rights       which calls of a job may have a generator's own numbers
 settings     the constants of installed packages, which a worker compares with its own
 caches       the entries of a `functools.cache`
 views        arrays that share their memory

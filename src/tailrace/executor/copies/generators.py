@@ -1,79 +1,156 @@
-"""Fails a call that takes noise from a random generator of which another copy gives the same numbers.
+"""Keeps two copies of a random generator from passing the same numbers off as noise.
 
-Reseeding the copies would break a table that each of them draws once. See journal/bugs/4614-*.md.
+One call of a job has the right to a generator's own numbers, for as long as its first copy lives. Any other
+copy that takes noise is seeded anew if the generator had no seed, and otherwise fails. A copy that only fills
+a table must keep its numbers, so that all agree on the table. See journal/bugs/4614-*.md.
 """
 
 import pickle
 import random
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-KINDS = random.Random, np.random.RandomState, np.random.Generator, np.random.BitGenerator
-REFUSAL = (
-    "this function draws from a random generator that was copied for several blocks, workers or calls, and "
-    "every copy would give the same numbers. For fresh noise, call np.random.default_rng() inside the "
-    "function. For fixed numbers, draw them before the call"
+KINDS = (
+    random.Random,
+    np.random.RandomState,
+    np.random.Generator,
+    np.random.BitGenerator,
+    np.random.SeedSequence,
 )
+REFUSAL = (
+    "this function draws from a random generator that was copied for several blocks, workers or calls, or "
+    "copied again when the analysis moved, and every copy would give the same numbers. For noise, call "
+    "np.random.default_rng() inside the function, with a seed from the step's time if it must be repeatable. "
+    "For fixed numbers, draw them before the call"
+)
+_ENTROPY_BITS = range(97, 129)
+"""NumPy takes 128 bits from the system if it is given no seed. A seed of that size passes for none."""
+_PAST = ContextVar("past", default=(False, False))
+
+
+class Origin(NamedTuple):
+    """Which of the analyst's generators a copy holds."""
+
+    identity: int
+    seed: Hashable
+    """Its state, if it does not know its seed."""
+    is_unseeded: bool
+
+    @classmethod
+    def of(cls, generator: Any) -> "Origin":
+        seeds = _seeds_of(generator)
+        return cls(
+            id(generator), repr(seeds.entropy) if seeds else _state_of(generator), _is_unseeded(generator)
+        )
 
 
 @dataclass(eq=False)
 class Claim:
-    """The right to draw from one generator, which its copies in an executor compete for."""
+    """The right to a generator's own numbers, which its copies in an executor compete for."""
 
     is_void: bool
-    """Whether copies in other executors may draw too, so that none can have the right."""
+    """Whether copies in other executors may draw too, so that none here can have the right."""
+    may_reseed: bool
     holder: object = None
 
     def take(self, generator: object) -> bool:
-        """Raises if another call has drawn. This one may remember its steps, so it cannot run twice."""
-        if self.is_void:
-            return False
-        if self.holder is not None and self.holder is not generator:
+        if self.holder is None and not self.is_void:
+            self.holder = generator
+        return self.holder is generator
+
+
+@contextmanager
+def loading_after(earlier_steps: bool, earlier_runs: bool) -> Iterator[None]:
+    """Says what other copies have computed before those that are loaded in this block."""
+    token = _PAST.set((earlier_steps, earlier_runs))
+    try:
+        yield
+    finally:
+        _PAST.reset(token)
+
+
+class Watcher:
+    """Watches the generators of one loaded copy."""
+
+    def __init__(self, claims: Sequence[tuple[Any, Claim]]) -> None:
+        self._claims = dict(claims)
+        earlier_steps, earlier_runs = _PAST.get()
+        for claim in self._claims.values():  # A seed gives each run the same numbers, as it does a script.
+            claim.is_void |= earlier_steps or (earlier_runs and claim.may_reseed)
+
+    def spent_origins(self) -> list[Origin]:
+        """Those whose own numbers have gone to another copy."""
+        return [Origin.of(generator) for generator, claim in self._claims.items() if claim.is_void]
+
+    def call(self, call: Callable[[], Any]) -> Any:
+        """Makes the call. If it draws without the right, a second call tells whether that was noise.
+
+        A function that fills a memo then draws nothing, and one that sets a seed ends where it did before.
+        """
+        before = {generator: _state_of(generator) for generator in self._claims}
+        result = call()
+        drawn = {
+            generator: after
+            for generator, claim in self._claims.items()
+            if (after := _state_of(generator)) != before[generator] and not claim.take(generator)
+        }
+        if not drawn:
+            return result
+        may_reseed = all(self._claims[generator].may_reseed for generator in drawn)
+        for generator in drawn if may_reseed else ():
+            _reseed(generator)
+        restarted = {generator: _state_of(generator) for generator in drawn}
+        result = call()
+        noisy = [found for found in drawn if _state_of(found) not in (drawn[found], restarted[found])]
+        if noisy and not may_reseed:
             raise RuntimeError(REFUSAL)
-        self.holder = generator
-        return True
+        for generator in drawn if may_reseed else ():
+            if generator in noisy:
+                del self._claims[generator]
+            else:
+                _set_state(generator, pickle.loads(drawn[generator]))
+        return result
 
 
-def state_of(generator: Any) -> Hashable:
+def _bits_of(generator: Any) -> Any:
+    """NumPy's `BitGenerator` inside it, or else the generator itself."""
+    return getattr(generator, "_bit_generator", generator)
+
+
+def _seeds_of(generator: Any) -> np.random.SeedSequence | None:
+    seeds = getattr(_bits_of(generator), "seed_seq", None)
+    return seeds if isinstance(seeds, np.random.SeedSequence) else None
+
+
+def _is_unseeded(generator: Any) -> bool:
+    seeds = _seeds_of(generator)
+    return (
+        seeds is not None and isinstance(seeds.entropy, int) and seeds.entropy.bit_length() in _ENTROPY_BITS
+    )
+
+
+def _state_of(generator: Any) -> bytes:
     if isinstance(generator, random.Random):
-        return generator.getstate()
+        return pickle.dumps(generator.getstate())
+    if isinstance(generator, np.random.SeedSequence):
+        return pickle.dumps(generator.n_children_spawned)
     if isinstance(generator, np.random.RandomState):
         return pickle.dumps(generator.get_state(legacy=False))
-    bits = getattr(generator, "bit_generator", generator)
-    return pickle.dumps(bits.state), getattr(bits.seed_seq, "n_children_spawned", 0)
+    return pickle.dumps(_bits_of(generator).state)
 
 
-def claims_for(
-    origins: Mapping[int, Sequence[Hashable]], places: Mapping[int, set[Hashable]]
-) -> dict[int, list[Claim]]:
-    """For each of a program's copies: a claim for each generator, from its origin and where the copy runs."""
-    confined = [number for number in origins if len(places[number]) == 1]
-    claims = {number: [Claim(is_void=True) for _ in origins[number]] for number in origins}
-    shared: dict[Hashable, Claim] = {}
-    for number in confined:
-        for position, origin in enumerate(origins[number]):
-            is_elsewhere = any(origin in origins[n] and places[n] != places[number] for n in confined)
-            claims[number][position] = shared.setdefault(origin, Claim(is_elsewhere))
-    return claims
+def _set_state(generator: Any, state: Any) -> None:
+    """A `RandomState` may also hold a normal deviate for its next call."""
+    if isinstance(generator, np.random.RandomState):
+        generator.set_state(state)
+    else:
+        _bits_of(generator).state = state
 
 
-def watching(claims: Sequence[tuple[Any, Claim]], call: Callable[[], Any]) -> Any:
-    """Makes the call. If it draws without the right, a second call tells whether that was noise.
-
-    A function that fills a memo, or that seeds the generator itself, then leaves the state as it is.
-    """
-    before = [state_of(generator) for generator, _ in claims]
-    result = call()
-    drawn = [
-        (generator, after)
-        for (generator, claim), state in zip(claims, before, strict=True)
-        if (after := state_of(generator)) != state and not claim.take(generator)
-    ]
-    if drawn:
-        result = call()
-        if any(state_of(generator) != state for generator, state in drawn):
-            raise RuntimeError(REFUSAL)
-    return result
+def _reseed(generator: Any) -> None:
+    _set_state(generator, type(_bits_of(generator))().state)

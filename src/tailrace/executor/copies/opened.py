@@ -58,7 +58,9 @@ class Opened:
             self._hide_modules()
         compare(settings)
         memo = unpickler.memo.copy() if claims else {}
-        self._claims = [(memo[place], claim) for place, claim in claims]
+        self.watcher = (
+            generators.Watcher([(memo[place], claim) for place, claim in claims]) if claims else None
+        )
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Opened, self._packed
@@ -82,8 +84,8 @@ class Opened:
         if self._classes:
             arguments = (*arguments[:constants], *map(self._adopted, arguments[constants:]))
         with self.entered():
-            if self._claims:
-                return generators.watching(self._claims, lambda: function(*arguments))
+            if self.watcher:
+                return self.watcher.call(lambda: function(*arguments))
             return function(*arguments)
 
     def _swap_fortran_variables(self) -> None:

@@ -58,8 +58,16 @@ class Copy:
         memo = written.memo.copy() if written.generators else {}
         self._generators = {memo[id(generator)][0]: generator for generator in written.generators}
         """By their places in the pickle's memo. Holding them keeps their ids from being used again."""
-        self.origins = [(id(found), generators.state_of(found)) for found in self._generators.values()]
-        """Which random generators it has copied, and in which states."""
+        self.origins = [*map(generators.Origin.of, self._generators.values())]
+        """Which random generators it has copied."""
+        self.claims: Sequence[generators.Claim] = ()
+        """Those that it travels with outside a program."""
+
+    @property
+    def names_a_draw(self) -> bool:
+        """Whether its code names a method of one of its random generators."""
+        methods = {name for found in self._generators.values() for name in dir(found) if name[0] != "_"}
+        return any(methods & names_in(function.__code__).words for function in self._functions)
 
     @property
     def digest(self) -> str:
@@ -70,7 +78,7 @@ class Copy:
         return Opened(self.data, self.tables)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return self.reduce_with(())
+        return self.reduce_with(self.claims)
 
     def reduce_with(self, claims: Sequence[generators.Claim]) -> tuple[Any, ...]:
         """`claims` has one for each of `origins`, or is empty if the draws need no watching."""

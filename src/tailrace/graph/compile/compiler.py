@@ -9,6 +9,7 @@ from threading import Lock
 import numpy as np
 
 from tailrace.executor import nested, outcomes, program
+from tailrace.executor.copies.rights import Rights
 from tailrace.executor.kernels import ranges
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, STEPS, TIMESTAMP
 from tailrace.graph.api import fallbacks
@@ -81,10 +82,16 @@ def compile_job(
             reactions = {label: _with_carried_trigger(reaction) for label, reaction in reactions.items()}
         resumed = {n for n, x in reactions.items() if goes_on and resumable.has_past_to_keep(x.expressions)}
         pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
-        specs = [
-            _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws())
-            for names in pipelines
-        ]
+        rights = Rights()
+
+        def compiled(names: list[str]) -> AnalysisSpec:
+            return _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws(), rights)
+
+        specs = [*map(compiled, pipelines)]
+        if rights.has_changed:
+            specs = [*map(compiled, pipelines)]
+    if is_dict:
+        rights.note_submitted()
     order = list(analyses) if len(specs) < len(analyses) else []
     return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
 
@@ -100,7 +107,7 @@ def _with_carried_trigger(reaction: Reaction) -> Reaction:
 
 @without_collecting()
 def _compile(
-    analyses: Mapping[str, Reaction], is_recipe: bool, is_resumable: bool, draws: Draws
+    analyses: Mapping[str, Reaction], is_recipe: bool, is_resumable: bool, draws: Draws, rights: Rights
 ) -> AnalysisSpec:
     """Compiles one pipeline."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
@@ -121,7 +128,7 @@ def _compile(
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.waiting_for(save_state(graph))
     if draws.has_grown:
-        return _compile(analyses, is_recipe, is_resumable, draws)
+        return _compile(analyses, is_recipe, is_resumable, draws, rights)
     end_trees_at_coordinator(graph)
     shard_plan, shards_made = sharding.finish() if sharding else (None, saved[:0])
     inputs = Groups.of_all(np.concatenate([result, *gates, saved, shards_made]))
@@ -146,7 +153,7 @@ def _compile(
         _count_tasks(graph, is_needed),
         state_bytes,
         footprint.scratch_bytes,
-        write_program(graph, is_needed, uses, is_shared, name),
+        write_program(graph, is_needed, uses, is_shared, name, rights),
         warmup.stretch,
         array.published_labels(),
         _origin(array),

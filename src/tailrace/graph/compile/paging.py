@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import outcomes, program, templates
+from tailrace.executor.copies.rights import Rights
 from tailrace.executor.program import CALL, PIECE
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE
@@ -25,7 +26,9 @@ So it is cut to this many binary digits, which compress far better than the size
 """
 
 
-def write_program(graph: Graph, is_needed: Integers, uses: Uses, is_shared: bool, name: str) -> Program:
+def write_program(
+    graph: Graph, is_needed: Integers, uses: Uses, is_shared: bool, name: str, rights: Rights
+) -> Program:
     """In a pipeline that `is_shared`, a call that raises fails only the analyses that need its value."""
     tasks, partitions, exports = _instances(graph, is_needed, uses)
     width = max(0, int(partitions.max())) // MOST_PAGES + 1
@@ -53,7 +56,7 @@ def write_program(graph: Graph, is_needed: Integers, uses: Uses, is_shared: bool
             own_targets.sizes,
             own_targets.tasks,
         )
-    return program.dump(pages, width, f"analysis {name!r}")
+    return program.dump(pages, width, f"analysis {name!r}", rights)
 
 
 def _excerpts(

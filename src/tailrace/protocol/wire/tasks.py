@@ -41,6 +41,9 @@ class Load(Message):
     """Whether this executor makes such calls, and nothing else."""
     name: str = ""
     """The analysis' name, which the process takes, so that `top` and `perf` tell the executors apart."""
+    has_earlier_steps: bool = False
+    """Whether the job has had steps in this run before this load, in any leg."""
+    has_earlier_runs: bool = False
 
 
 class Begin(Message):

@@ -17,6 +17,7 @@ from tailrace.protocol.control.placement import PEEK_PRIORITY, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.control.step_timings import OVERRAN
+from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Link, Machine, Message, Payload
 from tailrace.protocol.wire import blobs, tasks
 from tailrace.protocol.wire import messages as m
@@ -416,12 +417,23 @@ class TaskDriver:
                 view.placement.callers(self._pipeline),
                 self.is_caller,
                 analysis.spec.name,
+                *self._earlier_work(),
             )
             self._machine.send(self.link, load, program)
         for step, values in self._values.items():
             for payload in values:
                 self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
         self.follow_run_state()
+
+    def _earlier_work(self) -> tuple[bool, bool]:
+        """Whether the job has had steps in this run, and whether it has had other runs."""
+        placement, cursor = self._view.placement, self._view.cursor(self._pipeline.id)
+        job = placement.job_with(self._pipeline)
+        campaign = placement.campaign(job.campaign)
+        others = [span.run for span in campaign.spans if span.job and span.run != job.run] if campaign else []
+        has_committed = cursor and max(cursor.watermark.step, self._pipeline.resume.step) > cursor.first
+        has_other_leg = any(legs.is_same_run(run, job.run) for run in others)
+        return bool(has_committed or self._finished or has_other_leg), bool(others)
 
     def _break(self, error: str) -> None:
         """Stops the executor after an error in loading."""

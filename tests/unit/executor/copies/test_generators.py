@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.graph import compile_job
 from tests.unit.harness import Simulation
 
 
@@ -14,14 +15,14 @@ def two_blocks():
 
 
 @pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
-def test_noise_for_several_blocks_fails_with_the_way_out(make):
-    sim, rng = two_blocks(), make()
+def test_seeded_noise_for_several_blocks_fails_with_the_way_out(make):
+    sim, rng = two_blocks(), make(1)
     with pytest.raises(Exception, match="every copy would give the same numbers"):
         sim.values(sim["x"].map_blocks(lambda block: block + rng.random(), dtype=float))
 
 
-def test_noise_for_two_calls_fails():
-    sim, rng = two_blocks(), np.random.default_rng()
+def test_seeded_noise_for_two_calls_fails():
+    sim, rng = two_blocks(), np.random.default_rng(1)
     one, other = (sim["x"][:, n].apply(lambda a: a + rng.random(), shape=(), dtype=float) for n in (0, 7))
     with pytest.raises(Exception, match="every copy would give the same numbers"):
         sim.values(one - other)
@@ -46,12 +47,77 @@ def test_a_table_that_is_drawn_once_is_the_same_for_all_blocks():
     assert (np.array(sim.values(sim["x"].map_blocks(shifted, dtype=float))) == rng.random()).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4614")
+def each_step(x, function):
+    return x.apply(function, shape=(), dtype=float)
+
+
+def evaluated(**functions):
+    def recipe(arrays):
+        return {name: each_step(arrays["x"], function) for name, function in functions.items()}
+
+    results = tailrace.evaluate(recipe, {"x": np.zeros(3)})
+    return [[r.value if r.status == "ok" else r.reason for r in results[name]] for name in functions]
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState])
+def test_blocks_get_noise_of_their_own_and_one_table_if_there_is_no_seed(make):
+    sim, rng, memo = two_blocks(), make(), []
+
+    def noisy(block):
+        if not memo:
+            memo.append(int(1e6 * rng.random()))
+        return memo[0] + rng.random(block.shape)
+
+    values = np.array(sim.values(sim["x"].map_blocks(noisy, dtype=float)))
+    assert len(np.unique(values)) == values.size
+    assert (values.astype(int) == int(1e6 * rng.random())).all()
+
+
 def test_two_analyses_get_different_noise():
     rng = np.random.default_rng()
+    one, other = evaluated(a=lambda _: rng.random(), b=lambda _: rng.random())
+    assert len(set(map(float, one + other))) == 6
+
+
+def test_two_jobs_get_different_noise():
+    sim, rng, values = two_blocks(), np.random.default_rng(), []
+    for _ in range(2):
+        noisy = each_step(sim["x"], lambda _: rng.random())
+        compile_job("job", {"noisy": noisy}, None, is_dict=True)
+        values += sim.values(noisy)
+    assert len(set(map(float, values))) == 6
+
+
+def test_only_the_first_of_two_analyses_gets_a_seeds_numbers():
+    rng = np.random.default_rng(1)
+    one, other = evaluated(a=lambda _: rng.random(), b=lambda _: rng.random())
+    assert one == list(rng.random(3))
+    assert all("every copy would give the same numbers" in str(reason) for reason in other)
+
+
+def test_an_analysis_that_only_holds_the_generator_leaves_it_to_one_that_draws():
+    rng = np.random.default_rng(1)
+    assert evaluated(a=lambda _: float(bool(rng)), b=lambda _: rng.random()) == [[1] * 3, list(rng.random(3))]
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+def test_one_call_gives_the_same_noise_to_two_analyses(seed):
+    rng = np.random.default_rng(seed)
 
     def recipe(arrays):
-        return {name: arrays["x"].apply(lambda a: a + rng.random(), shape=(), dtype=float) for name in "ab"}
+        noisy = each_step(arrays["x"], lambda _: rng.random())
+        return {"a": noisy, "b": noisy + 0}
 
-    (one,), (other,) = tailrace.evaluate(recipe, {"x": [0.0]}).values()
-    assert "failed" in (one.status, other.status) or one.value != other.value
+    results = tailrace.evaluate(recipe, {"x": np.zeros(3)})
+    assert [[result.value for result in results[name]] for name in "ab"] == [list(rng.random(3))] * 2
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.SeedSequence])
+def test_blocks_cannot_spawn_the_same_generators(make):
+    sim, parent = two_blocks(), make()
+
+    def noisy(block):
+        return np.random.default_rng(parent.spawn(1)[0]).random(block.shape)
+
+    with pytest.raises(Exception, match="every copy would give the same numbers"):
+        sim.values(sim["x"].map_blocks(noisy, dtype=float))
