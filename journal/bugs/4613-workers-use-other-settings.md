@@ -14,18 +14,27 @@ A copy lists the plain values that its code reads in installed packages of up to
 A worker compares them with its own import as it loads the copy, and the job is refused with both ways out. Paths are left out, and so are the names that this code assigns.
 The list travels beside the pickle, and the code that digests definitions is untouched.
 
-Still open: a module whose import configures a library, for which there was no time. Nor are dicts, lists, arrays, class attributes or large packages compared,
-or a package that is imported only inside a function.
+A second fixer widened that. `installed_code.py` follows the code through imports inside functions, decorators, tables of functions, and the methods whose names it spells. Dicts, lists, sets, arrays, class attributes, objects' public attributes and replaced functions are compared part by part, to rounding.
+A large package is followed for 100 functions. The difference itself is a fact. The code is read only to leave out what it changes itself, such as a memo that a trial call has filled (`writes.py`).
+
+A library's option is no variable that code names. So `library_options.py` lists those of `decimal`, mpmath, JAX, Matplotlib and xarray. A copy takes along the changed ones of the libraries that it uses, and they hold while its call runs.
+That gives Python's answer, whether the script or a helper's import has set them. A changed precision counts in a state's definition.
+
+Still open: other options and registries of large libraries, compiled code's own state, the environment, private attributes, and a dict that the called code both reads as settings and writes to.
 
 ## Test
 
 The tests of installed packages in `tests/unit/executor/copies/test_modules.py`. One of them had asserted the worker's stale value as right, and now demands the refusal.
-The tester's case passes in its first form, and still fails with `import`.
+`test_settings.py` beside it has the later forms, the memos, and a function that uses 18 real libraries. The tester's case passes in both forms. JAX and mpmath were tried once, outside the tests.
 
 ## Cost
 
 A value that differs in each process, such as the time of the import, is refused too if the code reads it. `import_on_workers(package)` accepts the workers' values.
 
+The first copy of the function with 18 libraries took 4.5 s, and the next 0.26 s (one run, on a busy machine). A state that an earlier release computed with the default precision in place of the analyst's has another digest now.
+
 ## What did not work
 
-Nothing else was tried.
+Private names gave needless refusals. Pillow keeps a counter in a private class attribute, Astropy's units cache a hash, and threadpoolctl makes a list from a set. A survey found the second: it followed all public functions of 35 packages, most of them after some use, and compared them in a new process. It found no other difference.
+
+Sending the values, and not comparing them, was rejected on paper. A flag such as `_initialized` would arrive without the objects that it stands for. Importing each helper beside its copy was rejected [before](../one-copy-for-each-call.md).

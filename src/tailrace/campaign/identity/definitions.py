@@ -13,6 +13,7 @@ from operator import attrgetter
 from typing import Any, NamedTuple
 
 from tailrace.campaign.identity.digests import Digests, Texts, digest
+from tailrace.executor.copies import library_options
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.particles import VirtualParticles
 from tailrace.graph.api.reactions import Reaction
@@ -206,6 +207,8 @@ class Definitions:
         arguments.is_for_steps = name in RUN_IN_STEPS
         arguments.has_functions = name in WITH_FUNCTIONS
         found = arguments.of(dict(given))
+        if arguments.has_functions and (options := library_options.of_arithmetic(arguments.modules)):
+            found = digest(found, options)
         doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
         return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)
 

@@ -3,20 +3,23 @@
 A copy is one pickle, so whatever was one object is still one. Nothing here asks what the code does with a
 variable, and nothing tells a setting from a memo. See journal/one-copy-for-each-call.md.
 
-ownership    which modules are copied, and which travel by name
-names        the names in a function's bytecode
-variables    the variables that those names lead to
-pickler      writes functions, classes and modules by value
-rebuilding   the functions that such a pickle calls as it loads
-compiled     the names of compiled functions, and the variables of Fortran modules
-jitted       Numba's functions and classes
-singletons   the names of installed packages' sentinels and generators
-generators   random generators, whose copies must not repeat each other's noise
-rights       which calls of a job may have a generator's own numbers
-settings     the constants of installed packages, which a worker compares with its own
-caches       the entries of a `functools.cache`
-views        arrays that share their memory
-tables       large arrays, which travel once however many copies hold them
-taking       `Copy`, which the analyst's process takes
-opened       `Opened`, which is a copy that has been loaded, and can run
+ownership        which modules are copied, and which travel by name
+names            the names in a function's bytecode
+variables        the variables that those names lead to
+pickler          writes functions, classes and modules by value
+rebuilding       the functions that such a pickle calls as it loads
+compiled         the names of compiled functions, and the variables of Fortran modules
+jitted           Numba's functions and classes
+singletons       the names of installed packages' sentinels and generators
+generators       random generators, whose copies must not repeat each other's noise
+rights           which calls of a job may have a generator's own numbers
+installed_code   what a copy's functions may run and read in installed packages
+writes           the names of what code changes
+settings         the values that are only read there, which a worker compares with its own
+library_options  the options of some libraries, which travel with a copy
+caches           the entries of a `functools.cache`
+views            arrays that share their memory
+tables           large arrays, which travel once however many copies hold them
+taking           `Copy`, which the analyst's process takes
+opened           `Opened`, which is a copy that has been loaded, and can run
 """

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
 
-from tailrace.executor.copies import caches, compiled, generators, rebuilding
+from tailrace.executor.copies import caches, compiled, generators, library_options, rebuilding
 from tailrace.executor.copies.ownership import import_folder
 from tailrace.executor.copies.settings import Setting, compare
 from tailrace.executor.copies.tables import Table
@@ -24,12 +24,15 @@ class Opened:
         tables: Sequence[tuple[Table, bool]],
         settings: Sequence[Setting] = (),
         claims: Sequence[tuple[int, generators.Claim]] = (),
+        options: library_options.Options | None = None,
     ) -> None:
         """`tables` has the contents of the pickle's large arrays, and whether each is read-only.
 
         `claims` names each random generator by its place in the pickle's memo.
         """
-        self._packed = data, tables, settings, claims
+        self._packed = data, tables, settings, claims, options
+        self._options = dict(options or {})
+        """This call's options of libraries. While it runs, those that they have replaced."""
         self.modules: dict[str, ModuleType] = {}
         """The copies of imported modules, by name."""
         self._classes: dict[str, type] = {}
@@ -71,6 +74,7 @@ class Opened:
     @contextmanager
     def entered(self) -> Iterator[None]:
         """In this block, an import of one of the analyst's modules gives the copy."""
+        library_options.swap(self._options)
         self._swap_fortran_variables()
         self._show_modules()
         try:
@@ -78,6 +82,7 @@ class Opened:
         finally:
             self._hide_modules()
             self._swap_fortran_variables()
+            library_options.swap(self._options)
 
     def call(self, function: Callable[..., Any], constants: int, /, *arguments: Any) -> Any:
         """The first `constants` arguments are this call's own. The others may come from other calls."""

@@ -1,106 +1,170 @@
-"""Compares the constants of small installed packages, which travel by name, with a worker's own import."""
+"""Compares the values of installed packages, which travel by name, with a worker's own import."""
 
-import dis
-import os
 import sys
-from collections.abc import Iterable, Iterator, Sequence
-from functools import cache, lru_cache
-from types import CodeType, FunctionType, ModuleType
+from argparse import Namespace
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from enum import Enum
+from functools import reduce
+from importlib import import_module
+from itertools import islice
+from os.path import isabs
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.executor.copies.names import names_in
-from tailrace.executor.copies.ownership import files_of_small_package, is_library, is_own, marks_of
-from tailrace.executor.copies.variables import module_of
-from tailrace.executor.namespaces import closure_of, nested_code
+from tailrace.executor.copies.installed_code import (
+    COMMON_LIBRARIES,
+    Reach,
+    attributes_of,
+    is_small,
+)
+from tailrace.executor.copies.ownership import is_compiled, is_own
+from tailrace.executor.copies.writes import writes_in
+
+MOST_PARTS = 1024
+"""So many parts of one variable are compared. A larger array is compared by as many sums."""
+ROUNDING = 64
+"""Another processor may work a table out differently, by this many units in the last place."""
+
+
+class _Opaque(Enum):
+    """Stands for a part that is not compared by its value."""
+
+    INSTALLED = "code of an installed package"
+    OWN = "code of yours"
+    UNKNOWN = "an object"
+    ABSENT = "absent"
+
+    def __repr__(self) -> str:
+        return self.value
 
 
 class Setting(NamedTuple):
     module: str
     name: str
-    value: Any
+    parts: dict[str, Any]
+    """Its plain values by their paths, such as `['gas'].gamma`."""
+    attributes: tuple[str, ...]
+    """The names of those attributes of objects that count."""
+    is_whole: bool
+    """Whether a part that only one side has is a difference. It is not in a cache or a registry."""
 
 
-def settings_behind(copied: Sequence[FunctionType], by_name: Iterable[Any]) -> list[Setting]:
-    """The plain values that this code, and the code that it names, reads and never assigns."""
-    unvisited = [*copied, *(function for item in by_name for function in _functions_in(item))]
-    seen, assigned, found = set(unvisited), set[str](), dict[tuple[str, str], Any]()
-    while unvisited:
-        function = unvisited.pop()
-        assigned |= _assigned_by(function.__code__)
-        for module, name, value in _variables_read_by(function):
-            if _is_plain(value) and not name.startswith("__"):
-                found[module, name] = value
-            unvisited += (new := set(_functions_in(value)) - seen)
-            seen |= new
-    return [Setting(*key, found[key]) for key in sorted(found) if key[1] not in assigned]
+def settings_behind(reach: Reach) -> list[Setting]:
+    """The values that the code reads and does not change itself."""
+    settings = []
+
+    def is_read(attribute: str) -> bool:
+        return not attribute.startswith("_") and attribute in reach.words and not reach.writes(attribute)
+
+    for (module, name), value in sorted(reach.variables.items()):
+        package, last = module.partition(".")[0], name.rpartition(".")[2]
+        is_private, is_large = last.startswith("_"), package in COMMON_LIBRARIES or not is_small(package)
+        if last.startswith("__") or (is_private and is_large) or is_compiled(home := sys.modules.get(module)):
+            continue
+        listed = dict(islice(_parts(value, package, is_read), MOST_PARTS))
+        parts = {path: part for path, part in listed.items() if _counts(part, package)}
+        if is_private:  # A list of words that was made from a set has another order in each process.
+            parts = {path: part for path, part in parts.items() if not _is_listed_word(path, part)}
+        if (listed and not parts) or reach.writes(last):
+            continue
+        names = reach.words & {word.partition("[")[0] for path in listed for word in path.split(".")}
+        may_grow = is_private or is_large or names or "" in listed or len(listed) == MOST_PARTS
+        file = str(attributes_of(home).get("__file__"))
+        is_whole = not may_grow and all(written != last for _, written in writes_in(file))
+        if parts or is_whole:
+            settings.append(Setting(module, name, parts, tuple(sorted(names)), is_whole))
+    return settings
 
 
 def compare(settings: Iterable[Setting]) -> None:
     """Raises if this process has another value than the analyst's had."""
-    for module, name, value in settings:
-        own = getattr(sys.modules.get(module), name, value)
-        if _is_plain(own) and repr(own) != repr(value) and not np.array_equal(own == value, True):
-            package = module.partition(".")[0]
-            raise RuntimeError(
-                f"{module}.{name} was {value!r} where the call was written, but is {own!r} on the workers, "
-                f"which import that package. To send your values, call "
-                f"cloudpickle.register_pickle_by_value({package}) first. To use the workers' values, call "
-                f"tailrace.import_on_workers({package})"
-            )
+    for module, name, parts, attributes, is_whole in settings:
+        package, own = module.partition(".")[0], parts
+        with suppress(ImportError, KeyError):  # Code that needs it will say so.
+            value = reduce(lambda outer, inner: vars(outer)[inner], name.split("."), import_module(module))
+            own = dict(islice(_parts(value, package, attributes.__contains__), MOST_PARTS))
+        is_replaced = ("" in parts) != ("" in own) and not name.startswith("_")
+        for path in parts | own if is_whole or is_replaced else filter(own.__contains__, parts):
+            sent, found = parts.get(path, _Opaque.ABSENT), own.get(path, _Opaque.ABSENT)
+            if (path in parts or _counts(found, package)) and not _agree(sent, found):
+                raise RuntimeError(
+                    f"{module}.{name}{path} was {sent!r:.80} where the call was written, but is "
+                    f"{found!r:.80} on the workers, which import that package. To send your values, call "
+                    f"cloudpickle.register_pickle_by_value({package}) first. To use the workers' values, "
+                    f"call tailrace.import_on_workers({package})"
+                )
 
 
-def _variables_read_by(function: FunctionType) -> Iterator[tuple[str, str, Any]]:
-    """The module, the name and the value of those that lie in small installed packages."""
-    home, enclosing = module_of(function.__globals__), closure_of(function)
-    is_installed = _is_compared(home)
-    for variable, path, is_global in names_in(function.__code__).reads:
-        value: Any = (function.__globals__ if is_global else enclosing).get(variable)
-        if is_global and is_installed:
-            value, path = home, (variable, *path)
-        for name in path:
-            if not _is_compared(value) or name not in vars(value):
-                break
-            yield value.__name__, name, (value := vars(value)[name])
-
-
-def _functions_in(item: Any) -> Iterator[FunctionType]:
-    """A function itself, or the methods of a class, if they belong to a small installed package."""
-    is_class = issubclass(type(item), type)
-    for member in [x for base in item.__mro__ for x in vars(base).values()] if is_class else [item]:
-        inner: Any = member.fget if type(member) is property else member
-        inner = inner.__func__ if type(inner) in (staticmethod, classmethod) else inner
-        if type(inner) is FunctionType and _is_compared(module_of(inner.__globals__)):
-            yield inner
-
-
-@lru_cache(1 << 12)
-def _assigned_by(code: CodeType) -> set[str]:
-    steps = (step for inner in nested_code(code) for step in dis.get_instructions(inner))
-    return {step.argval for step in steps if step.opname in ("STORE_GLOBAL", "STORE_ATTR")}
-
-
-def _is_compared(module: Any) -> bool:
-    if type(module) is not ModuleType:
-        return False
-    package = module.__name__.partition(".")[0]
-    if package == "tailrace" or package in sys.stdlib_module_names:
-        return False
-    file = getattr(sys.modules.get(package), "__file__", None)
-    return bool(file and _is_small_and_installed(file)) and not (is_own(module) or marks_of(module.__name__))
-
-
-@cache
-def _is_small_and_installed(file: str) -> bool:
-    return is_library(file) and files_of_small_package(file) is not None
-
-
-def _is_plain(value: Any) -> bool:
-    """A path is left out, since it may differ between machines for no harm."""
+def _parts(
+    value: Any, package: str, is_read: Callable[[str], bool], depth: int = 4
+) -> Iterator[tuple[str, Any]]:
+    """A path on the disk is left out, since it may differ between machines for no harm."""
     kind = type(value)
-    if kind is tuple:
-        return all(map(_is_plain, value))
-    if kind is str:
-        return os.sep not in value
-    return kind in (type(None), bool, int, float, complex) or issubclass(kind, np.number)
+    if kind in (type(None), bool, int, float, complex) or issubclass(kind, np.number | np.bool_):
+        yield "", value
+    elif kind is str and not isabs(value):
+        yield "", value[:1000]
+    elif issubclass(kind, Enum):
+        yield "", value.name
+    elif issubclass(kind, np.ndarray) and value.dtype.kind in "biufc":
+        yield "", _summary(np.asarray(value))
+    elif issubclass(kind, FunctionType | type):
+        yield "", _Opaque.OWN if is_own(sys.modules.get(str(value.__module__))) else _Opaque.INSTALLED
+    elif depth and (inner := _contents(value, package, is_read)) is not None:
+        for step, item in inner:
+            yield from ((step + path, part) for path, part in _parts(item, package, is_read, depth - 1))
+    else:
+        yield "", _Opaque.UNKNOWN
+
+
+def _contents(value: Any, package: str, is_read: Callable[[str], bool]) -> Iterable[tuple[str, Any]] | None:
+    """What a container or one of the package's own objects holds, each with its step of a path."""
+    kind = type(value)
+    if issubclass(kind, dict):
+        return [
+            (f"[{key!r}]", item) for key, item in [*islice(dict.items(value), MOST_PARTS)] if _is_key(key)
+        ]
+    if issubclass(kind, list | tuple):
+        return ((f"[{place}]", item) for place, item in enumerate(value))
+    if kind in (set, frozenset):
+        return sorted((f"[{item!r}]", "present") for item in value if _is_key(item))
+    is_packages = str(kind.__module__).partition(".")[0] == package and not issubclass(kind, ModuleType)
+    if kind in (SimpleNamespace, Namespace) or is_packages:
+        held = [(f".{name}", item) for name, item in attributes_of(value).items() if is_read(name)]
+        return held or None
+    return None
+
+
+def _is_listed_word(path: str, part: Any) -> bool:
+    return type(part) is str and path[-2:-1].isdigit() and path.endswith("]")
+
+
+def _is_key(key: Any) -> bool:
+    return all(map(_is_key, key)) if type(key) is tuple else issubclass(type(key), str | int | float | Enum)
+
+
+def _summary(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
+    if array.size <= MOST_PARTS:
+        return array.copy()
+    with np.errstate(all="ignore"):
+        return np.add.reduceat(array.ravel(), np.arange(MOST_PARTS) * array.size // MOST_PARTS)
+
+
+def _counts(part: Any, package: str) -> bool:
+    """A common library's counts, flags and words tell of the machine, as its number of threads does."""
+    if isinstance(part, _Opaque):
+        return part is _Opaque.OWN
+    return package not in COMMON_LIBRARIES or np.asarray(part).dtype.kind in "fc"
+
+
+def _agree(sent: Any, found: Any) -> bool:
+    """An object says nothing. It may be an optional import, which is None where that is not installed."""
+    if found is _Opaque.UNKNOWN or (sent is None and found is _Opaque.INSTALLED):
+        return True
+    one, other = np.asarray(sent), np.asarray(found)
+    if one.shape != other.shape or not {one.dtype.kind, other.dtype.kind} <= {"f", "c"}:
+        return bool(one.tolist() == other.tolist())
+    return np.allclose(one, other, ROUNDING * np.finfo(one.dtype).eps, 0, equal_nan=True)

@@ -12,7 +12,8 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
-from tailrace.executor.copies import compiled, generators, jitted, singletons, views
+from tailrace.executor.copies import compiled, generators, jitted, library_options, singletons, views
+from tailrace.executor.copies.installed_code import Reach
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.pickler import Holder, importable_from
@@ -54,7 +55,8 @@ class Copy:
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
         self._undefined = set(_undefined(self._functions))
-        self._settings = settings_behind(written.functions, written.by_name)
+        reach = Reach(written.functions, written.by_name)
+        self._settings, self._options = settings_behind(reach), library_options.changed_in(reach.modules)
         memo = written.memo.copy() if written.generators else {}
         self._generators = {memo[id(generator)][0]: generator for generator in written.generators}
         """By their places in the pickle's memo. Holding them keeps their ids from being used again."""
@@ -92,6 +94,7 @@ class Copy:
             self.tables,
             self._settings,
             [*zip(self._generators, claims, strict=False)],
+            self._options,
         )
 
 
