@@ -41,6 +41,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [lost-packets.md](lost-packets.md) | The cost of a lost packet |
 | [particle-language.md](particle-language.md) | Particles in the language |
 | [particle-transport.md](particle-transport.md) | Particles from the rank to the executor |
+| [provisional-steps.md](provisional-steps.md) | Skipping a step whose particles find no room |
 | [programs-as-templates.md](programs-as-templates.md) | Programs as templates |
 | [silent-holders.md](silent-holders.md) | Going on while both holders are silent |
 | [stragglers.md](stragglers.md) | One rule for slow and hung workers |

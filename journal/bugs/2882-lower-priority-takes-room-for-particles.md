@@ -1,6 +1,6 @@
 # 2882: A lower priority's particles fail an alert's steps
 
-State: partly fixed. Harm: promise. Found by the particle tester, before any release.
+State: fixed. Harm: promise. Found by the particle tester, before any release.
 
 ## How it showed
 
@@ -28,19 +28,23 @@ With real processes, the higher job read 35.8 MB on each worker, for 36 steps. I
 At the 25.6 MB of the first report it failed none in two runs. The load average was over 120 on 32 cores.
 On a quiet machine it got all 36 steps at both sizes, in two runs of each.
 
-## What is left
+## The placement
 
-Ranks are placed by the bytes of all priorities together, and a lower job's refused tiles are a reason to place them again. The one failure above came in a run that had moved them to 6 and 10,
+Ranks were placed by the bytes of all priorities together, and a lower job's refused tiles were a reason to place them again. The one failure above came in a run that had moved them to 6 and 10,
 where the higher job needs 85% of one worker's room. The busy runs also skipped 1 to 11 steps, and the first fix 10 to 15. The reasons that we read were late offers, and that move.
 
-Since [4406](4406-particle-steps-fail-until-ranks-are-spread.md), tiles that fit under no placement move no rank, and a higher job's crowded tile waits for a move. Ranks are still placed by all priorities together, and those runs were not repeated.
+Since [4406](4406-particle-steps-fail-until-ranks-are-spread.md), tiles that fit under no placement move no rank, and a higher job's crowded tile waits for a move.
+
+The reports on a seal now give each rank's particles by priority. If the placement by all bytes leaves some priority without room, the scheduler also tries the sizes that it last placed by, and each priority's own.
+It takes the one that has room for the highest priorities (`HotRanks._best_sizes`). The busy runs above were not repeated.
 
 ## Test
 
 `test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities` and `test_a_lower_priority_that_overflows_the_room_fails_alone`, in `tests/simulated/jobs/test_excess.py`.
 
-For what is left, `test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room` beside them is an expected failure, and passes without the lower job. It needs no overloaded machine.
+`test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room` beside them is for the placement, and fails without that fix. It needs no overloaded machine.
 
 ## Cost
 
 A second priority that reads particles reserves another eighth of each worker's limit, and is refused if that is not free. A third has a quarter of the first one's room, where it shared a half.
+A seal at which some priority lacks room works out up to four more placements, and one for each priority. That was not timed.

@@ -18,8 +18,8 @@ Otherwise, or if the step still lacks room after the move, `RunState.spread_befo
 
 All 40 steps of the case are `ok`.
 
-A step that fits under no placement is still `accepted` and `failed`, as the manual says. Only its ranks know its size, and they learn it after the vote. Making that a skip was not attempted.
-While such steps follow each other, the scheduler looks at ever fewer of them, down to one in 32. So up to 31 steps after such a row can fail that a move would have saved.
+A step that fits under no placement stayed `accepted` and `failed`, until [5341](5341-step-without-room-is-accepted-and-failed.md) made it a skip.
+While such steps follow each other, the scheduler looks at ever fewer of them, down to one in 32. So up to 31 steps after such a row can be skipped that a move would have saved.
 
 ## Test
 

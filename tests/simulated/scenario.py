@@ -10,7 +10,7 @@ none of its draws, so that a seed which once found a fault keeps its story.
 import random
 from contextlib import ExitStack
 from dataclasses import dataclass
-from itertools import count, product
+from itertools import chain, count, product
 from unittest import mock
 
 from msgspec.structs import replace
@@ -417,14 +417,9 @@ class _Play:
             excuses = replace(excuses, undelivered=True)
         admitted, violations = sorted(accepted | lost), []
         if users.HAS_PARTICLES:
-            failed = [got for reader in readers for got in reader.reading.results if got.status == "failed"]
-            lost |= {got.step for got in failed}
-            excuses = replace(excuses, failed=excuses.failed.union(OF_PARTICLES))
-            violations = [
-                Violation("saved", got.step, f"it failed within the limits: {got.reason}")
-                for got in failed
-                if not (self.storm or self._is_beyond_limits(got, admitted))
-            ]
+            results = [got for reader in readers for got in reader.reading.results]
+            lost |= {got.step for got in results if got.status == "failed"}
+            violations = [] if self.storm else self._refused_within_limits(readers)
         models = users.models(self.size, admitted, self.storm, lost)
         for reading in (reader.reading for reader in readers):
             if (name := reading.analysis) in excuses.suspended and name in models:
@@ -433,11 +428,16 @@ class _Play:
                 models[name] = users.models(self.size, sorted({*admitted} - missed), self.storm, lost)[name]
         return violations + judge(record, models, excuses)
 
-    def _is_beyond_limits(self, got, admitted):
-        """Whether the step had too many particles, or one of the two that it may lag to had."""
-        inputs = [got.step, *[step for step in admitted if step < got.step][-2:]]
-        is_beyond = any(particles.is_flood(step) or step in self.simulation.overfull for step in inputs)
-        return is_beyond and got.reason.startswith("TooManyParticles: rank ")
+    def _refused_within_limits(self, readers):
+        """The first job may skip a step for lack of room only if that had too many particles."""
+        by_step = chain(*(node.machine.outbox.refusals.values() for node in self.simulation.nodes))
+        return [
+            Violation("bounded", refusal.step, f"it was refused within the limits: {refusal.reason}")
+            for by_pipeline in by_step
+            for refusal in by_pipeline.values()
+            if refusal.pipeline in range(100, 100 + len(readers))
+            if not (particles.is_flood(refusal.step) or refusal.step in self.simulation.overfull)
+        ]
 
     def _end_the_run(self):
         world, simulation, rng = self.world, self.simulation, self.rng

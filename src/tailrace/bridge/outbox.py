@@ -9,21 +9,26 @@ A step with nothing to send has an empty copy, so that the same rule holds for i
 evidence that the step was admitted and put, should the rank die. It is sent only to be replicated.
 
 A tile with more particles than its offer grants is only announced. The primary asks for it once it has room.
+Until all of a step's particles have room, on every rank, the step is provisional and is not accepted.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from math import inf
 
 from msgspec.structs import replace
 
 from tailrace.bridge.receipt import PutStatus, Receipt
+from tailrace.protocol.control.jobs import MOST_STEPS
+from tailrace.protocol.control.room_votes import Refusal, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire.messages import Copy, Have, Key, Kind, Lack, Replicate, TileCopy
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
+REFUSED_STEPS = 2 * MOST_STEPS
+"""A rank remembers its refusals of this many steps. A new scheduler may ask about those held or promised."""
 _TIMESTAMP_ALONE = frozenset([Kind.TIMESTAMP])
 
 
@@ -43,8 +48,12 @@ class OutboxEntry:
     unconfirmed: set[Key] = field(default_factory=set)
     """The keys of the copies that the primary is not yet known to hold."""
     waiting: set[Key] = field(default_factory=set)
-    """Those of them that are an excess of particles, which the primary has yet to ask for."""
+    """Those of them that are an excess of particles, which no primary has had room for yet."""
+    left_out: dict[int, str] = field(default_factory=dict)
+    """By pipeline: the limit for which `put` has not copied all of its particles."""
     admitted: bool = False
+    is_firm: bool = False
+    """Whether it is admitted, and not just provisionally."""
     sent: bool = False
     unsent: list[Key] = field(default_factory=list)
     undecided: frozenset[int] = frozenset()
@@ -66,6 +75,10 @@ class OutboxEntry:
     def is_empty(self) -> bool:
         return Kind.EMPTY in self.kinds
 
+    def note_admission(self, step: int, schedule: Schedule) -> None:
+        if step in schedule.admitted:
+            self.admitted, self.is_firm = True, self.is_firm or step not in schedule.provisional
+
 
 class Outbox:
     def __init__(self, ship: Callable[[Message, Payload], None]) -> None:
@@ -85,6 +98,8 @@ class Outbox:
         """
         self.priorities: dict[int, int] = {}
         """By pipeline."""
+        self.refusals: dict[int, dict[int, Refusal]] = {}
+        """By step and pipeline."""
         self._ship = ship
 
     @property
@@ -134,17 +149,41 @@ class Outbox:
             entry.unconfirmed = {key for key in entry.copies if key.kind is not Kind.EMPTY}
             entry.kinds = frozenset(key.kind for key in entry.copies)
             entry.unsent = [] if entry.sent else list(entry.copies)
+            entry.waiting = {
+                copy.key for copy, _ in copies if isinstance(copy, TileCopy) and copy.excess_bytes
+            }
+            for pipeline, reason in entry.left_out.items():
+                self._refuse(Refusal(step, pipeline, False, f"overload: {reason}"))
+
+    def room_votes(self, position: int, schedule: Schedule) -> RoomVotes:
+        steps = [(step, entry) for step, entry in self.entries.items() if entry.receipt]
+        listed = self.refusals.keys() & {*schedule.admitted, *(offer.step for offer in schedule.offers)}
+        return RoomVotes(
+            min([position, *(step for step, entry in steps if entry.copies is None)]),
+            min([position, *(step for step, entry in steps if not entry.is_firm)]),
+            frozenset((step, n) for step, entry in steps for key in entry.waiting for n in key.readers),
+            self.refusals_of(listed),
+        )
+
+    def refusals_of(self, steps: Iterable[int]) -> tuple[Refusal, ...]:
+        return tuple(refusal for step in sorted(steps) for refusal in self.refusals[step].values())
+
+    def _refuse(self, refusal: Refusal) -> None:
+        self.refusals.setdefault(refusal.step, {}).setdefault(refusal.pipeline, refusal)
+        if len(self.refusals) > REFUSED_STEPS:
+            del self.refusals[next(iter(self.refusals))]
 
     def judge(self, schedule: Schedule, first: float = -inf) -> None:
         """Applies the verdicts and the commits to the steps from `first` on, and drops what has expired."""
         for step, entry in [item for item in self.entries.items() if item[0] >= first]:
-            entry.admitted = entry.admitted or step in schedule.admitted
+            entry.note_admission(step, schedule)
             if entry.receipt and entry.unsent:
                 self._judge_tiles(step, entry, schedule)
             if entry.receipt is None or entry.copies is None or not schedule.is_past(step):
                 continue
-            if not entry.admitted:
-                self._finish(step, None if step < schedule.unknown_before else "skipped")
+            if not entry.is_firm:
+                if step not in schedule.admitted:
+                    self._finish(step, None if step < schedule.unknown_before else "skipped")
             elif step not in schedule.uncommitted and _has_lasting_verdict(step, entry, schedule):
                 # An aborted run may have given up on this very piece, and committed the step as lost.
                 status: PutStatus | None = None if schedule.aborted and entry.unconfirmed else "accepted"
@@ -161,7 +200,7 @@ class Outbox:
         """
         static_held = earlier_held = False
         for step, entry in sorted(self.entries.items()):  # Static arrays have the lowest numbers.
-            if entry.copies != {} or not entry.admitted:
+            if entry.copies != {} or not entry.is_firm:
                 static_held, earlier_held = static_held or step < 0, earlier_held or not entry.is_empty
             elif not (static_held or (earlier_held and not entry.is_empty)):
                 self._finish(step, "accepted")
@@ -189,13 +228,13 @@ class Outbox:
                 self._ship(Lack([key]), b"")
 
     def have(self, keys: list[Key]) -> Have:
-        """The message that offers these copies. From now on, any excess among them waits for room."""
-        excess = {}
+        """The message that offers these copies."""
+        excess, granted = dict[Key, int](), dict[Key, int]()
         for key in keys:
             if (tile := self._particles(key)) and tile.excess_bytes:
-                excess[key] = tile.excess_bytes
-                self.entries[key.step].waiting.add(key)
-        return Have([key for key in keys if key not in excess], excess=list(excess.items()))
+                (excess if key in self.entries[key.step].waiting else granted)[key] = tile.excess_bytes
+        others = [key for key in keys if key not in excess]
+        return Have(others, excess=list(excess.items()), granted=list(granted.items()))
 
     def waiting_for(self, readers: Iterable[int]) -> list[int]:
         """The steps with a tile that waits for room, and that one of these pipelines reads."""
@@ -210,7 +249,7 @@ class Outbox:
 
     def split(self, key: Key, readers: list[int]) -> None:
         """Offers a tile of particles again as two with the same bytes, for these readers and the rest."""
-        if (tile := self._particles(key)) is None:
+        if (tile := self._waiting_tile(key)) is None:
             return
         entry, halves = self.entries[key.step], []
         assert entry.copies
@@ -219,13 +258,16 @@ class Outbox:
         for own in map(sorted, (counts.keys() & readers, counts.keys() - readers)):
             halves.append(half := replace(key, readers=tuple(own)))
             entry.copies[half] = replace(tile, key=half, counts=[counts[reader] for reader in own]), payload
-        entry.waiting.discard(key)
+        entry.waiting = entry.waiting.union(halves) - {key}
         entry.unconfirmed, entry.replicating = entry.unconfirmed.union(halves) - {key}, False
         self._ship(self.have(halves), b"")
 
-    def withdraw(self, key: Key, reason: str) -> None:
-        """Gives up the particles of a tile, and sends the reason in their place."""
-        if (tile := self._particles(key)) and (copies := self.entries[key.step].copies):
+    def withdraw(self, key: Key, reason: str, suspended: Collection[int] = ()) -> None:
+        """Gives up the particles of a waiting tile. The reason goes in their place, for a peek to raise."""
+        if (tile := self._waiting_tile(key)) and (copies := self.entries[key.step].copies):
+            for reader in key.readers:
+                cause = "suspended" if reader in suspended else "overload"
+                self._refuse(Refusal(key.step, reader, reader in suspended, f"{cause}: {reason}"))
             parts = [replace(part, offset=0, rows=0, failure=reason) for part in tile.parts]
             copies[key] = replace(tile, parts=parts), b""
             self.supply([key])
@@ -237,6 +279,10 @@ class Outbox:
             self.withdraw(key, reason)
         entry.buffer_bytes = 0
         self.replicate([step])
+
+    def _waiting_tile(self, key: Key) -> TileCopy | None:
+        tile = self._particles(key)
+        return tile if tile and key in self.entries[key.step].waiting else None
 
     def _particles(self, key: Key) -> TileCopy | None:
         entry = self._holding(key) if key.particle_tile else None
@@ -254,8 +300,10 @@ class Outbox:
         sent = (entry for entry in self.entries.values() if entry.sent)
         have = self.have([key for entry in sent for key in entry.copies or () if key not in entry.unsent])
         due = range(self.due_before if is_new_primary else 0)
-        if (offered := [key for key in have.keys if key.step not in due]) or have.excess:
-            self._ship(Have(offered, excess=have.excess), b"")
+        if have.excess or have.granted:
+            self._ship(replace(have, keys=[]), b"")
+        if offered := [key for key in have.keys if key.step not in due]:
+            self._ship(Have(offered), b"")
         self.supply([key for key in have.keys if key.step in due])
 
     def confirm(self, keys: list[Key]) -> None:
@@ -315,6 +363,7 @@ class Outbox:
             del entry.copies[key]
             entry.unsent.remove(key)
             entry.unconfirmed.remove(key)
+            entry.waiting.discard(key)
             if not (entry.copies or entry.sent):
                 self.fill(step, [(Copy(Key(Kind.EMPTY, step, key.partition)), b"")])
 

@@ -243,7 +243,7 @@ class Rank(Machine):
                 del session.buffers.reserved[step]
                 if not session.sent_end_marker:
                     outbox.entries[step] = reservation.entry
-                    reservation.entry.admitted = step in session.schedule.admitted
+                    reservation.entry.note_admission(step, session.schedule)
                     self._unfinished.add(step)
                     if session is self.parked:
                         outbox.park([step])
@@ -441,7 +441,7 @@ class Rank(Machine):
             case m.Split() if link in (links.bulk, links.primary):
                 self.outbox.split(message.key, message.readers)
             case m.NoRoom() if link in (links.bulk, links.primary):
-                self.outbox.withdraw(message.key, message.reason)
+                self.outbox.withdraw(message.key, message.reason, message.suspended)
             case m.Replicated() if links.is_primary(link):
                 self.outbox.replicated(message.keys)
             case m.Route(epoch, None, replaced) if epoch >= links.epoch:

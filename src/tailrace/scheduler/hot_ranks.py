@@ -4,13 +4,15 @@ Progress reports must not grow with the ranks, so they name only the fullest wor
 epoch would help. The bytes of each rank then come with the workers' reports on the seal.
 
 Particles that overflow one worker wait on their ranks, until those have moved or the run state says that
-they will not.
+they will not. No move takes the room from a higher priority to give it to a lower one.
 """
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
+from tailrace.protocol.control import particle_rooms
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.wire.messages import Report
@@ -18,6 +20,8 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 
 MOST_UNTRIED_STEPS = 32
 """While moves are of no use, ever more steps pass before the next is considered, up to this many."""
+DOMINANT = 1024
+"""To place the ranks by one priority's particles alone, their bytes count this many times."""
 
 
 class HotRanks:
@@ -25,6 +29,8 @@ class HotRanks:
         self._registry = registry
         self._sent_bytes: dict[int, int] = {}
         """By rank: what it sent for a step when the ranks were last placed."""
+        self._particle_bytes: dict[int, dict[int, int]] = {}
+        """The same by priority, for their rooms for particles."""
         self.is_step_waiting = False
         """Whether a step's particles lack room, and should find it once the ranks have moved."""
         self._moved_for = ("", -1)
@@ -35,7 +41,10 @@ class HotRanks:
         """Decides on a step whose particles lack room, once every rank has said how many it has."""
         admission, self.is_step_waiting = self._registry.admission, False
         progress, spread_before = admission.progress, admission.run_state.spread_before
-        if progress is None or not spread_before <= (step := progress.crowding.step) < progress.low:
+        if (
+            progress is None
+            or not spread_before <= (step := progress.crowding.step) < progress.room.measured_before
+        ):
             return
         crowding, share = progress.crowding, max(placement.weights) / sum(placement.weights)
         may_fit = max(share * crowding.size_bytes, crowding.largest_rank_bytes) <= crowding.room_bytes
@@ -59,16 +68,48 @@ class HotRanks:
         registry = self._registry
         if self.is_step_waiting and (progress := registry.admission.progress):
             self._moved_for = before.run, progress.crowding.step
-        registry.sent_bytes, self.is_step_waiting = {}, False
+        placed_by, registry.sent_bytes, self.is_step_waiting = registry.sent_bytes, {}, False
         if registry.run is None or registry.run.id != before.run:
-            self._sent_bytes = {}
+            self._sent_bytes, self._particle_bytes = {}, {}
             return
         for report in reports:
             if report.placement.epoch == before.epoch:
                 self._sent_bytes |= report.sent_bytes
+                for priority, sizes in report.particle_bytes.items():
+                    known = self._particle_bytes.setdefault(priority, {})
+                    known |= dict.fromkeys(report.sent_bytes, 0) | sizes
         demand = registry.demand()
         if (demand.with_sent(self._sent_bytes).loads() > demand.piece).any():
-            as_planned, registry.sent_bytes = registry.preview(before)[1], self._sent_bytes
-            as_sent = registry.preview(before)[1]
-            if (as_sent.fits, as_sent.is_covered) < (as_planned.fits, as_planned.is_covered):
-                registry.sent_bytes = {}
+            registry.sent_bytes = self._best_sizes(before, placed_by)
+
+    def _best_sizes(self, before: Placement, placed_by: Mapping[int, int]) -> Mapping[int, int]:
+        """The sizes to place the ranks by. The reservations come first, and then each priority's room."""
+        registry = self._registry
+
+        def merits(sizes: Mapping[int, int]) -> list[bool]:
+            registry.sent_bytes = sizes
+            placement, budget = registry.preview(before)
+            return [budget.fits, budget.is_covered, *self._have_room(placement)]
+
+        if all(merits(self._sent_bytes)):
+            return self._sent_bytes
+        by_one_priority = (
+            {rank: DOMINANT * size_bytes for rank, size_bytes in sizes.items()}
+            for _, sizes in sorted(self._particle_bytes.items(), reverse=True)
+        )
+        choices: list[Mapping[int, int]] = [self._sent_bytes, placed_by, *by_one_priority, {}]
+        return max(choices, key=merits)
+
+    def _have_room(self, placement: Placement) -> list[bool]:
+        """For each priority that reads particles, from the highest down: whether they fit on every worker."""
+        readers = (claim for claim in self._registry.demand().claims if claim.spec.reads_particles)
+        depths = [(claim.priority, claim.spec.depth) for claim in readers]
+        workers = range(len(placement.members))
+        rooms = [particle_rooms.of_worker(placement, worker, depths).sizes for worker in workers]
+        verdicts = []
+        for priority in sorted(rooms[0], reverse=True):
+            needed = Counter[int]()
+            for rank, size_bytes in self._particle_bytes.get(priority, {}).items():
+                needed[placement.primaries[rank]] += size_bytes
+            verdicts.append(all(needed[worker] <= rooms[worker][priority] for worker in workers))
+        return verdicts

@@ -445,6 +445,8 @@ class Scheduler(Machine):
                 return
             self.placement = amended
             self._broadcast.amend(self.placement, registry.documents)
+        if admission.needs_epoch and not self.log.is_stalled:
+            self._plan_seal(phase)
         registry.follow_memory(self.placement)
         if admission.progress and (run_state := admission.publish(now)):
             self._run_state = run_state

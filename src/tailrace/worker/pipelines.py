@@ -183,11 +183,20 @@ class Pipelines:
     def bytes_by_rank(self) -> Counter[int]:
         """What each of this worker's ranks has lately sent for a step."""
         fed = (driver for driver in self.drivers.values() if not driver.analysis.pipeline.draining)
-        tiles = {tile: size for driver in fed for tile, size in driver.tile_bytes.items()}
-        sizes = Counter[int]()
-        for (rank, _), size_bytes in tiles.items():
-            sizes[rank] += size_bytes
-        return sizes
+        sent = _by_rank(driver.tile_bytes for driver in fed)
+        return sent | self._services.ranks.particle_bytes(self._view.analyses.keys())
+
+    def particle_bytes(self) -> dict[int, dict[int, int]]:
+        """By priority and rank: what a step has lately needed of the room for particles."""
+        readers: dict[int, set[int]] = {}
+        for analysis in self._view.fed:
+            if analysis.spec.reads_particles:
+                readers.setdefault(analysis.priority, set()).add(analysis.pipeline.id)
+        return {
+            priority: _by_rank(self.drivers[n].excess_bytes for n in pipelines & self.drivers.keys())
+            | self._services.ranks.particle_bytes(pipelines)
+            for priority, pipelines in readers.items()
+        }
 
     def replicate_programs(self) -> set[int]:
         """Copies the programs of the pipelines that have yet to start. Returns those still on one worker."""
@@ -231,3 +240,11 @@ class Pipelines:
             result_bytes=self._results.needed_bytes(),
             readers=self._results.present_readers(),
         )
+
+
+def _by_rank(tile_sizes: Iterable[dict[tuple[int, int], int]]) -> Counter[int]:
+    """Adds up several pipelines' sizes by rank and tile. A tile that they share counts once."""
+    sizes = Counter[int]()
+    for (rank, _), size_bytes in {tile: size for own in tile_sizes for tile, size in own.items()}.items():
+        sizes[rank] += size_bytes
+    return sizes

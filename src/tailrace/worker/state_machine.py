@@ -366,7 +366,8 @@ class Store(Machine):
             timestamps,
             delivered,
             closed,
-            sent_bytes=self.pipelines.bytes_by_rank() | self._ranks.particle_bytes(),
+            sent_bytes=self.pipelines.bytes_by_rank(),
+            particle_bytes=self.pipelines.particle_bytes(),
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:

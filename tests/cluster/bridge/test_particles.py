@@ -81,17 +81,17 @@ def test_only_the_columns_and_rows_that_a_job_reads_leave_a_rank(cluster, client
 
 
 @pytest.mark.parametrize("limit", [{"put_timeout": 0.005}, {"buffer_bytes": 5_000_000}])
-def test_a_step_beyond_a_limit_fails_only_for_its_readers(cluster, client, limit):
+def test_a_step_beyond_one_ranks_limit_is_skipped_on_every_rank_and_for_every_analysis(cluster, client, limit):
     with ranks(cluster.address, 2, **limit) as bridges:
         e, phi = client.array("e"), client.array("phi")
         job = client.submit({"all": e["x"].sum(), "few": e[e["u"] > 8]["x"].max(), "phi": phi.max(axis=1)})
-        for rows in 10, 1_000_000, 20:
-            assert {receipt.wait(PATIENCE_S) for receipt in put(bridges, [0, rows])} == {"accepted"}
+        for rows, verdict in (10, "accepted"), (1_000_000, "skipped"), (20, "accepted"):
+            assert {receipt.wait(PATIENCE_S) for receipt in put(bridges, [0, rows])} == {verdict}
     found = published(job)
     assert [result.value for result in found["all"]] == [45, None, 190]
-    failed, (name,) = found["all"][1], limit
-    assert failed.status == "failed" and "rank 1 has" in failed.reason and name in failed.reason
-    assert (values(found["few"]), values(found["phi"])) == ([9, 999_999, 19], [1, 1, 1])
+    assert [result.value for result in found["few"]] == [9, None, 19]
+    for _, skipped, _ in found.values():
+        assert skipped.status == "skipped" and "rank 1 has" in skipped.reason and min(limit) in skipped.reason
 
 
 def test_steps_that_each_fill_the_buffer_wait_for_one_another(cluster, client):

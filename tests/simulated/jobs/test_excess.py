@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 
 from tailrace.protocol.control import memory
+from tailrace.protocol.control.run_state import RunState
+from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.results.store import ResultStore
 from tests.simulated import particles, users
 from tests.simulated.jobs.test_jobs import STUCK_S
@@ -60,15 +62,92 @@ def test_a_backlog_waits_on_the_ranks_and_is_then_analysed_whole(no_floods, cras
     assert STEP_BYTES < max(most_bytes) <= memory.particle_room(MACHINE_BYTES)
 
 
-def test_a_step_that_can_never_fit_fails_alone_and_names_the_rank_and_the_limit():
-    story = Story()
+def verdicts(story, step):
+    return {own[step][0].status for own in story.simulation.receipts}
+
+
+def skipped(reader):
+    return [got for got in reader.reading.results if got.status == "skipped"]
+
+
+@pytest.mark.parametrize("analysis", ["total", "change"])
+@pytest.mark.parametrize(
+    ("options", "limit"),
+    [
+        ({}, "--memory-limit"),
+        ({"waits": True}, "--memory-limit"),
+        ({"holds_gil": True}, "--memory-limit"),
+        ({"buffer_bytes": 16 * STEP_BYTES, "waits": True}, "buffer_bytes"),
+    ],
+)
+def test_a_step_that_can_never_fit_is_skipped_whole_and_names_the_rank_and_the_limit(
+    analysis, options, limit
+):
+    story = Story(analysis=analysis, period_s=0.5, **options)
     other = story.submit(200, "chunked")
+    story.world.run(10)
+    assert story.finish(other) == []
+    for reader in story.reader, other:
+        (flood,) = skipped(reader)
+        assert particles.is_flood(flood.step) and verdicts(story, flood.step) == {"skipped"}
+        assert flood.reason.startswith("overload: rank ") and limit in flood.reason
+    run_state = story.scheduler.registry.admission.run_state
+    assert {"accepted": run_state.accepted, "skipped": run_state.skipped} == story.simulation.nodes[
+        0
+    ].machine.outbox.totals
+
+
+def test_a_higher_priority_gets_the_step_that_a_lower_one_has_no_room_for():
+    story = Story(analysis="chunked")
+    lower = story.submit(200, "total", priority=-1)
     story.world.run(8)
-    (failed,) = (got for got in story.results if got.status != "ok")
-    assert (failed.status, particles.is_flood(failed.step)) == ("failed", True)
-    assert failed.reason.startswith("TooManyParticles: rank ") and "--memory-limit" in failed.reason
-    assert story.results[-1].step > failed.step and statuses(other) == {"ok"}
-    assert {own[failed.step][0].status for own in story.simulation.receipts} == {"accepted"}
+    (flood,) = (got for got in lower.reading.results if got.status != "ok")
+    assert flood.status == "skipped" and verdicts(story, flood.step) == {"accepted"}
+    assert statuses(story.reader) == {"ok"}
+
+
+def test_steps_that_were_promised_before_a_reader_of_particles_came_are_skipped_whole_too():
+    with with_shares_of_a_room(lambda step: [2 * (step % 2), 0, 0, 0]):
+        story = Story(analysis="climb", waits=True)
+        reader = story.submit(200, "total")
+        story.world.run(8)
+        assert story.finish(reader) == []
+    assert {(got.step % 2, got.status) for got in reader.reading.results} == {(0, "ok"), (1, "skipped")}
+
+
+@pytest.mark.parametrize("verdict", ["accepted", "skipped"])
+def test_a_new_scheduler_keeps_a_verdict_that_only_the_lost_root_has_told_its_ranks(verdict):
+    """The step fits on two workers, or on none, and the worker that is left has no room for it."""
+    step = 10
+    shares = [0.45, 0.45, 0.45, 0.45 if verdict == "accepted" else 2]
+    with with_shares_of_a_room(lambda number: shares if number == step else [0] * 4):
+        story = Story(period_s=1.0, waits=True)
+        placement = story.scheduler.placement
+        root = story.world.nodes[placement.members[placement.root].address]
+        pass_down = Relay.pass_down
+
+        def withhold_the_verdict(relay, message):
+            schedule = message.schedule if isinstance(message, RunState) else None
+            if schedule is None or schedule.reached <= step or step in schedule.provisional:
+                pass_down(relay, message)
+
+        with mock.patch.object(Relay, "pass_down", withhold_the_verdict):
+            assert story.world.run(20, lambda: min(map(len, story.simulation.receipts)) > step)
+            assert story.world.run(2, lambda: verdict in verdicts(story, step))
+            assert "pending" in verdicts(story, step)
+            story.world.kill(root)
+            story.cluster.restart_scheduler()
+        story.world.run(30)
+        assert story.finish() == []
+    assert verdicts(story, step) == {verdict}
+
+
+def test_a_lag_that_fills_the_room_does_not_keep_all_later_steps_out():
+    with with_shares_of_a_room(lambda step: [0.9 if step == 10 else 0.2 * (step > 10), 0, 0, 0]):
+        story = Story(analysis="change")
+        story.world.run(6)
+        assert story.finish() == []
+    assert statuses(story.reader) == {"warmup", "ok"}
 
 
 @pytest.mark.parametrize(
@@ -105,7 +184,7 @@ def test_lags_and_new_jobs_go_on_once_the_particles_leave_a_rank_few_slots():
         assert sum(got.status == "ok" and got.step >= since for got in reader.reading.results) > 20
 
 
-def test_a_lower_priority_that_overflows_the_room_fails_alone():
+def test_a_lower_priority_that_overflows_the_room_skips_alone():
     """Each worker has two ranks, whose "w" alone would just fill its room. Few rows pass the filter."""
     rows = ROOM_STEPS * particles.MOST_ROWS // 2
     columns = {"w": np.ones(rows, "i8"), "v": np.ones(rows, "i8"), "u": 10 - np.arange(rows, dtype="f4")}
@@ -116,7 +195,7 @@ def test_a_lower_priority_that_overflows_the_room_fails_alone():
         low = story.submit(200, "total", priority=-1)
         story.world.run(10)
     assert statuses(story.reader) == {"ok"}
-    assert statuses(low) - {"skipped"} == {"failed"}
+    assert statuses(low) == {"skipped"} and any("--memory-limit" in got.reason for got in skipped(low))
 
 
 @pytest.mark.parametrize("lower", ["fast", "total", "chunked"])
@@ -134,14 +213,7 @@ def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower)
     assert statuses(middle) - {"skipped"} == {"ok"}
 
 
-@pytest.mark.parametrize(
-    "has_lower_job",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2882")),
-    ],
-)
-def test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room(has_lower_job):
+def test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room():
     """The higher job fits only while ranks 0 and 1 share a worker, and the lower one only if they do not."""
 
     def columns(share, u):
@@ -151,9 +223,11 @@ def test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room(has
     tables = [columns(0.45, 1), columns(0.45, 1), columns(0.05, -1), columns(0.6, -1)]
     with mock.patch.object(particles, "by_rank", lambda *_: tables):
         story = Story()
-        if has_lower_job:
-            story.submit(200, "fast", priority=-1)
-        story.world.run(10)
+        lower = story.submit(200, "fast", priority=-1)
+        for _ in range(5):
+            assert not story.world.run(4, lambda: story.primary(0) is not story.primary(1))
+            story.scheduler.seal()
+    assert statuses(lower) == {"skipped"}
     assert statuses(story.reader) == {"ok"}
 
 
@@ -196,7 +270,7 @@ def test_ranks_move_ever_more_seldom_if_that_finds_no_room():
         story = Story(period_s=0.5)
         epochs = story.scheduler.epochs
         assert story.world.run(60, lambda: story.results[-1].step > 60)
-    assert {got.status for got in story.results[5:]} == {"failed"}
+    assert {got.status for got in story.results[5:]} == {"skipped"}
     assert story.scheduler.epochs - epochs <= 6
 
 
@@ -230,5 +304,5 @@ def test_the_backlog_of_a_lower_priority_does_not_hold_up_a_redistribution(no_fl
     story.world.pipeline_task_s.clear()
     assert story.world.run(30, lambda: slow.done and story.reader.done)
     assert statuses(story.reader) == {"ok"}
-    reasons = [got.reason for got in slow.reading.results if got.status in ("failed", "lost")]
-    assert reasons and all("a higher priority could not wait" in reason for reason in reasons)
+    assert statuses(slow) == {"ok", "skipped"}
+    assert any("a higher priority could not wait" in got.reason for got in skipped(slow))

@@ -20,7 +20,7 @@ from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
-from tailrace.protocol.arrays.declaration import Declaration
+from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.wire.messages import TileCopy
@@ -76,6 +76,7 @@ class Reservation:
         assert receipt and cut
         copied = self.particles = cut.copy(arrays, limits, self.particle_memory)
         self.entry.buffer_bytes += copied.nbytes
+        self.entry.left_out = cut.left_out(copied)
         receipt.nbytes += copied.nbytes
         receipt.distinct_bytes += copied.distinct_bytes
 
@@ -112,6 +113,7 @@ class Buffers:
         """The latest revision of the placement whose clauses `contract` has."""
         self.pool = Pool(0, pages.touched)
         self.particles = ParticleMemory(budget_bytes)
+        self.declares_particles = any(isinstance(held, Block) and held.columns for held in blocks.values())
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""
         self.lent: frozenset[str] = frozenset()

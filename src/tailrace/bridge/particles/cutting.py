@@ -1,7 +1,7 @@
 """Copying the contracted columns and rows of a rank's particles into tiles.
 
 The contract fixes which tiles there are, and each step how long they are. A step may be more than the rank
-has the time or the memory for. The columns that it leaves out then name that limit, and fail their readers.
+has the time or the memory for. The columns that it leaves out then name that limit, and the step is skipped.
 """
 
 from collections import Counter
@@ -71,11 +71,14 @@ class ParticleCut:
         """Those of all tiles, in the order in which they lie in a step's buffer."""
         self._requests: dict[frozenset[int], int] = {}
         """The numbers of each pipeline's columns, and its priority. The first gets time and memory first."""
+        self._request_of: dict[int, frozenset[int]] = {}
+        """By pipeline."""
         for clause in sorted(clauses, key=lambda clause: (-clause.priority, _unfiltered_bytes(clause.reads))):
             own = _columns_in(clause.reads)
             request = frozenset(number for number, column in enumerate(self._columns) if column in own)
             if request:
                 self._requests.setdefault(request, clause.priority)
+                self._request_of[clause.pipeline] = request
 
     def copy(self, arrays: Mapping[Any, Any], limits: PutLimits, memory: ParticleMemory) -> Copied:
         """Copies one step. This is all that `put` waits for."""
@@ -109,6 +112,14 @@ class ParticleCut:
             rows.distinct_bytes(sent.values()),
             tallies,
         )
+
+    def left_out(self, copied: Copied) -> dict[int, str]:
+        """By each pipeline that lacks a column: the limit that has kept it back."""
+        return {
+            pipeline: copied.failures[min(lacking)]
+            for pipeline, request in self._request_of.items()
+            if copied.failures and (lacking := request - copied.places.keys())
+        }
 
     def tiles(self, copied: Copied, step: int, rank: int) -> list[tuple[TileCopy, memoryview]]:
         """The messages and payloads of a step that has been copied."""

@@ -14,6 +14,7 @@ from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
+from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
@@ -161,6 +162,7 @@ class RunSession:
         if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
             outbox.offer_again(is_new_primary=self._offered_to != self.links.holders[0])
             self._offered_on, self._offered_to = offered_on, self.links.holders[0]
+            self._report(solver, clock_s)
         outbox.push()
         if leaving:
             # No commit will come for a suspended analysis' steps.
@@ -248,12 +250,20 @@ class RunSession:
             solver.stall_s,
             self._admitted_before,
             self.buffers.slots if self.buffers.contract.largest.particles else MOST_STEPS,
+            self._room_votes(solver.position),
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)
         if told is None or (status.is_news_after(told) and not self.owes_report):
             self._told, self._told_at = status, clock_s
             self.links.tell(status)
+
+    def _room_votes(self, position: int) -> RoomVotes | None:
+        if not self.buffers.declares_particles:
+            return None
+        if self.schedule.epoch == self.assignment.epoch == self._offered_on[0]:
+            return self._outbox.room_votes(position, self.schedule)
+        return RoomVotes(NOT_OFFERED, 0)
 
     def _has_only_skipped(self, status: m.RankStatus, told: m.RankStatus) -> bool:
         passed = range(told.position, status.position)
@@ -310,11 +320,11 @@ class RunSession:
         """
         self.sent_end_marker = True
         key = m.Key(m.Kind.END_MARKER, solver.position, self._rank)
-        end_marker = m.EndMarkerCopy(key, solver.failure)
+        end_marker = m.EndMarkerCopy(key, solver.failure, self._outbox.refusals_of(self._outbox.refusals))
         self._outbox.abandon()
         self._static_copies.clear()
         self._add(end_marker, b"")
 
     def _add(self, copy: m.Copy, payload: Payload, *, sent: bool = False) -> None:
-        self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True, sent=sent)
+        self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True, is_firm=True, sent=sent)
         self._outbox.fill(copy.key.step, [(copy, payload)])

@@ -5,9 +5,10 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from tailrace.protocol.arrays.declaration import name_ranks
-from tailrace.protocol.control import endings
+from tailrace.protocol.control import endings, room_votes
 from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.room_votes import RoomVotes
 from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state.snapshots import Clock
@@ -220,6 +221,7 @@ class ProgressReport(Message):
     stall_s: float = 0.0
     ranks: RankSummary = RankSummary()
     votes: Votes = Votes()
+    room: RoomVotes = RoomVotes()
     contracts: ContractSummary = ContractSummary()
     pipelines: PipelineSummary = PipelineSummary()
     crowding: Crowding = Crowding()
@@ -246,6 +248,7 @@ class ProgressReport(Message):
             stall_s=max(self.stall_s, other.stall_s),
             ranks=self.ranks if self.ranks == other.ranks else self.ranks.merge(other.ranks),
             votes=self.votes.merge(other.votes),
+            room=self.room if self.room == other.room else room_votes.merged([self.room, other.room]),
             contracts=self.contracts.merge(other.contracts),
             pipelines=self.pipelines.merge(other.pipelines),
             crowding=self.crowding.merge(other.crowding),
@@ -261,6 +264,7 @@ class ProgressReport(Message):
             or self.ranks != sent.ranks
             or self.crowding.step != sent.crowding.step
             or self.votes.adds_to(sent.votes)
+            or self.room.adds_to(sent.room)
             or self.contracts.adds_to(sent.contracts)
             or self.pipelines.adds_to(sent.pipelines)
         )

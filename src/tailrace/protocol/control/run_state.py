@@ -60,6 +60,12 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Its next result waits until a recorder has written earlier ones. Only a commit or a hang ends that."""
     lingers: bool = False
     """It has been on one step for so long that it may turn out to hang."""
+    provisional: list[int] = []
+    """The steps that it will skip after all, unless their particles find room. It begins none of them."""
+
+    @property
+    def firm(self) -> set[int]:
+        return set(self.leased).difference(self.provisional)
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""
@@ -116,6 +122,8 @@ class Schedule(Message):
     """The run's latest steering values. Of the ranks, only the first is sent them."""
     preparing: bool = False
     """A recipe is not ready for the first step yet, so `wait_for_analysis` waits a moment longer."""
+    provisional: list[int] = []
+    """The steps that no rank may accept yet, since all pipelines skip them if their particles lack room."""
 
     @property
     def version(self) -> tuple[int, int]:
@@ -148,7 +156,7 @@ class Schedule(Message):
         """Leaves out the serial, the offers, and the admitted steps from `stop` on."""
         lists = {
             name: [step for step in getattr(self, name) if step < stop]
-            for name in ("admitted", "leased", "uncommitted", "kept")
+            for name in ("admitted", "leased", "uncommitted", "kept", "provisional")
         }
         return replace(self, serial=0, offers=[], **lists)
 
@@ -239,11 +247,11 @@ class RunState(Message):
         return [offer.step for offer in self.schedule.offers if pipeline in offer.readers]
 
     def decided_for(self, pipeline: Pipeline) -> int:
-        """The first step that may yet be admitted for the pipeline. It must not begin a later one."""
+        """The first step that the pipeline may yet get or lose. It begins only earlier ones."""
         cursor, end = self.cursors[pipeline.id], self.end_of(pipeline)
         coming, leased = pipeline.steps.between(max(cursor.first, self.schedule.reached)), set(cursor.leased)
         unpromised = next((step for step in coming if step not in leased), end)
-        return min(end, unpromised, *self.offered_to(pipeline.id))
+        return min(end, unpromised, *self.offered_to(pipeline.id), *cursor.provisional)
 
     def why_skipped(self, step: int, pipeline: int) -> tuple[str, int]:
         """The reason, and the step up to which it holds. Of two entries for a step, the later counts."""

@@ -1,8 +1,8 @@
 """Deciding steps before they happen. Nothing else writes the run state.
 
 `absorb` takes in a progress report: the ranks' votes give the offers their verdicts (`steps`), and the leases
-move on (`leases`). `publish` makes a round of new offers (`offering`), and says when the run state should go
-out (`batching`). `invariants` states what must hold from one run state to the next.
+move on (`leases`, `provisional`). `publish` makes a round of new offers (`offering`), and says when the run
+state should go out (`batching`). `invariants` states what must hold from one run state to the next.
 """
 
 from collections.abc import Collection, Sequence, Set
@@ -13,13 +13,14 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
-from tailrace.protocol.control.run_state import GivenUp, RunState
+from tailrace.protocol.control.run_state import GivenUp, RunState, Schedule
 from tailrace.protocol.control.steering import Numbers
 from tailrace.scheduler.flow import hangs, leases, skips, steering
 from tailrace.scheduler.flow.batching import Batcher
 from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.flow.newcomers import Newcomers, start_invited
 from tailrace.scheduler.flow.offering import Round
+from tailrace.scheduler.flow.provisional import Dependencies
 from tailrace.scheduler.flow.rate import FIRST_AHEAD, MIN_AHEAD, Pace
 from tailrace.scheduler.flow.steps import StepTable, Verdicts
 from tailrace.scheduler.flow.windows import levels
@@ -41,7 +42,7 @@ class Admission:
         """The pipelines that hang again after their work has moved, and so need no further patience."""
         self._needed_ahead = MIN_AHEAD
         """How many coming steps the pace alone calls for."""
-        self._lingerers = leases.Lingerers()
+        self._lingerers, self._dependencies = leases.Lingerers(), Dependencies()
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
         """The running jobs that receive this run's steps."""
@@ -86,6 +87,11 @@ class Admission:
         return min(schedule.after_promised, schedule.reached + self._needed_ahead)
 
     @property
+    def needs_epoch(self) -> bool:
+        """Whether a new reader of particles has to wait until other jobs' coming steps are provisional."""
+        return bool(self._dependencies.firm_too_early(self.run_state))
+
+    @property
     def verdicts_unknown(self) -> bool:
         """Whether other workers may have decided more steps under an earlier scheduler, and are gone."""
         return self.run_state.schedule.unknown_before == FOREVER
@@ -118,6 +124,7 @@ class Admission:
     def amend(self, placement: Placement, budget: Budget) -> None:
         """Adopts a placement's jobs and budget, without changing the epoch."""
         self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
+        self._dependencies = Dependencies(self._jobs, budget.particle_readers)
         run_state = leases.summarise(leases.end_cancelled(self.run_state, self._jobs), self._running, budget)
         self._run_state = replace(
             run_state, is_covered=budget.is_covered, unreserved_bytes=budget.unreserved_bytes
@@ -126,7 +133,7 @@ class Admission:
     def install(self, placement: Placement, budget: Budget) -> RunState:
         """Starts a new epoch, and returns its first run state."""
         self.amend(placement, budget)
-        before = self.run_state
+        before = self._dependencies.at_new_epoch(self.run_state)
         running = {pipeline.id for job in placement.running() for pipeline in job.pipelines}
         self._run_state = replace(
             before,
@@ -146,7 +153,9 @@ class Admission:
         """Applies a progress report: gives the offers their verdicts, and moves the leases on."""
         before = self.run_state
         verdicts = self._steps.count_votes(progress)
-        run_state = self._with_verdicts(self._with_ranks(before, progress))
+        run_state = self._with_ranks(before, progress)
+        run_state = replace(run_state, schedule=self._steps.written_into(run_state.schedule))
+        passed = self._steps.pass_before(run_state.schedule.decided)
         self._follow_pace(run_state.schedule.reached, verdicts, progress, now)
         # The steps were passed between the last report and this one, so a rank may have been away at either.
         self.reasons.follow(
@@ -156,13 +165,19 @@ class Admission:
         run_state = steering.take_settings(run_state, progress)
         run_state = leases.renew(run_state, self._jobs, progress, verdicts.agreed)
         run_state = start_invited(run_state, self._running, verdicts.agreed)
+        run_state = self._dependencies.follow(before, run_state)
+        run_state, withdrawn = self._dependencies.settle(run_state, progress.room)
+        self._steps.withdraw(withdrawn)
+        run_state = _with_counts(before, run_state, passed - len(withdrawn))
         # The steps of a lingering pipeline are copied, which would only make full links slower.
         exempt = progress.pipelines.stuck | self.reasons.held_up_by_links(run_state)
         run_state = self._lingerers.mark(run_state, self.budget, exempt, now)
         run_state = leases.summarise(run_state, self._running, self.budget)
         # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
         if not run_state.schedule.aborted:
-            self._steps.release_before(progress.low, set(run_state.schedule.leased))
+            unsettled = (cursor.provisional for cursor in run_state.cursors.values())
+            heard_before = min(progress.low, progress.room.heard_before)
+            self._steps.release_before(heard_before, set(run_state.schedule.leased).union(*unsettled))
         self._run_state = replace(run_state, schedule=self._steps.written_into(run_state.schedule))
         self.progress = progress
         if (
@@ -177,13 +192,15 @@ class Admission:
         if self.progress and self._batcher.may_offer(
             self.run_state, running, self.progress, now, is_full=is_full
         ):
+            before = self.run_state
             self._make_offers(self.progress, now)
             started = self.run_state.cursors.keys()
-            funded = [job for job in running if job.id not in self.ledger.waiting]
+            funded = [job for job in running if job.id not in self.ledger.waiting and not self.needs_epoch]
             while newcomer := self.newcomers.next_in_line(self.run_state, funded, self.progress):
                 self._take_on(*newcomer, self.progress)
             if self.run_state.cursors.keys() != started:
                 self._make_offers(self.progress, now)
+            self._run_state = self._dependencies.follow(before, self.run_state)
         schedule = self.run_state.schedule
         preparing = self.newcomers.is_preparing(self.run_state, running, now)
         self._run_state = replace(
@@ -238,18 +255,6 @@ class Admission:
             end=run_state.end if ranks.putting else reached,
             rerouted=min(run_state.rerouted, reached) if is_rerouted else run_state.rerouted,
             vacated=run_state.vacated or not ranks.active,
-        )
-
-    def _with_verdicts(self, run_state: RunState) -> RunState:
-        """Lists the new verdicts, and counts the steps that they have settled."""
-        schedule = self._steps.written_into(run_state.schedule)
-        accepted = self._steps.pass_before(schedule.decided)
-        skipped = schedule.decided - self.run_state.schedule.decided - accepted
-        return replace(
-            run_state,
-            schedule=schedule,
-            accepted=run_state.accepted + accepted,
-            skipped=run_state.skipped + skipped,
         )
 
     def _follow_pace(self, reached: int, verdicts: Verdicts, progress: ProgressReport, now: float) -> None:
@@ -336,3 +341,17 @@ class Admission:
 
     def _suspend(self, hung: Collection[int]) -> None:
         self._run_state = leases.suspend(self.run_state, hung, self._running, self.budget)
+
+
+def _with_counts(before: RunState, run_state: RunState, admitted: int) -> RunState:
+    """Counts the newly settled steps. The admitted ones among those passed have grown by `admitted`."""
+
+    def provisional(schedule: Schedule) -> int:
+        return sum(step < schedule.decided for step in schedule.provisional)
+
+    old, new = before.schedule, run_state.schedule
+    return replace(
+        run_state,
+        accepted=run_state.accepted + admitted + provisional(old) - provisional(new),
+        skipped=run_state.skipped + new.decided - old.decided - admitted,
+    )

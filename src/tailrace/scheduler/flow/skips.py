@@ -154,7 +154,8 @@ def with_skip(skips: Sequence[Skip], new: Skip, most: int = MOST_REASONS) -> lis
         return [*skips[:-1], Skip(min(skips[-1].start, new.start), max(skips[-1].stop, new.stop), new.reason)]
     if len(skips) >= most:
         longer = max(skips[1], skips[0], key=lambda skip: skip.stop - skip.start)
-        return [Skip(skips[0].start, skips[1].stop, longer.reason), *skips[2:], new]
+        start, stop = min(skips[0].start, skips[1].start), max(skips[0].stop, skips[1].stop)
+        return [Skip(start, stop, longer.reason), *skips[2:], new]
     return [*skips, new]
 
 

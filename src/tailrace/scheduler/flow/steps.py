@@ -24,7 +24,7 @@ class State(Enum):
     """An earlier scheduler offered it, and may have admitted it with workers that are now gone."""
     ADMITTED = auto()
     PASSED = auto()
-    """It is admitted, a rank has put it, and no offer up to it is open. So its readers are final."""
+    """It is admitted, a rank has put it, and no offer up to it is open. So it gets no more readers."""
 
 
 class Event(Enum):
@@ -37,6 +37,8 @@ class Event(Enum):
     PASS = auto()
     RELEASE = auto()
     """No pipeline leases it, and every rank has heard its verdict."""
+    WITHDRAW = auto()
+    """It was provisional, and no pipeline gets it. See `provisional`."""
 
 
 TRANSITIONS = {
@@ -58,7 +60,7 @@ TRANSITIONS = {
         Event.DECLINE: State.ADMITTED,
         Event.PASS: State.PASSED,
     },
-    State.PASSED: {Event.RELEASE: State.UNLISTED},
+    State.PASSED: {Event.RELEASE: State.UNLISTED, Event.WITHDRAW: State.UNLISTED},
 }
 
 
@@ -134,6 +136,10 @@ class StepTable:
         for step in passed:
             self._apply(step, Event.PASS)
         return len(passed)
+
+    def withdraw(self, steps: Set[int]) -> None:
+        for step in steps:
+            self._apply(step, Event.WITHDRAW)
 
     def release_before(self, heard: int, leased: Set[int]) -> None:
         for step in self._steps_in(State.PASSED):

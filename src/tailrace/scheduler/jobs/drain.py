@@ -33,7 +33,7 @@ def start_draining(
         backlog = Backlog(ledger.pieces_of([pipeline.id], run_state), job_pieces, run_pieces, state_bytes)
         draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, backlog=backlog)
         pipelines.append(replace(pipeline, phase=draining))
-        cursors[pipeline.id] = replace(cursor, is_draining=True)
+        cursors[pipeline.id] = replace(cursor, is_draining=True, provisional=[])
     return replace(job, pipelines=pipelines, aborted=job.aborted or run_state.schedule.aborted), cursors
 
 

@@ -129,7 +129,9 @@ class JobRegistry:
             return False
         is_settled = (run_state.complete or run_state.awaits_workers) and not self.admission.verdicts_unknown
         is_cancelling = any(job.state == "cancelling" for job in self.own_jobs())
-        return run_state.is_open and is_settled and run_state.schedule.decided == step and not is_cancelling
+        provisional = (other for cursor in run_state.cursors.values() for other in cursor.provisional)
+        is_decided = run_state.schedule.decided == step <= min(provisional, default=step)
+        return run_state.is_open and is_settled and is_decided and not is_cancelling
 
     def open(self, run: Run) -> None:
         """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks."""

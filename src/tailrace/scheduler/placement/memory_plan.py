@@ -303,6 +303,13 @@ class Budget:
         return dataclasses.replace(self, slots=slots, own_slots=higher | self.own_slots)
 
     @property
+    def particle_readers(self) -> dict[int, int]:
+        """The priority of each pipeline that skips a step whose particles lack room. A peek raises."""
+        claims = self.reservations.demand.claims if self.reservations else ()
+        readers = (claim for claim in claims if claim.spec.reads_particles)
+        return {claim.pipeline: claim.priority for claim in readers if claim.priority != PEEK_PRIORITY}
+
+    @property
     def unreserved_bytes(self) -> int:
         """As in `RunState`."""
         if (reservations := self.reservations) is None:

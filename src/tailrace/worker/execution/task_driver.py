@@ -133,6 +133,8 @@ class TaskDriver:
         self._starts_from = view.pipelines.get(self.state_pipeline, pipeline).resume
         self.tile_bytes: dict[tuple[int, int], int] = {}
         """By rank and tile: the size of the latest that the executor was given, or should have been."""
+        self.excess_bytes: dict[tuple[int, int], int] = {}
+        """The same for what those take of the room for particles."""
         self.overrunning_s = 0.0
         """For how long in this epoch one executor after another has overrun the deadline."""
         self._first_overran_at: int | None = None
@@ -195,6 +197,7 @@ class TaskDriver:
                 )
             elif pipeline in key.readers and self._uses(key.step):
                 self.tile_bytes[key.partition, copy.tile] = len(item.payload)
+                self.excess_bytes[key.partition, copy.tile] = copy.excess_bytes
                 tiles = copy.counts[key.readers.index(pipeline)]
                 arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles)
                 self._machine.send(self.link, arrived, item.payload)

@@ -4,20 +4,21 @@ Each priority that reads particles has reserved a room of its own, so a lower on
 The steps that its pipelines need next may use all of that room. Later steps get half, so that they do not
 block what is more urgent.
 If only some of a tile's readers have room, it is split. A slow reader would otherwise keep every step here
-that a quick one has fetched.
+that a quick one has fetched. Equals get their room together, since none begins before all have it.
 
-Only a tile for which waiting cannot help is refused. It waits for earlier steps alone, so that two workers
-never wait for each other. If its own step is in the way, it waits for the scheduler to move ranks.
+Only a tile for which waiting cannot help is refused, and its step is then skipped. It waits for earlier steps
+alone, so that two workers never wait for each other. If its own step is in the way, it waits for a move of
+ranks. A tile that has had room keeps it in every later epoch, since its step may have been accepted.
 
 A standby of several workers has less room for each. A step that exceeds that gets no second copy, and so
 stays pending on its rank until it is committed.
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Set
 from typing import NamedTuple
 
-from tailrace.protocol.control import memory
+from tailrace.protocol.control import particle_rooms
 from tailrace.protocol.control.progress_report import Crowding
 from tailrace.protocol.control.run_state import Cursor
 from tailrace.protocol.state_machine import Link, Machine, Message
@@ -41,16 +42,8 @@ class _Rooms:
             for pipeline, analysis in view.analyses.items()
             if analysis.spec.reads_particles
         }
-        highest_first = sorted(set(self._priorities.values()), reverse=True)
-        self.copied_sizes = {priority: _copied_bytes(view, n) for n, priority in enumerate(highest_first)}
-        """By priority: how much may have second copies. Lags and backlogs need those, to free their ranks."""
-        lagging = {priority for n, priority in self._priorities.items() if view.pipelines[n].depth}
-        own_bytes = view.workers[view.me].memory_limit_bytes
-        self.sizes = self.copied_sizes | {
-            priority: max(self.copied_sizes[priority], memory.particle_room(own_bytes, above) // 2)
-            for above, priority in enumerate(highest_first)
-            if priority not in lagging
-        }
+        depths = [(priority, view.pipelines[n].depth) for n, priority in self._priorities.items()]
+        self.sizes, self.copied_sizes = particle_rooms.of_worker(view.placement, view.me, depths)
         self.taken_bytes = 0
         self._by_priority, self._backlogs, self._by_reader = (Counter[int]() for _ in range(3))
         """A tile counts in full for each priority and reader that needs it. Backlogs are by priority too."""
@@ -73,6 +66,12 @@ class _Rooms:
     def size_for(self, reader: int) -> int:
         return self.sizes[self._priorities[reader]]
 
+    def equals_of(self, reader: int, others: list[int]) -> list[int]:
+        return [other for other in others if self._priorities[other] == self._priorities[reader]]
+
+    def highest_of(self, readers: list[int]) -> list[int]:
+        return self.equals_of(max(readers, key=self._priorities.__getitem__), readers)
+
     def rivals_of(self, readers: list[int]) -> set[int]:
         """The pipelines that hold some of these readers' rooms."""
         priorities = {self._priorities[reader] for reader in readers}
@@ -94,8 +93,11 @@ class _Rooms:
 
 
 class Excess:
-    def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
-        """It lasts for one epoch, since the ranks offer their tiles again in the next."""
+    def __init__(
+        self, machine: Machine, replicas: Replicas, view: View, have_all_offered: Callable[[], bool]
+    ) -> None:
+        """It lasts for one epoch. The free room is unknown until all ranks have offered their tiles."""
+        self._have_all_offered = have_all_offered
         self._machine, self._replicas, self._view = machine, replicas, view
         self._waiting: dict[m.Key, _Waiting] = {}
         self._held: dict[m.Key, int] = {}
@@ -110,8 +112,9 @@ class Excess:
         """The pipelines that some waiting tile is for."""
         return frozenset(reader for key in self._waiting for reader in key.readers)
 
-    def needed_by_rank(self) -> Counter[int]:
-        return _by_rank(self._needed_next())
+    def needed_by_rank(self, readers: Set[int]) -> Counter[int]:
+        tiles = self._needed_next().items()
+        return _by_rank({key: size_bytes for key, size_bytes in tiles if not readers.isdisjoint(key.readers)})
 
     def crowding(self) -> Crowding:
         if not (self._held or self._waiting or self._refused):
@@ -155,7 +158,7 @@ class Excess:
     def admit(self) -> None:
         """Asks for the waiting tiles that now have room, by priority and then by step."""
         view = self._view
-        if view.is_sealed or not self._waiting:
+        if view.is_sealed or not (self._waiting and self._have_all_offered()):
             return
         rooms, self._crowded = _Rooms(view), {}
         for key, size_bytes in self._held.items():
@@ -185,18 +188,25 @@ class Excess:
             return m.Want([key])
         if not (readers := rooms.readers_of(key)):
             return None  # Its jobs are gone, so it will be obsolete once its step has a verdict.
-        urgent = [reader for reader in readers if _is_next(view.cursor(reader), key.step)]
-        served = [reader for reader in readers if rooms.fits(size_bytes, reader, is_next=reader in urgent)]
+        suspended = [reader for reader in readers if (cursor := view.cursor(reader)) and cursor.suspended]
+        active = [reader for reader in readers if reader not in suspended]
+        fitting = {reader for reader in readers if self._has_room(key, reader, rooms)}
+        served = [
+            reader
+            for reader in readers
+            if reader in fitting and fitting.issuperset(rooms.equals_of(reader, active))
+        ]
         if served == readers:
             self._held[key] = size_bytes
             rooms.take(key, size_bytes)
             return m.Want([key])
         if served:
             return m.Split(key, served)
-        room_bytes = max(map(rooms.size_for, readers))
-        if size_bytes <= room_bytes and self._may_get_room(key.step, readers, urgent, rooms):
+        leading = rooms.highest_of(active) if active else readers  # The others depend on these.
+        room_bytes = max(map(rooms.size_for, leading))
+        if size_bytes <= room_bytes and self._may_get_room(key.step, leading, rooms):
             return None
-        if size_bytes <= room_bytes and urgent and key.step >= view.run_state.spread_before:
+        if size_bytes <= room_bytes and active and key.step >= view.run_state.spread_before:
             self._crowded[key] = room_bytes
             return None
         self._refused[key] = size_bytes
@@ -205,9 +215,35 @@ class Excess:
             f"rank {key.partition} has {size_bytes:,} bytes of particles to read on this step, but worker "
             f"{view.workers[view.me].name} has room for {room_bytes:,} at this priority, and holds "
             f"{rooms.taken_bytes:,} in all. Add workers, raise their --memory-limit, or read less.",
+            suspended,
         )
 
-    def _may_get_room(self, step: int, readers: list[int], urgent: list[int], rooms: _Rooms) -> bool:
+    def _has_room(self, key: m.Key, reader: int, rooms: _Rooms) -> bool:
+        is_next = _is_next(self._view.cursor(reader), key.step)
+        if rooms.fits(self._waiting[key].size_bytes, reader, is_next=is_next):
+            return True
+        is_stuck = is_next and not self._may_get_room(key.step, [reader], rooms)
+        return is_stuck and self._may_overdraw(key.step, reader, rooms)
+
+    def _may_overdraw(self, step: int, reader: int, rooms: _Rooms) -> bool:
+        """Whether only lags are in the step's way, and it would fit if those were no larger than itself.
+
+        Only further steps can replace a lag, so skipping this one would keep a large lag here for good.
+        """
+        view, needed_bytes, has_lags = self._view, 0, False
+        waiting = {key: waiting.size_bytes for key, waiting in self._waiting.items() if key.step == step}
+        for key, size_bytes in (self._held | waiting).items():
+            if not (equals := rooms.equals_of(reader, rooms.readers_of(key))):
+                continue
+            if key.step == step:
+                needed_bytes += size_bytes * (1 + max(view.pipelines[equal].depth for equal in equals))
+            elif all(_is_lag(view.cursor(equal), key.step) for equal in equals):
+                has_lags = True
+            else:
+                needed_bytes += size_bytes
+        return has_lags and needed_bytes <= rooms.size_for(reader)
+
+    def _may_get_room(self, step: int, readers: list[int], rooms: _Rooms) -> bool:
         """Whether a commit of an earlier step is still to come, and will bring a tile's turn or free room.
 
         A tile that only hung pipelines read may not wait, since it would keep a buffer of its rank for good.
@@ -217,7 +253,7 @@ class Excess:
         suspended = {
             pipeline for pipeline, cursor in cursors.items() if cursor.suspended and not cursor.is_held_up
         }
-        if not urgent:
+        if not all(_is_next(self._view.cursor(reader), step) for reader in readers):
             return not suspended.issuperset(readers)
         holders = rooms.rivals_of(readers) & cursors.keys() - suspended
         return any(_is_behind(cursors[holder], step) for holder in holders)
@@ -230,18 +266,12 @@ def _by_rank(tiles: Mapping[m.Key, int]) -> Counter[int]:
     return sizes
 
 
-def _copied_bytes(view: View, priorities_above: int) -> int:
-    """Each tile may be copied to the standby, which divides its room among all whose tiles it holds."""
-    members, standbys = view.placement.members, view.placement.standbys
-    served = Counter(standby for primary, standby in enumerate(standbys) if standby != primary)
-    return min(
-        memory.particle_room(members[worker].memory_limit_bytes, priorities_above) // (1 + served[worker])
-        for worker in (view.me, standbys[view.me])
-    )
-
-
 def _is_next(cursor: Cursor | None, step: int) -> bool:
     return cursor is not None and not (cursor.suspended or _is_behind(cursor, step))
+
+
+def _is_lag(cursor: Cursor | None, step: int) -> bool:
+    return cursor is not None and not cursor.suspended and step < cursor.watermark.step
 
 
 def _is_behind(cursor: Cursor, step: int) -> bool:

@@ -4,7 +4,9 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import reduce
 
-from tailrace.protocol.control import endings
+from msgspec.structs import replace
+
+from tailrace.protocol.control import endings, room_votes
 from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.progress_report import (
     NO_REVISION,
@@ -14,6 +16,7 @@ from tailrace.protocol.control.progress_report import (
     Votes,
     some_ranks,
 )
+from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -66,6 +69,16 @@ class RankSession:
         """It goes by the rank's own clock, which stands still while a solver holds the GIL."""
         return max(self.unmatched_beats.values()) * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
 
+    @property
+    def room_votes(self) -> RoomVotes:
+        """A rank that has left holds no verdict up. What it has neither refused nor delivered is lost."""
+        if self.end_marker:
+            return RoomVotes(refusals=self.end_marker.refusals)
+        if self.status is None:
+            return RoomVotes() if self.gone else RoomVotes(NOT_OFFERED, 0)
+        votes = self.status.room or RoomVotes()
+        return RoomVotes(refusals=votes.refusals) if self.gone else votes
+
     def cannot_supply(self, step: int) -> bool:
         status = self.status
         return self.has_left or bool(status and 0 <= step < status.position and step not in status.holding)
@@ -74,8 +87,8 @@ class RankSession:
 def is_news(sessions: dict[int, RankSession], before: m.RankStatus | None, status: m.RankStatus) -> bool:
     """Whether a rank's new status calls for a progress report now, and not on the next tick.
 
-    Of a worker's ranks, only the first to put a step, and the last to adopt a contract or to vote for a step,
-    bring such news.
+    Of a worker's ranks, only the first to put a step, and the last to adopt a contract, to vote for a step
+    or to measure one, bring such news.
     """
 
     def others() -> Iterator[m.RankStatus]:
@@ -91,11 +104,29 @@ def is_news(sessions: dict[int, RankSession], before: m.RankStatus | None, statu
         return True
     if status.position > before.position and all(other.position < status.position for other in others()):
         return True
+    if status.room and before.room and status.room.adds_to(before.room):
+        known_before = min(session.room_votes.measured_before for session in sessions.values())
+        with_room = before.room.waiting - status.room.waiting
+        if known_before > min([before.room.measured_before, *(step for step, _ in with_room)]):
+            return True
     unopposed = status.yes - before.yes
     for other in others():
         if not (unopposed := unopposed & other.yes):
             break
     return bool(unopposed)
+
+
+def _count_room_votes(sessions: Mapping[int, RankSession], run_state: RunState) -> RoomVotes:
+    votes, schedule = (
+        room_votes.merged(session.room_votes for session in sessions.values()),
+        run_state.schedule,
+    )
+    listed = (
+        refusal
+        for refusal in votes.refusals
+        if refusal.step in schedule.admitted or not schedule.is_past(refusal.step)
+    )
+    return replace(votes, refusals=tuple(listed))
 
 
 def count_votes(
@@ -144,6 +175,7 @@ def count_votes(
         reached=max([0, *positions, *(marker.key.step for marker in markers)]),
         low=0 if is_any_unheard else min([FOREVER, *{status.low for status in voters}]),
         votes=Votes(yes, no & offers, admitted),
+        room=_count_room_votes(sessions, run_state),
         contracts=ContractSummary(
             answered, adopted, max({status.since for status in voters}, default=0), slots
         ),

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.progress_report import PipelineSummary, ProgressReport
+from tailrace.protocol.control.room_votes import NOT_OFFERED
 from tailrace.protocol.control.run_state import GivenUp
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -60,7 +61,7 @@ class Ranks:
             view,
         )
         self._sessions: dict[int, RankSession] = {}
-        self._excess = Excess(machine, replicas, view)
+        self._excess = Excess(machine, replicas, view, self._have_all_offered)
         self._bulk: dict[Link, m.Attach] = {}
         self._link_reports: dict[int, m.LinkReport] = {}
         """By worker, the control links that it has reported in this epoch."""
@@ -77,7 +78,7 @@ class Ranks:
         before = self._sessions if view.placement.run == self._view.placement.run else {}
         self._view, self._link_reports = view, {}
         self._control_links.install(view)
-        self._excess = Excess(self._machine, self._replicas, view)
+        self._excess = Excess(self._machine, self._replicas, view, self._have_all_offered)
         self._sessions = {rank: before.get(rank, RankSession()).in_next_epoch() for rank in view.ranks}
         for item in self._replicas.items.values():
             self.note(item.copy)
@@ -153,8 +154,15 @@ class Ranks:
                 before, session.status = session.status, message
                 self.has_changed = True
                 self.has_news = self.has_news or is_news(self._sessions, before, message)
+                if message.room and not (
+                    before and before.room and before.room.measured_before > NOT_OFFERED
+                ):
+                    self._excess.admit()
                 self._send_schedule_if_due(attach.rank, session)
             case m.Have() if not self._view.is_sealed:
+                for key, size_bytes in message.granted:
+                    if _may_send(attach.rank, key):
+                        self._excess.hold(key, size_bytes)
                 if message.excess:
                     self._excess.add(
                         link, {key: n for key, n in message.excess if _may_send(attach.rank, key)}
@@ -279,9 +287,12 @@ class Ranks:
         pipelines = PipelineSummary(short_of_room=self._excess.readers)
         return replace(votes, pipelines=pipelines, crowding=self._excess.crowding())
 
-    def particle_bytes(self) -> Counter[int]:
+    def particle_bytes(self, pipelines: Set[int]) -> Counter[int]:
         """By rank: the particles that the pipelines need next, whether or not they have found room."""
-        return self._excess.needed_by_rank()
+        return self._excess.needed_by_rank(pipelines)
+
+    def _have_all_offered(self) -> bool:
+        return all(session.room_votes.measured_before > NOT_OFFERED for session in self._sessions.values())
 
     def _find_proven_votes(self) -> None:
         """A rank cuts a step for a pipeline only if it has voted for it, so its copies prove its votes."""

@@ -157,7 +157,7 @@ class Coordinator:
             self._write(replace(watermark, step=end), "skipped")
         elif asked[0] in cursor.leased:
             is_own = not self._view.may_be_taken_over(self._pipeline.id, asked[0])
-            return is_own and self._settle(asked[0], cursor)
+            return is_own and asked[0] not in cursor.provisional and self._settle(asked[0], cursor)
         elif asked[0] < (known := min(schedule.reached, run_state.decided_for(self._pipeline))):
             stop = min(known, end, *cursor.uncommitted(watermark))
             if asked[0] < schedule.unknown_before:

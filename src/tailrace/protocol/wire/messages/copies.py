@@ -9,6 +9,7 @@ from tailrace.protocol.arrays import particles
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control.jobs import Part, ResultStatus
 from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.room_votes import Refusal
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.blobs import BlobId
@@ -104,6 +105,8 @@ class TimestampCopy(Copy):
 class EndMarkerCopy(Copy):
     failure: str = ""
     """The error that made the rank close."""
+    refusals: tuple[Refusal, ...] = ()
+    """The rank's latest ones, which go on counting after it has left."""
 
 
 class StateCopy(Copy):
@@ -138,6 +141,8 @@ class Have(Message):
     """From a rank's former primary: these need no second copy on the workers, as the rank should have one."""
     excess: list[tuple[Key, int]] = []
     """From a rank: further tiles, with their `excess_bytes`. They are answered only once there is room."""
+    granted: list[tuple[Key, int]] = []
+    """Likewise, the tiles that have had room before, and keep it. Another `Have` offers them."""
 
 
 class Want(Message):
@@ -167,6 +172,8 @@ class NoRoom(Message):
 
     key: Key
     reason: str
+    suspended: list[int] = []
+    """Those of its readers that are suspended."""
 
 
 class Got(Message):

@@ -87,6 +87,8 @@ class Report(Message):
     """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
     closed: frozenset[int] = frozenset()
     """The ranks whose machines have closed their control links to it."""
+    particle_bytes: dict[int, dict[int, int]] = {}
+    """By priority and rank: what a step has lately needed of the room for particles."""
     sent_bytes: dict[int, int] = {}
     """By rank of its own: what that has lately sent for a step."""
 

@@ -7,6 +7,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import MOST_STEPS
+from tailrace.protocol.control.room_votes import RoomVotes
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.bounds import (
     RankNumber,
@@ -104,6 +105,8 @@ class RankStatus(Message):
     stall_s: float = 0.0
     admitted: frozenset[int] = frozenset()
     slots: Annotated[int, Meta(ge=1)] = MOST_STEPS
+    room: RoomVotes | None = None
+    """None if the rank declares no particles."""
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -114,14 +117,17 @@ class RankStatus(Message):
             return True
         return any(
             getattr(self, name) != getattr(told, name)
-            for name in ("position", "low", "adopted", "phase", "slots")
+            for name in ("position", "low", "adopted", "phase", "slots", "room")
         )
 
     def only_moves_on_from(self, told: "RankStatus") -> bool:
         """Whether the only news since `told` is that the rank has passed further steps."""
         if self.position == told.position:
             return False
-        return not replace(self, position=told.position, low=told.low).is_news_after(told)
+        room = self.room
+        if room and told.room and told.room.heard_before == told.room.measured_before == told.position:
+            room = replace(room, measured_before=told.position, heard_before=told.position)
+        return not replace(self, position=told.position, low=told.low, room=room).is_news_after(told)
 
 
 class Replicate(Message):
