@@ -99,18 +99,17 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
     assert world.run(
         0.5, lambda: jobs.admission.run_state.watermark_of(other).state_version >= run.position - 2
     )
-    chunked, reader = new.by_name()["chunked"], readers[-1]
-    confirm(
-        campaign,
-        [pipeline for pipeline in campaign.placement.pipelines().values() if pipeline.id != chunked.id],
-    )
+    unread = campaign.placement.pipelines()
+    chunked = [unread.pop(reader.pipeline) for reader in readers]
+    confirm(campaign, unread.values())
     confirmed_at, deadline = run.position, world.now + 20
     # The backlog's results may overflow their room, so a recorder confirms only those that it has read.
-    while not any(got.status == "ok" and got.step > confirmed_at for got in reader.reading.results):
-        confirm(campaign, [chunked], before=reader.step)
+    while not any(got.status == "ok" and got.step > confirmed_at for got in readers[-1].reading.results):
+        for pipeline, reader in zip(chunked, readers, strict=True):
+            confirm(campaign, [pipeline], before=reader.step)
         world.run(0.1)
         assert world.now < deadline
-    confirm(campaign, [chunked])
+    confirm(campaign, chunked)
     run.end(killed=False)
     assert world.run(20, lambda: all(reader.done for reader in readers))
     used = [got for reader in readers for got in reader.reading.results if got.status == "ok"]
