@@ -19,7 +19,7 @@ The steps that a rank gives up for a higher priority, and those that wait for a 
 ## Test
 
 `test_a_step_that_can_never_fit_is_skipped_whole_and_names_the_rank_and_the_limit` and the four tests after it, in `tests/simulated/jobs/test_excess.py`. All fail without the fix.
-On real processes, `test_a_step_beyond_one_ranks_limit_is_skipped_on_every_rank_and_for_every_analysis` in `tests/cluster/bridge/test_particles.py`.
+On real processes, `test_a_step_beyond_one_ranks_limit_is_skipped_by_all_ranks_and_analyses` in `tests/cluster/bridge/test_particles.py`.
 The simulator's scenario `particles` no longer excuses a failed step.
 
 ## Cost and what did not work

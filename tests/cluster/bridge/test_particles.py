@@ -81,7 +81,7 @@ def test_only_the_columns_and_rows_that_a_job_reads_leave_a_rank(cluster, client
 
 
 @pytest.mark.parametrize("limit", [{"put_timeout": 0.005}, {"buffer_bytes": 5_000_000}])
-def test_a_step_beyond_one_ranks_limit_is_skipped_on_every_rank_and_for_every_analysis(cluster, client, limit):
+def test_a_step_beyond_one_ranks_limit_is_skipped_by_all_ranks_and_analyses(cluster, client, limit):
     with ranks(cluster.address, 2, **limit) as bridges:
         e, phi = client.array("e"), client.array("phi")
         job = client.submit({"all": e["x"].sum(), "few": e[e["u"] > 8]["x"].max(), "phi": phi.max(axis=1)})
