@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from tailrace import storage
 from tailrace.campaign import files
 from tailrace.campaign.loading import texts
-from tailrace.cli.recipe_file import RecipeFile
+from tailrace.cli.recipe_file import RecipeFile, check_guarded
 from tailrace.cli.text import note, say, say_if_possible
 from tailrace.client import Client, saving
 from tailrace.client.client import wait_for_run
@@ -90,10 +90,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     was_killed = _has_lost_recorder(keep.directory.expanduser())
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
     digest, states = wanted.file.text.digest if wanted.file else "", (keep.directory / STATES).resolve()
-    storage.despite_disk_faults(
-        lambda: storage.check_guarded(keep.directory, keep.directory / RECIPES, states),
-        f"{keep.directory} cannot be read",
-    )
+    check_guarded(keep.directory)
     with Recorder(keep.directory) as recorder:
         segments = storage.despite_disk_faults(
             lambda: _agreed_runs(recorder, states), f"{states} is not ready"

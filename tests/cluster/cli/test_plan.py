@@ -218,3 +218,13 @@ def test_a_recipe_without_room_for_earlier_checkpoints_keeps_the_latest_in_each_
 def quarter(address, rank, first_step):
     block = tailrace.Block((1000, 1500), (500 * (rank // 2), 750 * (rank % 2)), (500, 750), "float64")
     return tailrace.Bridge(address, rank=rank, size=4, arrays={"phi": block}, first_step=first_step)
+
+
+@pytest.mark.parametrize("folder", ["", "states", "recipes"])
+def test_a_plan_refuses_a_directory_that_everybody_may_write_to(tmp_path, folder):
+    (tmp_path / "kept" / folder).mkdir(parents=True)
+    (tmp_path / "kept" / folder).chmod(0o777)
+    code, _, errors = commands.run(
+        "plan", write_recipe(tmp_path, "lags"), *FIELD, "--keep", tmp_path / "kept"
+    )
+    assert code == 1 and "chmod -R o-w" in errors

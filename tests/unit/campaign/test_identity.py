@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import earlier_lags, recipes
-from tailrace.campaign.identity import digests, packages, sources, work_arrays
+from tailrace.campaign.identity import digests, earlier_releases, packages, sources, work_arrays
 from tailrace.executor.copies import ownership
 from tailrace.executor.copies.taking import Copy
 from tailrace.protocol.arrays.assembly import assemble
@@ -115,6 +115,52 @@ EDITS = {
         "def f(x): return float(W.r.units)",
         "",
     ),
+    "a decorated special method": (
+        "class C:\n    @np.errstate(divide='ignore')\n    def __call__(self, x): return # * x[0]\nf = C()",
+        "",
+    ),
+    "a cached special method": (
+        "class C:\n    @functools.cache\n    def __getitem__(self, n): return #\ndef f(x): return C()[0]",
+        "",
+    ),
+    "a partial special method": (
+        "class C:\n    __call__ = functools.partialmethod(lambda self, x, g: g, g=#)\nf = C()",
+        "",
+    ),
+    "an array's unit": (
+        "class Q(np.ndarray):\n    def __reduce__(self): return make, (self.unit,)\n"
+        "def make(unit):\n    q = np.ones(1).view(Q)\n    q.unit = unit\n    return q\n"
+        "W = make(#)\ndef f(x): return W.unit",
+        "",
+    ),
+    "an array's class": ("W = [0, np.array, np.matrix][#]([[1]])\ndef f(x): return (W * W).sum()", ""),
+    "a field's metadata": (
+        "@dataclasses.dataclass\nclass C:\n    g: int = dataclasses.field(metadata={'g': #})\n"
+        "def f(x): return dataclasses.fields(C)[0].metadata['g']",
+        "",
+    ),
+    "an annotation": ("class C:\n    g: '#'\ndef f(x): return int(C.__annotations__['g'])", ""),
+    "a metaclass": ("class M(type):\n    g = #\nclass C(metaclass=M): pass\ndef f(x): return C.g", ""),
+    "a member's attribute": (
+        "import enum\nclass C(enum.Enum):\n    D = 1\nC.D.g = #\ndef f(x): return C.D.g",
+        "",
+    ),
+    "a default of a library's closure": (
+        "exec(compile('def make(g): return lambda x, g=g: g', '/site-packages/a.py', 'exec'))\nf = make(#)",
+        "",
+    ),
+    "a choice among a library's lambdas": (
+        "exec(compile('F = [0, lambda x: 1,\\nlambda x: 2]', '/site-packages/a.py', 'exec'))\nf = F[#]",
+        "",
+    ),
+    "a signature for Numba": (
+        "import numba\ng = numba.njit('i#(i8)')(lambda n: n)\ndef f(x): return g(300)",
+        "",
+    ),
+    "a value behind a module's __getattr__": (
+        "import beside\nbeside._G = #\ndef f(x): return beside.gain",
+        "def __getattr__(name):\n    if name == 'gain': return _G\n    raise AttributeError(name)",
+    ),
     "a long double": ("W = np.longdouble(#) / 3\ndef f(x): return W", ""),
     "a path": ("import pathlib\nP = pathlib.Path('/data/#')\ndef f(x): return int(P.name)", ""),
     "a fill value": ("W = np.ma.array([0], mask=True, fill_value=#)\ndef f(x): return W.filled()[0]", ""),
@@ -151,6 +197,18 @@ def test_a_module_that_a_function_imports_when_it_runs_counts_too(tmp_path, monk
             return compiled(lambda x: tailrace.time_average(x.apply(f, shape=(), dtype=float))).analyses[0]
 
     assert not restart(with_gain(1), with_gain(2)).origin
+
+
+def test_a_comment_does_not_count_above_a_function_that_numba_vectorises(tmp_path):
+    head = "import numba\ng = numba.vectorize(lambda v: 2 * v)\ndef f(x): return g(x).sum()"
+    assert restart(submitted(tmp_path / "old", head), submitted(tmp_path / "new", f"# New.\n{head}")).origin
+
+
+@pytest.mark.parametrize(("use", "goes_on"), [("beside.G", True), ("beside.__dict__['H']", False)])
+def test_a_helpers_setting_counts_only_if_the_function_may_use_it(tmp_path, use, goes_on):
+    head = f"import beside\ndef f(x): return {use} * x.sum()"
+    old, new = (submitted(tmp_path / limit, head, f"G = 1\nH = {limit}") for limit in "12")
+    assert bool(restart(old, new).origin) == goes_on
 
 
 def test_comments_and_layout_do_not_count(tmp_path):
@@ -490,6 +548,15 @@ def test_a_submodule_that_a_function_looks_up_is_copied_whole(tmp_path, monkeypa
         assert opened.value(0)() == 2
 
 
+def test_a_function_with_a_signature_for_numba_can_be_opened_twice():
+    import numba
+
+    pickled = pickle.dumps(Copy([numba.njit("f8(f8)")(lambda x: 2 * x)], "f"))
+    for _ in range(2):
+        with (opened := pickle.loads(pickled)).entered():
+            assert opened.value(0)(3) == 6
+
+
 def test_a_list_is_no_tuple_in_a_function_but_is_one_as_an_axis(tmp_path):
     head = "PROBE = %s\ndef f(x): return np.outer(x, x)[PROBE].sum()"
     rows, cell = (submitted(tmp_path / repr(probe), head % (probe,)) for probe in ([1, 2], (1, 2)))
@@ -520,7 +587,8 @@ def with_an_import(x):
 
 def test_digests_are_the_same_under_every_version_of_python_and_numpy():
     found = [digests.Digests({}).of(value)[:8] for value in (np.abs, Settings(), with_an_import)]
-    assert found == ["4a2088c1", "d667cf4c", "7873d060"]
+    assert found == ["4a2088c1", "fbd0e2cb", "7873d060"]
+    assert earlier_releases.DigestsOfFormat4({}).of(Settings())[:8] == "d667cf4c"
 
 
 def test_a_tree_counts_by_its_points():

@@ -12,7 +12,7 @@ from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, Subject
 
 PROGRAM = """import contextlib, glob, json, multiprocessing, os, pkgutil, sys, tempfile, threading
-import ctypes, filecmp, fsspec, pickle, shutil, linecache, subprocess
+import ctypes, filecmp, fsspec, pickle, shutil, linecache, subprocess, traceback
 from importlib import metadata
 from pathlib import Path
 import numpy as np
@@ -52,7 +52,18 @@ COMPARED = {
     "os.path.exists('local.py')": ["presence local.py"],
     "Path('beside.py').is_file()": ["presence beside.py"],
     "os.access('local.py', os.R_OK)": ["presence local.py"],
-    "linecache.getlines('local.py')": [],
+    "traceback.FrameSummary('beside.py', 1, '').line": [],
+    "linecache.clearcache(); linecache.getlines('beside.py')": ["file beside.py"],
+    "os.path.isdir('tables')": ["presence tables"],
+    "Path('tables').exists()": ["presence tables"],
+    "Path('tables').mkdir(exist_ok=True)": [],
+    "os.path.isdir('pictures') or os.mkdir('pictures')": [],
+    "os.path.isdir('pictures') and open('pictures/1', 'w')": [],
+    "[*os.fwalk('pictures')]": ["entries START/./pictures/*", "file pictures"],
+    "[name for name in os.environ if name.startswith('EDGE_')]": ["variable ="],
+    "os.getenvb(b'GAIN')": ["variable GAIN"],
+    "open('home/.cache/rates/carbon')": ["file home/.cache/rates/carbon"],
+    "open('home/.cache/numpy/index')": [],
     "assert os.stat in os.supports_fd": [],
     "assert subprocess.check_output(['cat', 'gain']) == b'1'": ["file gain"],
     "subprocess.check_output(['/bin/cat', 'gain'], env={}, close_fds=False)": ["file gain"],
@@ -68,7 +79,7 @@ COMPARED = {
     "assert os.stat('gain')[6] == 1": ["presence gain", "size gain"],
     "with open('gain') as x: os.fstat(x.fileno()).st_size": ["file gain", "size gain"],
     "[x.stat().st_mtime for x in os.scandir('tables') if x.name == 'a.txt']": [
-        "listing tables/*",
+        "entries tables/*",
         "mtime tables/a.txt",
         "presence tables/a.txt",
     ],
@@ -81,9 +92,9 @@ COMPARED = {
     "assert compiled.size(b'gain') == 1": ["mtime gain", "presence gain", "size gain"],
     "compiled.size(b'gain'); open('gain')": ["file gain"],
     "assert compiled.matched() == 1": ["listing tables/*.txt"],
-    "assert compiled.scanned() == 4": ["listing tables/*"],
+    "assert compiled.scanned() == 4": ["entries tables/*"],
     "assert compiled.walked() == 0": ["listing tables/**"],
-    "assert compiled.iterated() == 0": ["listing START/./tables/*"],
+    "assert compiled.iterated() == 0": ["entries START/./tables/*"],
     "compiled.size(b'missing')": ["presence missing"],
     "files.size(os.path.abspath('gain'))": [
         *("ctime START/./gain", "mtime START/./gain", "presence START/./gain", "size START/./gain"),
@@ -106,14 +117,14 @@ COMPARED = {
     "x = multiprocessing.get_context('fork').Process(target=open, args=['gain']); x.start(); x.join()": [
         "file gain"
     ],
-    "os.listdir('tables')": ["listing tables/*"],
-    "os.listdir()": ["listing *"],
-    "[*Path('tables').iterdir()]": ["listing tables/*"],
+    "os.listdir('tables')": ["entries tables/*"],
+    "os.listdir()": ["entries *"],
+    "[*Path('tables').iterdir()]": ["entries tables/*"],
     "glob.glob('*.txt', root_dir='tables')": ["listing tables/*.txt"],
-    "[*Path('tables').glob('a.*')]": ["listing tables/a.*"],
+    "[*Path('tables').glob('a.*')]": ["entries tables/a.*"],
     "[open(x) for x in Path('tables').glob('*') if x.suffix != '.log']": [
+        "entries tables/*.txt",
         "file tables/a.txt",
-        "listing tables/*.txt",
     ],
     "'GAIN' in os.environ": ["variable GAIN"],
     "os.path.expandvars('$GAIN')": ["variable GAIN"],
@@ -149,6 +160,7 @@ def test_the_analysts_reads_are_observed_and_those_of_libraries_are_not(tmp_path
     # A file's date may lag the clock by a tick of the kernel, so each line begins on a new one.
     program = PROGRAM.replace("    with watcher,", "    threading.Event().wait(0.02)\n    with watcher,")
     command, environment = [sys.executable, "-c", program], os.environ | preload.environment()
+    environment["HOME"] = str(tmp_path / "home")
     environment["TMPDIR"] = str(tmp_path_factory.mktemp("temporary"))
     said = subprocess.check_output(
         command, input=json.dumps([*COMPARED]).encode(), cwd=tmp_path, env=environment
@@ -216,3 +228,11 @@ def test_a_state_keeps_only_so_many_reads_and_says_so_once():
     assert len(reads.unpack(known)) == reads.MOST_COMPARED + reads.MOST_UNCOMPARED
     assert reads.has_overflowed(reads.merged(b"", known))
     assert ["more files than can be compared" in remark for remark in remarks if remark] == [True]
+
+
+def test_a_hidden_file_changes_a_folders_entries_and_a_new_variable_the_list_of_them(tmp_path, monkeypatch):
+    subjects = Subject("entries", f"{tmp_path}/*"), Subject("listing", f"{tmp_path}/*"), reads.VARIABLE_NAMES
+    before = {subject: Fingerprints().of(subject) for subject in subjects}
+    (tmp_path / ".b").touch()
+    monkeypatch.setenv("EDGE_GAIN", "100")
+    assert [Fingerprints().of(subject) != before[subject] for subject in subjects] == [True, False, True]

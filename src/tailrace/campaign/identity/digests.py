@@ -30,6 +30,7 @@ import dask.array as da
 import numpy as np
 from dask.delayed import Delayed
 
+from tailrace.campaign.identity import details
 from tailrace.campaign.identity.sources import SourceFile, Text
 from tailrace.executor.copies import caches, compiled, jitted
 from tailrace.executor.copies.ownership import is_compiled, is_library
@@ -64,6 +65,8 @@ class _Used(NamedTuple):
 
     module: ModuleType
     names: frozenset[str]
+    handed_on: frozenset[str] | None = None
+    """Set if it does nothing else with the module: those of the names whose values it may do more with."""
 
 
 def digest(*parts: object) -> str:
@@ -84,7 +87,8 @@ class Digests:
 
     has_functions = False
     """Whether the values are for the analyst's functions, which may use any part of them."""
-    tells_lists_from_tuples = True
+    has_details = True
+    """Whether `details` count, and a list differs from a tuple. Neither did up to format 4."""
 
     def __init__(self, texts: Texts, of_virtual: Callable[[VirtualArray], str] | None = None) -> None:
         """`of_virtual` gives the digest of each virtual array that is met."""
@@ -138,7 +142,9 @@ class Digests:
         match value:
             case VirtualArray() if self._of_virtual:
                 return "virtual", self._of_virtual(value)
-            case np.ndarray() | np.generic():
+            case np.ndarray():
+                return *_parts_of_array(value), *self._details(details.of_array, value)
+            case np.generic():
                 return _parts_of_array(value)
             case np.dtype():
                 return "dtype", tuple(value.descr)
@@ -159,10 +165,11 @@ class Digests:
                     tuple(coords),
                     attributes,
                     *self._other_labels(value),
+                    *(self._details(details.of_data_array, value) if self.has_functions else ()),
                 )
             case Labels():
                 return "labels", value.dims, sorted(value.coords.items()), value.units, value.coord_units
-            case _ if type(value) is list and self.has_functions and self.tells_lists_from_tuples:
+            case _ if type(value) is list and self.has_functions and self.has_details:
                 return "list", *value  # As an index, a list picks rows where a tuple picks one element.
             case _ if type(value) in (tuple, list):
                 return "sequence", *value
@@ -175,6 +182,9 @@ class Digests:
             case slice():
                 return "slice", value.start, value.stop, value.step
         return self._parts_of_code(value)
+
+    def _details(self, find: Callable[[Any], dict[str, Any]], value: Any) -> Iterable[Any]:
+        return [(name, detail) for name, detail in find(value).items() if detail] if self.has_details else ()
 
     def _computed(self, lazy: Any) -> Any:
         try:
@@ -209,11 +219,11 @@ class Digests:
                 return self._parts_of_function(value)
             case type():
                 self.classes.append(value)
-                return _parts_of_class(value)
+                return *_parts_of_class(value), *self._details(_details_of_class, value)
             case ModuleType():
                 return self._parts_of_module(value, [name for name in vars(value) if name[0] != "_"])
-            case _Used(module, names):
-                return self._parts_of_module(module, names)
+            case _Used(module, names, handed_on):
+                return self._parts_of_module(module, names, handed_on if self.has_details else None)
         return self._parts_of_object(value)
 
     def _parts_of_compiled(self, value: Any) -> Iterable[Any] | None:
@@ -231,7 +241,8 @@ class Digests:
         code, variables = function.__code__, closure_of(function)
         if is_library(code.co_filename):
             # A library's decorator takes the name of what it wraps, which may be an analyst's function.
-            return "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
+            parts = "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
+            return *parts, *self._details(details.of_library_function, function)
         codes = list(nested_code(code))
         instructions = [instruction for inner in codes for instruction in dis.get_instructions(inner)]
         read = sorted(
@@ -246,14 +257,17 @@ class Digests:
         names = frozenset(name for inner in codes for name in inner.co_names)
         self.modules |= _import_names(function, instructions)
         # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
-        handed_on = {
-            instruction.argval
-            for instruction, following in pairwise(i for i in instructions if i.opname != "EXTENDED_ARG")
-            if instruction.opname in ("LOAD_GLOBAL", "LOAD_DEREF")
-            and following.opname not in ("LOAD_ATTR", "LOAD_METHOD")
+        handed_on = _handed_on(instructions, "LOAD_GLOBAL", "LOAD_DEREF")
+        inside = _handed_on(
+            instructions, "LOAD_ATTR", "LOAD_NAME", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
+        )
+        is_plain = not any(name.startswith("__") for name in names)  # `__dict__` leads to every variable.
+        plain = {
+            name: inside for name in variables if is_plain and name.isidentifier() and name not in inside
         }
         used = {
-            name: value if name in handed_on else _within(value, names) for name, value in variables.items()
+            name: value if name in handed_on else _within(value, names, plain.get(name))
+            for name, value in variables.items()
         }
         text, used = self._text_of(code), self._counted(code, used)
         for inner in codes[1:]:  # The function may make and return these, when its file is out of reach.
@@ -296,7 +310,10 @@ class Digests:
             self.texts[code] = text
         return self.texts.get(code)
 
-    def _parts_of_module(self, module: ModuleType, names: Iterable[str]) -> Iterable[Any]:
+    def _parts_of_module(
+        self, module: ModuleType, names: Iterable[str], handed_on: frozenset[str] | None = None
+    ) -> Iterable[Any]:
+        """`handed_on` is as in `_Used`. Without it, all of the module's text counts too."""
         self.modules.add(module.__name__)
         if _is_installed(module):
             return "library", module.__name__
@@ -304,19 +321,26 @@ class Digests:
         # A module that was imported here has its text here. A copy of the analyst's came with its text.
         if file and sys.modules.get(name) is module and (text := self._file(file).text()):
             self.texts[name] = text
-        values = {name: _within(vars(module)[name], names) for name in sorted(names & vars(module).keys())}
-        return "module", self._digest_of(self.texts[name]) if name in self.texts else None, values
+        names |= {"__getattr__"} if self.has_details else set()  # It gives the names that the module lacks.
+        values = {
+            name: _within(vars(module)[name], names, None if name in (handed_on or ()) else handed_on)
+            for name in sorted(names & vars(module).keys())
+        }
+        has_text = handed_on is None and name in self.texts
+        return "module", self._digest_of(self.texts[name]) if has_text else None, values
 
     def _parts_of_object(self, value: Any) -> Iterable[Any]:
         package = _package(type(value))
         if package == "tailrace" and is_dataclass(value):  # A mark such as `without_copies`.
             return "marked", *(getattr(value, field.name) for field in fields(value))
         if package == "numba" and hasattr(value, "__wrapped__"):  # Its pickle differs in every process.
-            return "numba", value.__wrapped__
-        if parts := self._parts_of_transient(value):
+            return "numba", value.__wrapped__, *self._details(details.of_numba_function, value)
+        if package == "numba" and type(value).__name__ == "DUFunc" and self.has_details:
+            return "numba", value._dispatcher.py_func, *self._details(details.of_numba_function, value)
+        if parts := self._parts_of_transient(value) or self._details(details.of_unit, value):
             return parts
         if isinstance(value, Enum):
-            return "member", type(value), value.name, value.value
+            return "member", type(value), value.name, value.value, *self._details(details.of_member, value)
         if isinstance(value, np.ufunc):
             return "ufunc", value.__name__
         if package == "scipy" and any(kind.__name__ == "cKDTree" for kind in type(value).__mro__):
@@ -425,6 +449,19 @@ def _parts_of_class(kind: type) -> Iterable[Any]:
     return "class", kind.__name__, kind.__bases__, tuple(written), tuple(defaults)
 
 
+def _details_of_class(kind: type) -> dict[str, Any]:
+    """These include the special methods that are no plain function of the analyst's, as under a decorator."""
+    methods = {
+        name: item
+        for name, item in sorted(vars(kind).items())
+        if name.startswith("__") and name not in _ANNOTATIONS and not _is_written(kind, name, item)
+        if (code := details.behind_special_method(item)) is not None
+        if not (isinstance(code, FunctionType) and _is_generated(code))
+    }
+    metaclasses = [type(kind)] * is_own_class(type(kind))
+    return details.of_class(kind) | {"methods": methods, "metaclass": metaclasses}
+
+
 def _is_named_in_library(item: Any) -> bool:
     """Whether its name leads to it in a library. An analyst's file may be called like a library too."""
     with suppress(Exception):  # An object may do anything when it is asked for an attribute.
@@ -474,8 +511,17 @@ def _public_name(item: Any, name: str = "") -> str:
     return f"{module.partition('._')[0]}.{name or item.__qualname__}"
 
 
-def _within(value: Any, names: frozenset[str]) -> Any:
-    return _Used(value, names) if isinstance(value, ModuleType) else value
+def _handed_on(instructions: list[dis.Instruction], *loads: str) -> frozenset[str]:
+    """The names that one of these instructions loads, other than to look an attribute up."""
+    return frozenset(
+        instruction.argval
+        for instruction, following in pairwise(i for i in instructions if i.opname != "EXTENDED_ARG")
+        if instruction.opname in loads and following.opname not in ("LOAD_ATTR", "LOAD_METHOD")
+    )
+
+
+def _within(value: Any, names: frozenset[str], handed_on: frozenset[str] | None) -> Any:
+    return _Used(value, names, handed_on) if isinstance(value, ModuleType) else value
 
 
 def _import_names(function: FunctionType, instructions: list[dis.Instruction]) -> set[str]:

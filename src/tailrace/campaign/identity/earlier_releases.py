@@ -26,7 +26,7 @@ _WORKERS_PATH = [*sys.path]
 
 
 class DigestsOfFormat4(Digests):
-    tells_lists_from_tuples = False
+    has_details = False
     left_out: tuple[str, ...] = ()
     """The modules that were not copied, since they were looked up and nothing else had imported them."""
 
@@ -71,7 +71,7 @@ def could_import(way: type[Digests], module: str, used: Set[str], copied: Set[st
 class _EarlierDigests(Digests):
     """What 0.5.0 and 0.6.0 have in common."""
 
-    tells_lists_from_tuples = False
+    has_details = False
 
     def added_after_recipe(self, classes: Iterable[type]) -> list[str]:
         """They digested all classes again in one go, and added each digest that came out differently.

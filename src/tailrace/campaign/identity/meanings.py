@@ -6,6 +6,7 @@ the blocks that it had, and must build the same tasks. No digest is stored beyon
 """
 
 import dis
+import secrets
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from threading import RLock
@@ -78,8 +79,8 @@ def call_and_digest(call: Callable[[], VirtualArray], inputs: Sequence[VirtualAr
         places = {id(argument): place for place, argument in enumerate(arguments)}
         try:
             found.append(_TaskDigests(places).of(value))
-        except Exception as error:  # Digesting runs the analyst's code, which must not make the call fail.
-            found.append(type(error).__name__)
+        except Exception:  # Digesting runs the analyst's code, which must not make the call fail.
+            found.append(secrets.token_hex())  # What is unknown equals nothing else.
 
     with _ZEROING_LOCK, work_arrays.zeroed(), tracing.outlined_to(add):
         result = call()

@@ -41,7 +41,9 @@ class CapturedValues(Digests):
     def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
         return attributes
 
-    def _parts_of_module(self, module: ModuleType, names: Iterable[str]) -> Iterable[Any]:
+    def _parts_of_module(
+        self, module: ModuleType, names: Iterable[str], handed_on: frozenset[str] | None = None
+    ) -> Iterable[Any]:
         return super()._parts_of_module(module, [name for name in vars(module) if not name.startswith("__")])
 
 
@@ -89,7 +91,7 @@ class Tracer:
 def _captured(recipe: OpenRecipe, texts: Texts, way: type[Digests]) -> str:
     """Where nobody has seen how a recipe's variables were made, their values are its inputs."""
     digests = CapturedValues(texts)
-    digests.tells_lists_from_tuples = way.tells_lists_from_tuples
+    digests.has_details = way.has_details
     with recipe.opened.entered():
         found = digests.of(recipe.opened.values)
     return "" if digests.doubt else found

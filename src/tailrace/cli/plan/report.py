@@ -15,7 +15,7 @@ from tailrace.campaign.files import why_damaged
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipes, rehearse
 from tailrace.cli.plan.sizing import least_limit
-from tailrace.cli.recipe_file import load_recipes
+from tailrace.cli.recipe_file import check_guarded, load_recipes
 from tailrace.cli.text import say
 from tailrace.client.recipes.job import state_names
 from tailrace.errors import JobRefused
@@ -99,6 +99,8 @@ def _output_to_stderr() -> Iterator[None]:
 def _compile_files(
     files: Sequence[Path], run: Run, cluster: Cluster, kept: Path | None, adopt: dict[str, str]
 ) -> list[CompiledRecipe]:
+    if kept:
+        check_guarded(kept.expanduser().resolve())
     saved = paths.text_of((kept.expanduser() / STATES).resolve()) if kept else ""
     requests = [Propose(1, files[0].stem, resume=saved, adopt=state_names(adopt))]
     requests += [Propose(number, file.stem) for number, file in enumerate(files[1:], 2)]

@@ -6,6 +6,7 @@ A moving window adds a coordinate with its shifts, such as `z_shift`.
 
 import os
 import shutil
+import stat
 import tempfile
 import threading
 import warnings
@@ -66,6 +67,8 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
         _add_shifts(draft, [by_step[step].shift for step in steps])
         checksums.write(draft, FORMAT)
         for written in (*draft.rglob("*"), draft):
+            if (mode := written.stat().st_mode) & stat.S_IWOTH:
+                written.chmod(mode & ~stat.S_IWOTH)
             storage.sync(written)
         marker.unlink()  # This fails if a later recorder swept the draft, and Zarr made part of it again.
         draft.rename(path)

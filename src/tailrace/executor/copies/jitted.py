@@ -28,14 +28,19 @@ def _reduce_dispatcher(function: Any, with_signatures: bool) -> tuple[Any, ...]:
     """For a function under `numba.jit` or `numba.vectorize`."""
     rebuild, (contents,) = function.__reduce__()
     states = contents.states
-    if "uuid" in states:  # By this, all copies would share the first one's machine code and constants.
-        states["uuid"] = uuid4().hex
     if states.get("can_compile", True):
-        return rebuild, (contents,)
+        return _rebuild_anew, (rebuild, contents)
     # Fixed signatures are compiled only once a function that calls itself has been given to its variable.
     signatures = states["sigs"] if with_signatures else None
     states.update(sigs=[], can_compile=True)
-    return rebuild, (contents,), signatures, None, None, _compile_only
+    return _rebuild_anew, (rebuild, contents), signatures, None, None, _compile_only
+
+
+def _rebuild_anew(rebuild: Any, contents: Any) -> Any:
+    """For a `uuid` that it knows, Numba gives the earlier function, with its machine code and constants."""
+    if "uuid" in contents.states:
+        contents.states["uuid"] = uuid4().hex
+    return rebuild(contents)
 
 
 def _compile_only(function: Any, signatures: list[Any]) -> None:

@@ -20,7 +20,7 @@ from contextlib import contextmanager, suppress
 from enum import StrEnum
 from functools import cache, wraps
 from importlib.machinery import EXTENSION_SUFFIXES
-from itertools import product
+from itertools import product, takewhile
 from traceback import walk_stack
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -28,6 +28,7 @@ from typing import Any, NamedTuple
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.replacements import replacement
 from tailrace.net.system.memfd import memfd
+from tailrace.protocol.restarts.reads import VARIABLE_NAMES
 
 
 class Kind(StrEnum):
@@ -38,8 +39,8 @@ class Kind(StrEnum):
     UPDATE = "u"
     """It has opened a file in a mode such as "r+". The name is its inode, and the context its date then."""
     EXISTS = "e"
-    SCRIPT_EXISTS = "p"
-    """An EXISTS of this Python file comes from the analyst's code, and not from an import or a traceback."""
+    OWN_EXISTS = "p"
+    """The analyst's code has asked whether this exists, and not an import or a walk along some path."""
     FIELD = "f"
     """It has used a size or a date from a `stat`. The context is the file of the code that did.
 
@@ -49,6 +50,7 @@ class Kind(StrEnum):
     """Machine code other than Python's has got a `stat`. The name has the device and the inode."""
     LIST = "l"
     GLOB = "g"
+    GLOB_WITH_HIDDEN = "a"
     LINK = "k"
     """It has asked where a symbolic link leads."""
     MODULE = "m"
@@ -76,6 +78,12 @@ _MODULE_PATTERNS = "*.py", "*.so", "*/__init__.py"
 _STAT_FIELDS = {stat.ST_SIZE: "size", stat.ST_MTIME: "mtime", stat.ST_CTIME: "ctime"}
 _GLOBBERS = {"glob", "pathlib"}
 _PATH_TESTERS = {"genericpath", "posixpath", "pathlib"}
+_QUESTIONS = {
+    *("exists", "lexists", "isdir", "isfile", "islink"),
+    *("is_dir", "is_file", "is_symlink", "stat"),
+}
+"""The functions of those modules that only ask about a path."""
+_SOURCE_READERS = {"linecache", "tokenize"}
 _VARIABLE_GETTERS = {"os", "posixpath", "pathlib", "collections"}
 _STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn"}
 _HAS_EFFECTS = {*_STARTS_A_PROGRAM, "os.remove", "os.rename", "os.rmdir", "os.symlink", "socket.connect"}
@@ -103,6 +111,11 @@ class EventLog:
                     log._note_variable(name)
                 return super().__getitem__(name)
 
+            def __iter__(self) -> Any:
+                if switch.value >= 0:
+                    log._note_variable(VARIABLE_NAMES.name)
+                return super().__iter__()
+
         def audit(event: str, arguments: tuple[Any, ...]) -> None:
             if event in _AUDITED and switch.value >= 0:
                 if is_read_only.value and event in _HAS_EFFECTS:
@@ -111,7 +124,7 @@ class EventLog:
                 with suppress(OSError, TypeError, ValueError):
                     self._note_call(event, arguments, sys._getframe(1))
 
-        os.environ.__class__ = ObservedEnviron
+        os.environ.__class__ = os.environb.__class__ = ObservedEnviron
         os.getcwd = posix.getcwd = self._observed_getcwd(os.getcwd)
         os.getcwdb = posix.getcwdb = self._observed_getcwd(os.getcwdb)
         for name in "stat", "lstat", "access":
@@ -132,13 +145,19 @@ class EventLog:
     def _ask_about_file(
         self, ask: Callable[..., Any], start: FrameType | None, /, path: Any, *arguments: Any, **options: Any
     ) -> Any:
-        if self._switch.value >= 0 and start and str(path).endswith(".py"):
-            with self.turned(on=False):
-                if (caller := _first_outside(_PATH_TESTERS, start)) and not is_library(
-                    caller.f_code.co_filename
-                ):
-                    self._note_path(Kind.SCRIPT_EXISTS, path)
+        if self._switch.value >= 0 and start and isinstance(path, str | bytes | os.PathLike):
+            frames = (frame for frame, _ in walk_stack(start))
+            testers = [*takewhile(lambda frame: _package_of(frame) in _PATH_TESTERS, frames)]
+            is_question = not testers or testers[-1].f_code.co_name in _QUESTIONS
+            if (is_question or str(path).endswith(".py")) and self._is_analysts(start, _PATH_TESTERS):
+                self._note_path(Kind.OWN_EXISTS, path)
         return ask(path, *arguments, **options)
+
+    def _is_analysts(self, call: FrameType, through: Set[str]) -> bool:
+        """Whether the analyst's code has made the call, by itself or through these packages."""
+        with self.turned(on=False):
+            caller = _first_outside(through, call)
+            return caller is not None and not is_library(caller.f_code.co_filename)
 
     def _observe_stat_fields(self) -> None:
         """Every way to ask for a size or a date ends at `os.stat_result`, so the hooks go on that class."""
@@ -174,12 +193,9 @@ class EventLog:
 
     def find_spec(self, name: str, folders: Sequence[str] | None, target: object = None) -> None:
         """Python asks this finder last. The import has failed, and counts as failed opens of its files."""
-        if self._switch.value < 0 or not (caller := _first_outside({"importlib"}, sys._getframe(1))):
-            return
-        with self.turned(on=False):
-            if not is_library(caller.f_code.co_filename):
-                for folder, suffix in product(folders or sys.path, ("", ".py", *EXTENSION_SUFFIXES)):
-                    self._note_path(Kind.READ, os.path.join(folder, name.rpartition(".")[2] + suffix))
+        if self._switch.value >= 0 and self._is_analysts(sys._getframe(1), {"importlib"}):
+            for folder, suffix in product(folders or sys.path, ("", ".py", *EXTENSION_SUFFIXES)):
+                self._note_path(Kind.READ, os.path.join(folder, name.rpartition(".")[2] + suffix))
 
     def turn(self, *, on: bool) -> None:
         self._switch.value = self._file if on else -1
@@ -217,21 +233,26 @@ class EventLog:
         package = _package_of(caller)
         match event, *arguments:
             case "open", path, *_ if package in _HOUSEKEEPERS and str(path).endswith((".py", ".pyc")):
-                self._note_path(Kind.HOUSEKEEPING, path)
+                if not self._is_analysts(caller, _SOURCE_READERS):
+                    self._note_path(Kind.HOUSEKEEPING, path)
             case "exec", CodeType(co_filename=path) if package == "importlib" and path.endswith(".py"):
                 self._note_path(Kind.MODULE, path)
+            case (("os.listdir" | "os.scandir"), int(descriptor)):
+                if self._is_analysts(caller, {"os"}):
+                    self._note_path(Kind.LIST, os.readlink(f"/proc/self/fd/{descriptor}"))
             case (("os.listdir" | "os.scandir"), path):
                 is_for_pattern = package in _GLOBBERS and caller.f_code.co_name not in ("iterdir", "walk")
                 if package in _HOUSEKEEPERS or is_for_pattern:
                     self._note_path(Kind.HOUSEKEEPING, path or ".")
-                if package == "pkgutil":
-                    self._note_search_for_modules(path, caller)
+                if package == "pkgutil" and self._is_analysts(caller, {"pkgutil"}):
+                    for modules in _MODULE_PATTERNS:
+                        self._note_path(Kind.GLOB, os.path.join(glob.escape(path), modules))
             case "glob.glob/2", pattern, _, folder, _:
                 self._note_path(Kind.GLOB, os.path.join(glob.escape(folder or ""), os.fsdecode(pattern)))
             case "pathlib.Path.glob", folder, pattern:
-                self._note_path(Kind.GLOB, os.path.join(glob.escape(folder), pattern))
+                self._note_path(Kind.GLOB_WITH_HIDDEN, os.path.join(glob.escape(folder), pattern))
             case "pathlib.Path.rglob", folder, pattern:
-                self._note_path(Kind.GLOB, os.path.join(glob.escape(folder), "**", pattern))
+                self._note_path(Kind.GLOB_WITH_HIDDEN, os.path.join(glob.escape(folder), "**", pattern))
             # The dynamic loader opens compiled code without the C library.
             case ("import", _, path, *_) | ("ctypes.dlopen", path) if path and "/" in os.fsdecode(path):
                 self._note_path(Kind.READ, path)
@@ -239,17 +260,12 @@ class EventLog:
                 if not self._is_importing_a_library(caller):
                     self._note(Kind.EXTERNAL, "", "")
 
-    def _note_search_for_modules(self, folder: str, start: FrameType) -> None:
-        """If the analyst's code has `pkgutil` list a folder, that counts as a `glob` for modules."""
-        with self.turned(on=False):
-            if (caller := _first_outside({"pkgutil"}, start)) and not is_library(caller.f_code.co_filename):
-                for pattern in _MODULE_PATTERNS:
-                    self._note_path(Kind.GLOB, os.path.join(glob.escape(folder), pattern))
-
-    def _note_variable(self, name: str) -> None:
+    def _note_variable(self, name: object) -> None:
         if caller := _first_outside(_VARIABLE_GETTERS, sys._getframe(2)):
             kind = Kind.VARIABLE_AT_IMPORT if self._is_importing_a_library(caller) else Kind.VARIABLE
-            self._note(kind, caller.f_code.co_filename, str(name))
+            self._note(
+                kind, caller.f_code.co_filename, os.fsdecode(name) if isinstance(name, bytes) else str(name)
+            )
 
     def _is_importing_a_library(self, caller: FrameType) -> bool:
         """Whether an import lies between that frame and the nearest code of the analyst's."""

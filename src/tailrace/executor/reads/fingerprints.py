@@ -5,9 +5,10 @@ import errno
 import glob
 import hashlib
 import os
+import posix
 import re
 import stat
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import xxhash
@@ -15,7 +16,7 @@ import xxhash
 from tailrace import storage
 from tailrace.executor import own_modules
 from tailrace.executor.reads import syntax
-from tailrace.protocol.restarts.reads import MOST_COMPARED, WHOLE, Subject
+from tailrace.protocol.restarts.reads import MOST_COMPARED, VARIABLE_NAMES, WHOLE, Subject
 
 HASHED_BYTES = 256 << 20
 """The sample of a file of twice this size or more has about this much, in evenly spread blocks."""
@@ -40,8 +41,8 @@ class BatchFolders(NamedTuple):
 
 
 def batch_folders() -> BatchFolders:
-    """It asks `environb`, which is not observed, so that the variable does not become an input."""
-    return BatchFolders(os.getcwd(), os.fsdecode(os.environb.get(b"TMPDIR", b"")).rstrip("/"))
+    """It asks `posix.environ`, which is not observed, so that the variable does not become an input."""
+    return BatchFolders(os.getcwd(), os.fsdecode(posix.environ.get(b"TMPDIR", b"")).rstrip("/"))
 
 
 class Fingerprints:
@@ -51,10 +52,12 @@ class Fingerprints:
 
     def of(self, subject: Subject, *, is_sampled: bool = False) -> str:
         """Raises OSError only while a disk fails. With `is_sampled`, only parts of a large file count."""
+        if subject == VARIABLE_NAMES:
+            return _digest(sorted(self._variables))
         if subject.kind == "variable":
             return _digest(self._variables.get(subject.name))
-        if subject.kind == "listing":
-            return _digest(_listed(subject.name))
+        if subject.kind in ("listing", "entries"):
+            return _digest(_listed(subject.name, with_hidden=subject.kind == "entries"))
         if subject.kind == "files":
             folder, pattern = os.path.split(subject.name)
             names = sorted(
@@ -92,13 +95,14 @@ def locate(path: str) -> str:
     return relative if os.path.exists(relative) else path
 
 
-def _listed(pattern: str) -> list[str]:
+def _listed(pattern: str, with_hidden: bool) -> list[str]:
+    matching = partial(glob.glob, recursive=True, include_hidden=with_hidden)
     if pattern.startswith(IN_TEMPORARY):
         inside = pattern.removeprefix(IN_TEMPORARY)
-        return sorted(glob.glob(inside, root_dir=batch_folders().temporary, recursive=True))
+        return sorted(matching(inside, root_dir=batch_folders().temporary))
     start, _, relative = pattern.rpartition(FROM_START)
     for folder in (os.curdir, *glob.glob(start)):
-        if names := glob.glob(relative, root_dir=folder, recursive=True):
+        if names := matching(relative, root_dir=folder):
             return sorted(names)
     return []
 

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, lru_cache
+from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -28,8 +29,12 @@ _SYSTEM_FOLDERS = (
         for prefix in ("/usr", sys.prefix, sys.base_prefix)
         for part in ("bin", "etc", "lib", "lib64", "share")
     ),
-    *(os.path.expanduser(f"~/{part}/") for part in (".cache", ".config/dask", ".config/matplotlib")),
+    *(
+        os.path.expanduser(f"~/{part}/")
+        for part in (".cache/fontconfig", ".config/dask", ".config/matplotlib")
+    ),
 )
+_USERS_CACHE = Path(os.path.expanduser("~/.cache"))
 _PYTHONS_LANDMARK = re.compile(r"pyvenv\.cfg|python\d+t?\.zip|os\.pyc?")
 """A Python that a step starts looks for these to find its own installation."""
 _FORTRAN_RUNTIMES = "libgfortran", "libifcore", "libflang"
@@ -65,6 +70,8 @@ class Picker:
         self._folders = batch_folders()
         self._used: set[Path] = set()
         """The files that have been read so far, and their folders."""
+        self._asked: dict[Path, Subject] = {}
+        """The folders whose presence the analyst's code has asked about."""
 
     def pick(self, events: Iterable[Event]) -> Observed:
         observed, counts = Observed(), Counter(events)
@@ -92,19 +99,32 @@ class Picker:
                 self._used |= {path, *path.parents}
         observed.subjects |= {self._subject("module", event) for event in by_kind[Kind.MODULE].values()}
         observed.subjects |= {self._subject("link", event) for event in by_kind[Kind.LINK].values()}
-        listings = [*by_kind[Kind.GLOB].values(), *map(_as_pattern, by_kind[Kind.LIST].values())]
-        observed.subjects |= {
-            self._subject("listing", x) for event in listings for x in self._narrowed(event)
-        }
-        observed.incidental |= {self._subject("listing", event) for event in listings}
-        for path in by_kind[Kind.EXISTS].keys() - by_kind[Kind.READ].keys() - by_kind[Kind.WRITE].keys():
-            # Python looks for modules and their sources, and any code for folders on its way to a file.
-            is_pythons = path.suffix == ".py" and path not in by_kind[Kind.SCRIPT_EXISTS]
-            if not (is_pythons or path.name.startswith("<") or os.path.isdir(path)):
-                observed.subjects.add(self._subject("presence", by_kind[Kind.EXISTS][path]))
+        self._add_listings(observed, "listing", [*by_kind[Kind.GLOB].values()])
+        entries = [*by_kind[Kind.GLOB_WITH_HIDDEN].values(), *map(_as_pattern, by_kind[Kind.LIST].values())]
+        self._add_listings(observed, "entries", entries)
+        self._add_presences(observed, by_kind)
         if uses:
             self._add_fields(observed, uses, by_kind)
         return observed
+
+    def _add_listings(self, observed: Observed, kind: reads.Kind, listings: list[Event]) -> None:
+        observed.subjects |= {self._subject(kind, x) for event in listings for x in self._narrowed(event)}
+        observed.incidental |= {self._subject(kind, event) for event in listings}
+
+    def _add_presences(self, observed: Observed, by_kind: dict[Kind, dict[Path, Event]]) -> None:
+        for path in by_kind[Kind.EXISTS].keys() - by_kind[Kind.READ].keys():
+            subject, is_folder = self._subject("presence", by_kind[Kind.EXISTS][path]), os.path.isdir(path)
+            # Python looks for modules and their sources, and any code for folders on its way to a file.
+            if (is_folder or path.suffix == ".py") and path not in by_kind[Kind.OWN_EXISTS]:
+                continue
+            if is_folder and len(self._asked) < reads.MOST_COMPARED:
+                self._asked[path] = subject
+            if not (path in by_kind[Kind.WRITE] or path.name.startswith("<")):
+                observed.subjects.add(subject)
+        # A folder that the code makes or writes to is its output.
+        for folder in self._asked.keys() & {x for path in by_kind[Kind.WRITE] for x in (path, *path.parents)}:
+            observed.subjects.add(self._asked[folder])
+            observed.written.add(self._asked[folder])
 
     def _add_fields(
         self, observed: Observed, uses: list[_FieldUse], by_kind: dict[Kind, dict[Path, Event]]
@@ -168,10 +188,19 @@ def _analysts_path(event: Event) -> Path | None:
     """None if it belongs to the system, to Python or to an installed package."""
     path = Path(event.context, event.name)
     is_systems = f"{path}/".startswith(_SYSTEM_FOLDERS) and not path.is_relative_to("/dev/shm")
-    is_installed = path.name and is_library(str(path))
+    is_installed = path.name and (is_library(str(path)) or _is_in_librarys_cache(path))
     is_pythons = "__pycache__" in path.parts or (event.kind is not Kind.LIST and event.name in sys.path)
     is_landmark = _PYTHONS_LANDMARK.fullmatch(path.name)
     return None if is_systems or is_installed or is_pythons or is_landmark else path
+
+
+def _is_in_librarys_cache(path: Path) -> bool:
+    """A large package has a folder of its name in the user's cache. Other folders there hold data."""
+    name = path.relative_to(_USERS_CACHE).parts[0] if _USERS_CACHE in path.parents else ""
+    with suppress(ValueError):  # A module that was made by hand has no spec.
+        if name.isidentifier() and (package := find_spec(name)) and package.origin:
+            return not may_be_analysts(package.origin)
+    return False
 
 
 def _may_be_data(path: str) -> bool:

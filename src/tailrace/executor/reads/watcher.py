@@ -80,6 +80,8 @@ class Watcher:
         return {alike: self._folders[alike]}
 
     def _fingerprint(self, subject: Subject, is_written: bool) -> str:
+        if subject.kind == "presence" and is_written:
+            return OUTPUT
         changes_with_writes = subject.kind in ("file", *STAT_ATTRIBUTES)
         try:
             is_new = changes_with_writes and self._began_ns < os.stat(locate(subject.name)).st_mtime_ns

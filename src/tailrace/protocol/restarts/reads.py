@@ -25,8 +25,9 @@ WHOLE = "+"
 """In a large file's fingerprint, this stands between the digests of a sample and of all its contents."""
 
 Kind: TypeAlias = Literal[
-    "file", "files", "module", "link", "presence", "size", "mtime", "ctime", "listing", "variable"
+    "file", "files", "module", "link", "presence", "size", "mtime", "ctime", "listing", "entries", "variable"
 ]
+"""A listing leaves out the names with a leading dot, as a shell does, and entries do not."""
 _WORDS = {
     "file": "the file",
     "files": "one of the files",
@@ -37,6 +38,7 @@ _WORDS = {
     "mtime": "the date of",
     "ctime": "the date (ctime) of",
     "listing": "the listing of",
+    "entries": "the listing of",
     "variable": "the environment variable",
 }
 
@@ -49,10 +51,14 @@ class Subject(NamedTuple):
     """A path, a pattern for `glob`, or the name of a variable."""
 
     def __str__(self) -> str:
+        if self == VARIABLE_NAMES:
+            return "the list of environment variables"
         return f"{_WORDS[self.kind]} {self.name.replace('/./', '/')!r}"
 
 
 Reads: TypeAlias = Mapping[Subject, str]
+VARIABLE_NAMES = Subject("variable", "=")
+"""It stands for the names of all variables. None can have this name."""
 OVERFLOW = Subject("files", "")
 """It stands for the reads that have found no room."""
 

@@ -165,7 +165,7 @@ class Archive:
     def create(cls, lock: storage.WriterLock, path: Path, analysis: str) -> "Archive":
         """The store gets its name only once it can be opened."""
         draft = lock.new_draft()
-        draft.mkdir()
+        draft.mkdir(storage.FOLDER_MODE)
         stores.write_commit(lock, draft, Commit({storage.TRUE_NAME: analysis}, {}))
         cls(lock, draft)
         draft.rename(path)
