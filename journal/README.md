@@ -59,6 +59,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [intermediate-values.md](intermediate-values.md) | What must the plan count of a step's own values? |
 | [ledger.md](ledger.md) | Reserving memory, and lending the rest |
 | [observed-reads.md](observed-reads.md) | Observed reads, and one rule for when a state goes on |
+| [details-of-values.md](details-of-values.md) | Units, decorators and other details count for a state |
 | [offers.md](offers.md) | Offers that never change, one for each priority |
 | [one-copy-for-each-call.md](one-copy-for-each-call.md) | One copy for each call |
 | [parent-runs.md](parent-runs.md) | Which run a restart follows |

@@ -173,6 +173,7 @@ EDITS = {
 }
 
 
+@pytest.mark.filterwarnings("ignore:the matrix subclass")
 @pytest.mark.parametrize("edit", EDITS)
 def test_an_edit_starts_a_state_afresh_and_the_same_text_goes_on_elsewhere(tmp_path, edit):
     def version(name, gain, cluster):
