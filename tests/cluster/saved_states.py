@@ -128,6 +128,23 @@ def gaps_recipe(arrays):
     return {"average": tailrace.time_average(arrays["phi"][:, 0, 0])}
 
 
+def unit_si_recipe(arrays):
+    """Its sample came through the engine: iterations 0 to 30 of `adios2_outputs.py`, in float32 times 2."""
+    rho = arrays["rho"]
+
+    def total(x, **options):
+        return tailrace.scan(lambda old, new: (old + new,) * 2, da.zeros_like, x, **options)
+
+    return {
+        "average": tailrace.time_average(rho),
+        "sum": total(rho),
+        "versioned": total(rho, version=1),
+        "increments": total(rho - rho.lag(1)),
+        "pod": tailrace.incremental_pca(rho, 1)["explained_variance"],
+        "sketch": tailrace.incremental_pca(rho, 1, method="sketch")["explained_variance"],
+    }
+
+
 def compress(path):
     """Nearly all the buckets of a small field are zero."""
     with zipfile.ZipFile(path) as archive:

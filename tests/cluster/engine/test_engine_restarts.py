@@ -1,25 +1,13 @@
 """However a code with openPMD stops and restarts, its states hold each regular output once."""
 
-import json
 from itertools import islice
 
 import pytest
 
 import tailrace
-from tests.cluster.native import HERE, run
-from tests.cluster.native.engine import python_command, submitted
+from tests.cluster.native.engine import submitted
 from tests.cluster.playing import published
 from tests.system import PATIENCE_S
-
-
-@pytest.fixture
-def write(environment, cluster):
-    def write(iterations, **parameters):
-        parameters |= {"Address": cluster.address, "Interval": 10}
-        command = python_command([HERE / "adios2_outputs.py"], 2, parameters)
-        run(*command, json.dumps(iterations), env=environment)
-
-    return write
 
 
 def recipe(arrays):
@@ -72,3 +60,10 @@ def test_an_output_after_a_pause_never_arrives_without_its_values(write, client)
         results = list(islice(job.results("rho", timeout=PATIENCE_S), 4))
     good = {result.step: result.value for result in results if result.status == "ok"}
     assert good == {step: 10 * step for step in {0, 6, *good}}
+
+
+@pytest.mark.parametrize("parameters", [{}, {"Moving": "z"}])
+def test_an_axis_that_is_too_long_for_coordinates_goes_without_them(parameters, write, client):
+    with submitted(client, lambda arrays: {"sum": arrays["rho"].sum("z")}, "long") as job:
+        write([0, 10], {"cells": 40_000}, **parameters)
+        assert [result.value for result in published(job.latest())["sum"]] == [0, 800_000]

@@ -367,3 +367,11 @@ def test_a_time_average_keeps_an_infinity_of_its_first_step(cells):
     (steps := np.ones((6, cells), "f4"))[0, 0] = np.inf
     sim = Simulation({"u": steps})
     np.testing.assert_array_equal(sim.values(time_average(sim["u"])[:, :2]), [[np.inf, 1]] * 6)
+
+
+@pytest.mark.parametrize("scale", [1e-30, 1e20])
+def test_the_top_rows_are_chosen_by_the_true_products(scale):
+    weights = (scale * (1 + np.random.default_rng(0).permutation(50))).astype("f4")
+    sim = Simulation({"e": [{"id": np.arange(50), "w": weights}]}, (3,))
+    (top,) = sim.values(sim["e"][["id"]].top(3, by=sim["e"]["w"] * sim["e"]["w"]))
+    assert top["id"].tolist() == np.argsort(-weights)[:3].tolist()

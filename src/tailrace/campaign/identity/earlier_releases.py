@@ -11,6 +11,8 @@ from pathlib import Path
 from types import CodeType, FunctionType
 from typing import Any
 
+from msgspec.structs import replace
+
 from tailrace.campaign.identity import unread_in_0_6
 from tailrace.campaign.identity.digests import Digests, is_own_class
 from tailrace.campaign.identity.sources import Text, own_texts
@@ -18,9 +20,13 @@ from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.ownership import with_parents
 from tailrace.executor.namespaces import nested_code
 from tailrace.executor.own_modules import OwnModules
+from tailrace.graph.compile.states import describe
+from tailrace.protocol.state.snapshots import Signature
+from tailrace.protocol.wire.documents import Run
 
 MOST_GUESSES = 16
-"""How many sets of modules are tried as those that format 4 left out. Each takes one run of the recipe."""
+"""How many sets of modules, or of arrays, are tried for a state of format 4. Each runs the recipe once."""
+_SINGLE = {"float64": "float32", "complex128": "complex64"}
 _WORKERS_PATH = [*sys.path]
 """Where this process finds modules before any recipe has added its own folders."""
 
@@ -38,10 +44,26 @@ class DigestsOfFormat4(Digests):
 
 
 def ways_of_format_4(looked_up: Set[str]) -> Iterator[type[Digests]]:
-    """A state does not say which of these modules were left out. All and none are the likeliest."""
-    sizes = sorted(range(len(looked_up) + 1), key=lambda size: min(size, len(looked_up) - size))
-    guesses = (names for size in sizes for names in combinations(sorted(looked_up), size))
-    return map(_leaving_out, islice(guesses, MOST_GUESSES))
+    """A state does not say which of these modules were left out."""
+    return map(_leaving_out, _likely_subsets(looked_up))
+
+
+def runs_in_format_4(run: Run, earlier: Iterable[Signature]) -> Iterator[Run]:
+    """The run as that release may have seen it, which left an openPMD mesh with a `unitSI` in float32."""
+    grids = ", ".join(old.grid for old in earlier if old.is_of_format_4)
+    narrow = {
+        name: replace(layout, dtype=single)
+        for name, layout in run.layouts.items()
+        if (single := _SINGLE.get(layout.dtype)) and describe(layout.shape, single) in grids
+    }
+    for names in filter(None, _likely_subsets(narrow.keys())):
+        yield replace(run, layouts=run.layouts | {name: narrow[name] for name in names})
+
+
+def _likely_subsets(names: Set[str]) -> Iterator[tuple[str, ...]]:
+    """All and none are the likeliest."""
+    sizes = sorted(range(len(names) + 1), key=lambda size: min(size, len(names) - size))
+    return islice((subset for size in sizes for subset in combinations(sorted(names), size)), MOST_GUESSES)
 
 
 @cache

@@ -20,7 +20,12 @@ from msgspec.structs import replace
 from tailrace import storage
 from tailrace.campaign.identity.definitions import Definition
 from tailrace.campaign.identity.digests import Digests, digest
-from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS, could_import, ways_of_format_4
+from tailrace.campaign.identity.earlier_releases import (
+    EARLIER_DIGESTS,
+    could_import,
+    runs_in_format_4,
+    ways_of_format_4,
+)
 from tailrace.campaign.identity.tracing import Trace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.executor import own_modules
@@ -28,15 +33,12 @@ from tailrace.executor.reads.fingerprints import FROM_START
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.state import legs
-from tailrace.protocol.state.snapshots import Named, Signature
+from tailrace.protocol.state.snapshots import AFTER_FORMAT_4, Named, Signature
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
 
 READ_PATIENCE_S = 20.0
 """A file counts as unreadable once the disk has failed for this long. Its job waits meanwhile."""
-
-_AFTER_FORMAT_4 = "format 5"
-"""This is among all marks that today's digests have made, so that no earlier way is tried on those."""
 
 _Measure: TypeAlias = Callable[[Trace], str]
 """Gives one of the digests of one analysis."""
@@ -139,7 +141,7 @@ class Recognition:
             return old.name == found or any(mark in old.marks for mark in marks(found, trace.inputs))
 
         own = name = measure(self.present)
-        both = (*marks(own, self.present.inputs), _AFTER_FORMAT_4)
+        both = (*marks(own, self.present.inputs), AFTER_FORMAT_4)
         for old in (old for old in earlier if old.name):
             if any(mark in old.marks for mark in marks(self.present.inputs)):
                 return Named(old.name, both)
@@ -149,7 +151,7 @@ class Recognition:
             if any(was_made_by(old, trace) for trace in self._as_its_release(analysis, part, old)):
                 return Named(old.name, both)
         is_repeatable = [*map(measure, having_it(self._repeated))] == [own]
-        return Named(name, both if is_repeatable else (*marks(own), _AFTER_FORMAT_4))
+        return Named(name, both if is_repeatable else (*marks(own), AFTER_FORMAT_4))
 
     def _varies(self, analysis: str, measure: _Measure) -> bool:
         others = (measure(trace) for trace in self._repeated if analysis in trace.analyses)
@@ -202,7 +204,7 @@ class Recognition:
 
     def _as_its_release(self, analysis: str, part: str, old: Named) -> Iterator[Trace]:
         """The traces that an earlier release may have made, if its steps then did what they do now."""
-        if _AFTER_FORMAT_4 in old.marks:
+        if AFTER_FORMAT_4 in old.marks:
             return
         whole = definition_in(self.present, analysis)
         measured = behind_state(whole, part == "scans" and bool(whole.states))
@@ -216,12 +218,17 @@ class Recognition:
 
     def _trace_in_earlier_way(self, way: type[Digests]) -> list[Trace]:
         copies = self.submitted.present, *self.submitted.as_before
-        return [trace for copy in copies for trace in self._tried(copy, way)]
+        runs = self._run, *runs_in_format_4(self._run, (state.signature for state in self._order.earlier))
+        return [trace for run in runs for copy in copies for trace in self._tried(copy, way, run=run)]
 
     def _tried(
-        self, copy: RecipeCopy, digests: type[Digests] = Digests, may_write: bool = True
+        self,
+        copy: RecipeCopy,
+        digests: type[Digests] = Digests,
+        may_write: bool = True,
+        run: Run | None = None,
     ) -> list[Trace]:
         """Its trace, or none if it raises. It then proves nothing, and harms nothing."""
         with suppress(Exception, SystemExit), own_modules.uninstalled_afterwards():
-            return [self._tracer.trace(copy, self._run, digests, may_write=may_write)]
+            return [self._tracer.trace(copy, run or self._run, digests, may_write=may_write)]
         return []

@@ -182,7 +182,7 @@ class VirtualParticles(Ragged):
         If they are `padded`, the columns are arrays of the length `k`, like those of `track`.
         """
         k = self._publishable("k", k)
-        table = self._table(kernels.Top(self.columns, k), k, [self._key(by)], rank_rows=k)
+        table = self._table(kernels.Top(self.columns, k), k, [self._key(by).with_wide_range()], rank_rows=k)
         return table.altered(step=as_arrays(table.step)) if padded else table
 
     @public_call

@@ -12,6 +12,7 @@ from tailrace.native.engine.iterations import first_regular, likeliest_regular, 
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.arrays.labels import MOST_COORDINATES
 from tailrace.protocol.arrays.row_tallies import not_whole
 
 _FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
@@ -229,11 +230,11 @@ class Feed:
         units = {"": field.units} if field.units else {}
         options: dict[str, Any] = {"static": name in self._statics}
         if grid := self._grids.get(name):
-            units |= dict.fromkeys(grid.axes, "m")
-            options |= {
-                "dims": grid.dims,
-                "coords": {label: axis.coords() for label, axis in grid.axes.items()},
+            coords = {
+                label: axis.coords() for label, axis in grid.axes.items() if axis.length <= MOST_COORDINATES
             }
+            units |= dict.fromkeys(coords, "m")
+            options |= {"dims": grid.dims, "coords": coords}
             options["moving"] = tuple(label for label in grid.axes if label in self._moving) or None
         if any(nodal := [self._settings.is_nodal(name, axis) for axis in range(len(field.shape))]):
             options["nodal"] = nodal

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import only_widens
+from tailrace.protocol.control.jobs import in_double, only_widens
 from tailrace.protocol.restarts import kept_elements, reads
 from tailrace.protocol.state.snapshots import FROM_NO_INDEX, REVISED, UNKNOWN_CHUNKS, RestoreSource, Signature
 
@@ -57,7 +57,14 @@ def why_unfit(old: Signature, new: Signature) -> str:
 
 
 def whole_grid(old: Signature, new: Signature) -> str:
-    """The old state's grid. Format 1 left out the arrays behind a captured field, which are added here."""
+    """The old state's grid. Format 1 left out the arrays behind a captured field, which are added here.
+
+    Format 4 had an openPMD mesh with a `unitSI` in single precision, and the same mesh now comes in double.
+    """
+    before, now = ({*re.findall(r"\w+\[.*?\]|\w+", side.grid)} for side in (old, new))
+    doubled = {*map(in_double, before)}
+    if old.is_of_format_4 and now <= before | doubled and doubled == {*map(in_double, now)}:
+        return new.grid
     is_part = not old.scans and all(array in new.grid for array in re.findall(r"\w+\[.*?\]", old.grid))
     return new.grid if is_part else old.grid
 

@@ -1,0 +1,23 @@
+"""States that an earlier release made through the engine. No other test's run may pass for their parent."""
+
+
+import numpy as np
+
+import tailrace
+from tests.cluster.playing import published
+from tests.cluster.saved_states import unit_si_recipe
+from tests.system import ROOT
+
+
+def test_states_go_on_from_the_release_that_applied_unit_si_in_float32(write, client):
+    iterations = np.arange(0.0, 60, 10)
+    unbroken = tailrace.evaluate(unit_si_recipe, {"rho": np.outer(iterations, [2] * 4)}, iterations)
+    job = client.submit(unit_si_recipe, name="sample", resume=ROOT / "tests/unit/samples/unit-si-states-4")
+    try:
+        for step in 4, 5:
+            write([10 * step], {"dtype": "f4", "unit_si": 2}, CheckpointInterval=10)
+            for name, (result,) in published(job.latest()).items():
+                assert (name, result.step, result.since, result.reason) == (name, step, 0, "")
+                np.testing.assert_allclose(result.value, unbroken[name][step].value, rtol=1e-5)
+    finally:
+        job.cancel()
