@@ -1,6 +1,6 @@
 # 4720: A code that calls `Flush` dies
 
-State: open. Harm: stops. Found by the tester `physicist`, a model.
+State: fixed. Harm: stops. Found by the tester `physicist`, a model.
 
 ## How it showed
 
@@ -14,18 +14,20 @@ In the machine code of 2.12.1 and 2.13, `BetweenStepPairs` returns a member of `
 
 ## Fix
 
-None is possible through the interface. The manual lists both calls. ADIOS2 would have to forward them.
+None is possible through the plugin's interface. But `PluginEngine`'s table of virtual functions is an exported symbol, and so are the functions in it.
+When it makes its first engine, the plugin finds three entries by the addresses that they hold, and replaces them (`native/source/adios2_missing_calls.h`).
+`Flush` then does nothing. `BeginStep` and `EndStep` also set the member that `BetweenStepPairs` returns. Its place is measured, by calling that function on a blank object with one byte set.
+So no offset is guessed. If a symbol is missing, the table cannot be written, or ADIOS2 is later than 2.13, nothing is changed.
 
 ## Test
 
-The case passes, but only because the manual now names `Flush`.
+`test_a_program_may_flush_or_ask_whether_a_step_is_open` in `tests/cluster/engine/test_engine_steps.py`. It was also run once on PyPI's ADIOS2 2.12.
 
-`test_a_program_may_flush_or_ask_whether_a_step_is_open` in `tests/cluster/engine/test_engine_steps.py` is expected to fail, once for each call, with the two messages above. Both programs pass without the call.
+## Cost
+
+A page or two of ADIOS2's read-only data stay writable. Any other plugin engine in the process gets both calls too.
 
 ## What did not work
 
-The plugin could overwrite the table of virtual functions in ADIOS2's read-only memory, and write that member at a guessed offset. That was not tried. It would change every plugin engine of the process, and a wrong guess would corrupt the simulation.
-
-## A second opinion
-
-The tester `connectors` does not agree that no fix is possible. With a preloaded library that defines `core::Engine::Flush`, a flushing program gave all its results. `BetweenStepPairs` was not tried.
+The first fixer held that no fix was possible, and rejected a change of that table since a guessed offset could corrupt the simulation.
+The tester `connectors` disagreed, and showed that a preloaded library can define `core::Engine::Flush`. That was not taken up, since a job script without `LD_PRELOAD` would still die.

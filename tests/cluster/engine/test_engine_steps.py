@@ -49,11 +49,14 @@ with io.open("unused", Mode.Write) as engine:
         assert values(published(job.latest())["peak"]) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4720")
 @pytest.mark.parametrize(
     "ending",
-    ["engine.end_step(); engine.flush()", "if engine.between_step_pairs(): engine.end_step()"],
-    ids=["Flush", "BetweenStepPairs"],
+    [
+        "engine.end_step(); engine.flush()",
+        "adios.flush_all(); engine.end_step()",
+        "if engine.between_step_pairs(): engine.end_step(); assert not engine.between_step_pairs()",
+    ],
+    ids=["Flush", "FlushAll", "BetweenStepPairs"],
 )
 def test_a_program_may_flush_or_ask_whether_a_step_is_open(ending, launch, client):
     program = f"""

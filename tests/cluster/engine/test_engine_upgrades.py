@@ -1,6 +1,5 @@
 """States that an earlier release made through the engine. No other test's run may pass for their parent."""
 
-
 import numpy as np
 
 import tailrace

@@ -33,7 +33,8 @@ def plugin_dir() -> str:
         f"-Wl,-rpath,{lib}",  # A program in C or Fortran has not loaded the C++ library.
     ]
     configuration = (root / "include/adios2/common/ADIOSConfig.h").read_bytes()
-    folder = build.cache_folder((command, source.read_bytes(), configuration))
+    texts = [file.read_bytes() for file in sorted(source.parent.glob("adios2_*"))]
+    folder = build.cache_folder((command, texts, configuration))
     if not (folder / PLUGIN).exists():
         with build.scratch_in(folder) as scratch:
             build.run([*command, "-o", f"{scratch}/{PLUGIN}"], "CXX to a C++ compiler")

@@ -10,9 +10,12 @@
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <mutex>
 #include <stdexcept>
 #include <string>
 #include <vector>
+
+#include "adios2_missing_calls.h"
 
 extern "C" {
 #include "interpreter.h"
@@ -222,6 +225,8 @@ adios2::plugin::PluginEngineInterface *EngineCreate(adios2::IO io, const std::st
             "tailrace: the engine was built for the shared libraries of ADIOS2 " BUILT_FOR
             ", but this program has its ADIOS2 in " +
             library);
+    static std::once_flag installed;
+    std::call_once(installed, missing_calls::install, caller.dli_fname);
     return new Engine(io, name, mode);
 }
 

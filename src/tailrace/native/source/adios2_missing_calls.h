@@ -1,0 +1,89 @@
+/* Gives the engine `Flush` and `BetweenStepPairs`, which ADIOS2 does not pass to a plugin.
+ *
+ * The program talks to ADIOS2's class PluginEngine, whose table of virtual functions is an exported symbol.
+ * Three of its entries are replaced. Each is found by the address that it holds, so no layout is assumed.
+ * If anything is not found, or the table cannot be written, ADIOS2 stays as it is.
+ */
+#include <adios2/plugin/PluginEngineInterface.h>
+
+#include <dlfcn.h>
+#include <link.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+namespace missing_calls {
+
+using BeginStep = adios2::StepStatus (*)(void *, adios2::StepMode, float);
+using EndStep = void (*)(void *);
+using BetweenStepPairs = bool (*)(const void *);
+
+static BeginStep original_begin_step;
+static EndStep original_end_step;
+/* Where an engine keeps the flag that `BetweenStepPairs` returns. */
+static size_t flag_offset;
+
+static adios2::StepStatus begin_step(void *engine, adios2::StepMode mode, float timeout_s) {
+    const adios2::StepStatus status = original_begin_step(engine, mode, timeout_s);
+    static_cast<bool *>(engine)[flag_offset] = status == adios2::StepStatus::OK;
+    return status;
+}
+
+static void end_step(void *engine) {
+    static_cast<bool *>(engine)[flag_offset] = false;
+    original_end_step(engine);
+}
+
+/* Each `Put` has copied its values, and each step that has ended is on its way. */
+static void flush(void *, int) {}
+
+/* The function only reads one member, so a blank object with one byte set shows which. Zero is for none. */
+static size_t find_flag(BetweenStepPairs is_between) {
+    std::vector<unsigned char> blank(1 << 16);
+    for (size_t offset = 0; offset < blank.size(); blank[offset++] = 0) {
+        blank[offset] = 1;
+        if (is_between(blank.data())) return offset;
+    }
+    return 0;
+}
+
+/* `library` is the file of ADIOS2's core. Only the versions whose code has been read are changed. */
+static void install(const char *library) {
+#if defined __GLIBC__ && ADIOS2_VERSION_MAJOR == 2 && ADIOS2_VERSION_MINOR <= 13
+    void *core = dlopen(library, RTLD_LAZY | RTLD_NOLOAD), *symbol = nullptr;
+    void **table = core ? static_cast<void **>(dlsym(core, "_ZTVN6adios26plugin12PluginEngineE")) : nullptr;
+    Dl_info place;
+    if (!table || !dladdr1(table, &place, &symbol, RTLD_DL_SYMENT) || !symbol) return;
+    void **end = table + static_cast<ElfW(Sym) *>(symbol)->st_size / sizeof *table;
+
+    // The table will point into this plugin, which must therefore stay loaded.
+    if (!dladdr(&flag_offset, &place) || !dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE))
+        return;
+    // The pages stay writable, since in some builds they hold variables too.
+    const uintptr_t start = reinterpret_cast<uintptr_t>(table) / getpagesize() * getpagesize();
+    const size_t size_bytes = reinterpret_cast<uintptr_t>(end) - start;
+    if (mprotect(reinterpret_cast<void *>(start), size_bytes, PROT_READ | PROT_WRITE)) return;
+
+    const auto entry_of = [&](const char *name) {
+        void *function = dlsym(core, name);
+        return function ? std::find(table, end, function) : end;
+    };
+    if (void **entry = entry_of("_ZN6adios24core6Engine5FlushEi"); entry != end)
+        *entry = reinterpret_cast<void *>(flush);
+
+    void **begins = entry_of("_ZN6adios26plugin12PluginEngine9BeginStepENS_8StepModeEf");
+    void **ends = entry_of("_ZN6adios26plugin12PluginEngine7EndStepEv");
+    void *is_between = dlsym(core, "_ZNK6adios24core6Engine16BetweenStepPairsEv");
+    if (begins == end || ends == end || !is_between) return;
+    if (!(flag_offset = find_flag(reinterpret_cast<BetweenStepPairs>(is_between)))) return;
+    original_begin_step = reinterpret_cast<BeginStep>(*begins);
+    original_end_step = reinterpret_cast<EndStep>(*ends);
+    *begins = reinterpret_cast<void *>(begin_step);
+    *ends = reinterpret_cast<void *>(end_step);
+#endif
+}
+
+} // namespace missing_calls
