@@ -2,6 +2,8 @@
 
 State: partly fixed. Harm: wrong. Found by the clients' tester. What remains is bug 4508.
 
+[4508](4508-ensemble-members-are-spliced.md) has since narrowed the limit below: unnamed ranks are refused once a number comes twice.
+
 ## How it showed
 
 Two simulations of two ranks started together. Rank 0 of one and rank 1 of the other formed a run, with `ok` results from both.

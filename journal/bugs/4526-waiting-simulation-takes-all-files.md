@@ -1,29 +1,32 @@
 # 4526: Waiting simulation takes all files
 
-State: partly fixed. Harm: stops. Found by the tester `stress`, a model.
+State: fixed. Harm: stops. Found by the tester `stress`, a model.
 
-## How it showed, and its likely cause
+## How it showed
 
-This is the tester's report. The cause comes from reading, and the lines are those of the tested commit.
+With `ulimit -n 256`, a second simulation of 700 ranks that only waited for its turn took all the files of two workers. None of 4 new `tailrace watch` saw the first run's alert in 25 s, and the workers logged about 20 tracebacks a second.
+After the first fix its test still failed once on a busy machine: a new client got no answer from the scheduler for 60 s, while the worker logged `Too many open files`.
 
-With `ulimit -n 256`, which workers accept, a second simulation of 700 ranks that only waits for its turn takes all the files of two workers. The first run's steps are still `accepted`, but none of 4 new `tailrace watch` sees its firing alert in 25 s, and the workers log about 20 tracebacks a second. Waiting ranks keep their links with no bound, and the OSError aborts the workers' ticks before the state machine's turn (worker/process.py:414, worker/execution/executors.py:153, net/loops.py:119). A lone reader got through in 3 of 9 earlier tries.
+## Cause
+
+- Waiting ranks kept their links with no bound.
+- The first fix judged a rank by its `Join`, but a link holds a file from the moment at which it is accepted. 300 links that say nothing reproduce that every time.
+- By the code, a rank that was sent away dialled again within 0.4 s, and meanwhile kept asking the scheduler for other workers. That is the likely reason why the client got no answer. We did not measure it.
+- Several looks into `/proc` need a file, and their `OSError` ended the worker's tick.
 
 ## Fix
 
-A worker hangs up on a rank of another run unless that leaves it 128 free files, and logs that once. The rank keeps trying, at other workers too. A failed look at an executor's memory or CPU time no longer ends a tick, though one at its status still does.
+`worker/ingest/door.py` owns the listening socket. With fewer than 128 free files, it lets in 32 unknown links at a time, and the others wait in the kernel's queue. While it is shut, a link that has been silent for a second gives way.
+A rank of another run is then told why it is sent away, and tries the next worker 3 s later. No look into `/proc` ends a tick.
 
 ## Test
 
-`test_a_simulation_that_waits_for_its_turn_leaves_files_for_the_present_run` in `tests/cluster/worker/test_ordinary_process.py`.
+In `tests/cluster/worker/test_ordinary_process.py`: `test_a_simulation_that_waits_for_its_turn_leaves_files_for_the_present_run`, and the two tests after it.
 
 ## Cost
 
-A simulation forms its run only if the workers can hold all its ranks beside those 128 files. Running it takes more than that anyway, unless it is small.
+A simulation forms its run only if the workers can hold all its ranks beside those 128 files. A worker that is short of files takes at most 320 new links a second in a burst.
 
-## What is left
+## What did not work
 
-The test failed once, while two whole suites ran on one machine: a new client got "no scheduler ... after 60 s: no answer came within 1.5 s". All that minute the worker logged `OSError: [Errno 24] Too many open files: '/proc/3895/stat'`, from `Shell._tick`, `watch` and `_check` in `worker/execution/executors.py`.
-
-So the product is at fault, in two places. `watch` lets that error end a tick. And the files still ran out. The likely cause, from reading alone, is that a rank is judged by its `Join`, but holds a file from the moment it is accepted, and ranks that were turned away dial again.
-
-No fix has been tried, for want of time. The test is unchanged, but for a mark that expects a `ClusterError`, which would also hide a return of the first fault. The mark is not strict, since the bug shows by chance.
+Hanging up on the oldest unknown link, with no queue, was not built. In a burst it would also drop peers and the present run's ranks.

@@ -4,16 +4,20 @@ The bridge sends no MPI message, so it goes by what the launcher has given to al
 """
 
 import os
+import secrets
 import socket
 import sys
+import time
 from contextlib import suppress
+from functools import cache
 from itertools import pairwise
+from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 
 from tailrace.protocol.wire.messages import SIMULATION_VARIABLE
-from tailrace.protocol.wire.places import Place
+from tailrace.protocol.wire.places import Claimant, Place
 
 
 class Launcher(NamedTuple):
@@ -30,6 +34,8 @@ class Launcher(NamedTuple):
     """The number of this one, as MPI counts."""
 
 
+START_TIME = 19
+"""The place of `starttime` in /proc/PID/stat, counted from the field after the program's name."""
 MPICH = "MPICH"
 LAUNCHERS = (
     Launcher(
@@ -86,15 +92,20 @@ def is_named() -> bool:
 
 def place_in_launch(size: int, comm: object) -> Place:
     """Tells apart the simulations of one launch, unless the user has named them."""
-    if is_named() or (launcher := _launcher(size)) is None:
+    if is_named():
         return Place()
+    claimant = Claimant(_name_of_process(os.getpid()), _age_s()) if size > 1 else None
+    if (launcher := _launcher(size)) is None:
+        return Place(claimant=claimant)
     if launcher.name == MPICH and _number_in("PMI_SPAWNED"):
         # Each spawned world numbers its processes from 0, and all of them share the launch's name.
         return Place(is_ambiguous=True)
     if processes := _processes_of(comm):
         return Place.of_communicator(processes)
-    is_larger = bool(launcher.process) and (_number_in(launcher.size) or 0) > size
-    return Place(process=_number_in(launcher.process), is_ambiguous=is_larger)
+    process = _number_in(launcher.process)
+    if not launcher.process or (launched := _number_in(launcher.size)) is None:
+        return Place(process, claimant=claimant)
+    return Place(process, is_ambiguous=launched > size)
 
 
 def process_in_launch() -> tuple[int | None, int | None]:
@@ -107,6 +118,20 @@ def process_in_launch() -> tuple[int | None, int | None]:
         if variable in os.environ:
             return _number_in(variable), _number_in("PMI_SIZE")
     return 0, 1
+
+
+@cache
+def _name_of_process(pid: int) -> str:
+    """It is cached by process, since a forked child needs another."""
+    return secrets.token_hex(6)
+
+
+def _age_s() -> float:
+    """For how long this process has existed. psutil's time of creation is up to a second too early."""
+    with suppress(OSError):
+        started = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[START_TIME])
+        return max(0.0, time.clock_gettime(time.CLOCK_BOOTTIME) - started / os.sysconf("SC_CLK_TCK"))
+    return 0.0
 
 
 def _processes_of(comm: object) -> list[int]:

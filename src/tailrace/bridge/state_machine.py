@@ -315,6 +315,7 @@ class Rank(Machine):
             answer = self.lookup.hear(link, message)
             if isinstance(answer, m.Wait):
                 self.waiting = answer
+                self.join = replace(self.join, is_contested=self.join.is_contested or answer.is_contest)
             elif answer:
                 self._join_run(answer)
         elif self.session and self.session.links.owns(link):
@@ -497,6 +498,8 @@ class Rank(Machine):
             self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.session.run}")
         cause = self.session.schedule.aborted or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
+        if cause == endings.CONTESTED:  # It goes back among its rivals, so that any scheduler refuses them.
+            self.join = replace(self.join, cohort="", earlier_cohort=None, is_contested=True)
         self.lookup.succeeded()
         self._leave_run(may_return=False)
 

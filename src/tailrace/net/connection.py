@@ -195,6 +195,12 @@ class Connection(asyncio.BufferedProtocol):
         return self._segments is not None and self._segments.is_hopeless
 
     @property
+    def is_stranger(self) -> bool:
+        """Whether it is open, and the peer has yet to prove the token, or to say which run it looks for."""
+        is_unannounced = self._use is Use.LOOKUP and not self.traffic.messages_in
+        return self._listener is not None and (is_unannounced or not self.proven)
+
+    @property
     def is_in_transfer(self) -> bool:
         """Whether a payload has partly come over the network."""
         return self.token is not None and self._reader is not None and self._reader.unfilled is not None

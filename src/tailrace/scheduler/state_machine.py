@@ -15,6 +15,7 @@ from functools import cache
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
@@ -37,6 +38,7 @@ from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
 from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES, Rendezvous, is_rank_of
 from tailrace.scheduler.membership.silent_ranks import SilentRanks
+from tailrace.scheduler.membership.splices import Splices
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.phases import Appending, Running
 from tailrace.scheduler.rebalance import Balance
@@ -89,6 +91,7 @@ class Scheduler(Machine):
         self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self.applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
+        self._splices = Splices(self._rendezvous)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
         self.absences.miss(claim.roster.members + claim.roster.benched)
 
@@ -176,6 +179,8 @@ class Scheduler(Machine):
         self.lobby_addresses = self.membership.sample_addresses(MOST_LOBBIES)
         if self._rendezvous.keep_only(self.membership.workers):
             self._silent_ranks.is_run_forming = False  # A rank that waited at the lost worker may be alive.
+        self._rendezvous.watch()
+        self._splices.watch(registry.run, registry.admission, self.unix_time)
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
         if run := self._rendezvous.form_run(
             f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
@@ -472,7 +477,8 @@ class Scheduler(Machine):
             self._release(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:
             self._silent_ranks.is_run_forming = False
-        is_aborted = bool(admission.run_state.schedule.aborted)
+        # A contested run's ranks are waited for while they live, or their rivals would take their place.
+        is_aborted = admission.run_state.schedule.aborted not in ("", endings.CONTESTED)
         admission.give_up_ranks(self._silent_ranks.given_up(registry.run, is_aborted=is_aborted))
         registry.end_jobs()
         has_recovered = admission.run_state.complete or self.ticks > TIMEOUTS.rejoin

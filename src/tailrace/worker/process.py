@@ -68,6 +68,7 @@ from tailrace.worker.cluster import stand_in_process
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
 from tailrace.worker.execution.deposits import Deposits
 from tailrace.worker.execution.executors import Executor
+from tailrace.worker.ingest.door import FILES_NEEDED, Door
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
 from tailrace.worker.ingest.link_timer import LinkTimer
@@ -85,9 +86,6 @@ PATIENCE_S = 3.0
 
 A batch system signals a worker and its parent, which passes the signal on. So the first often comes twice.
 """
-FILES_NEEDED = 256
-RUN_FILES = FILES_NEEDED // 2
-"""Ranks that wait for their run leave this many files free."""
 MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
 MAPPED_BYTES = 8 << 20
@@ -143,18 +141,16 @@ def serve(
             rack=rack or "",
             stand_in=contact.join(advertised, reserved.getsockname()[1]),
         )
-        shell = _StoreShell(Store(member), host or route, scheduler=scheduler, token=secrets.token_hex())
+        shell = _StoreShell(
+            Store(member), listener, host or route, scheduler=scheduler, token=secrets.token_hex()
+        )
         shell.names = [own]
         shell.start()
-        server = await asyncio.get_running_loop().create_server(
-            shell.accept, sock=listener, backlog=loops.BACKLOG
-        )
         logger.info("listening at %s", own)
         stopping: asyncio.Future[Any] = asyncio.create_task(stop.wait())
         await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
         stopping.cancel()
         failure = await shell.hand_over(stop) if stop.is_set() else ""
-        server.close()
         reserved.close()
         shell.stop()
         if shell.cluster_ended.done() and isinstance(shell.cluster_ended.result(), Stop):
@@ -191,17 +187,23 @@ async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
     return None
 
 
+def _private_bytes() -> int:
+    own = psutil.Process().memory_info()
+    return own.rss - own.shared
+
+
 class _StoreShell(Shell[Store]):
     longest_pause_s = 0.8  # A new scheduler waits only a few seconds for the workers that know the jobs.
 
-    def __init__(self, machine: Store, host: str, *, scheduler: str, token: str) -> None:
+    def __init__(
+        self, machine: Store, listener: socket.socket, host: str, *, scheduler: str, token: str
+    ) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
         member, self._host = machine.member, host
         self.cluster_ended = asyncio.Future[Dismissed | Stop]()
         """Done once the cluster is stopped, or the scheduler of another has dismissed this worker."""
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
-        own = psutil.Process().memory_info()
-        self._started_bytes: int = own.rss - own.shared
+        self._started_bytes = self._private_bytes = _private_bytes()
         self._intake = Intake(self.connections)
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
@@ -219,9 +221,7 @@ class _StoreShell(Shell[Store]):
         """What the executors' present shares of the CPU were worked out from."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
-        self._other_files: int | None = None
-        """The open files that are no connections. Counting is slow, so it is done once in a tick at most."""
-        self._has_turned_ranks_away = False
+        self._door = Door(self, listener)
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
 
@@ -320,8 +320,11 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, tasks.Allocate) and link in self._executors:
             self.spawn(self._answer_allocate(self.connections[link], self._executors[link], message))
             return
-        if isinstance(message, Join) and not self._has_files_for(message):
-            self.connections[link].fail("the worker has too few files left")
+        if isinstance(message, Join) and not self._may_wait_here(message):
+            connection = self.connections[link]
+            connection.send(Wait("a worker with a file to spare: raise `ulimit -n` there", is_crowded=True))
+            connection.drain()
+            connection.fail("the worker has too few files left")
             return
         if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
@@ -360,17 +363,9 @@ class _StoreShell(Shell[Store]):
             self._intake.expect(sizes := view.piece_sizes())
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
 
-    def _has_files_for(self, join: Join) -> bool:
-        """Ranks that wait for another run leave files for the present one's executors, ranks and readers."""
-        if join.cohort and legs.is_same_run(join.cohort, self.machine.view.placement.run):
-            return True
-        if self._other_files is None:
-            self._other_files = starting.open_files() - len(self.connections)
-        has_files = self._other_files + len(self.connections) + RUN_FILES <= starting.most_files()
-        if not (has_files or self._has_turned_ranks_away):
-            self._has_turned_ranks_away = True
-            logger.warning("there are too few files for all the waiting ranks. Raise `ulimit -n`")
-        return has_files
+    def _may_wait_here(self, join: Join) -> bool:
+        is_present = join.cohort and legs.is_same_run(join.cohort, self.machine.view.placement.run)
+        return is_present or self._door.has_room_to_wait()
 
     async def _answer_allocate(self, to: Connection, executor: Executor, request: tasks.Allocate) -> None:
         to.send(await self._deposits.allocate(executor, request))
@@ -466,7 +461,7 @@ class _StoreShell(Shell[Store]):
         self.machine.phase_ticks = round(time.time() / TICK_S) - self.machine.ticks
 
     def tick(self) -> None:
-        self._other_files = None
+        self._door.tick()
         self.set_phase()
         self._intake.tick(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)
@@ -499,6 +494,7 @@ class _StoreShell(Shell[Store]):
         self._lend_scratch()
 
     def stop(self) -> None:
+        self._door.close()
         super().stop()
         for executor in self._executors.values():
             executor.kill()
@@ -633,7 +629,8 @@ class _StoreShell(Shell[Store]):
         return self._store_bytes() + sum(executor.own_bytes() for executor in self._executors.values())
 
     def _store_bytes(self) -> int:
-        own = psutil.Process().memory_info()
-        store_bytes = max(0, own.rss - own.shared - self._started_bytes) + self._arena.resident_bytes
+        with suppress(OSError):  # Measuring takes a file.
+            self._private_bytes = _private_bytes()
+        store_bytes = max(0, self._private_bytes - self._started_bytes) + self._arena.resident_bytes
         store_bytes += memory.STAND_IN_BYTES * self.machine.stand_in.is_able
         return memory.BASE_BYTES + store_bytes + len(self._executors) * memory.EXECUTOR_COPIED_BYTES

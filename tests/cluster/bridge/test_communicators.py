@@ -37,10 +37,12 @@ def launch(who):
         rendezvous = Rendezvous(machine := Idle())
         chosen = {link: join for link, join in enumerate(joins) if int(join.instance) in processes}
         rendezvous.hear(1, LobbyReport(by_outline(chosen)))
+        rendezvous.watch()
         rendezvous.form_run("run", "", next_leg=None)
         for action in machine.take_actions():
             if isinstance(action, DeferredTask):
                 action.work()
+        rendezvous.watch()
         run = rendezvous.form_run("run", "", next_leg=None)
         return run and run.instances
 

@@ -3,6 +3,8 @@
 import os
 import subprocess
 import sys
+from contextlib import ExitStack
+from subprocess import PIPE
 
 import numpy as np
 import pytest
@@ -122,3 +124,31 @@ def test_ranks_that_were_started_by_hand_and_that_nothing_tells_apart_form_one_r
         bridge.close()
     job.cancel()
     assert is_one_run
+
+
+HALF = """
+import sys, time, tailrace
+address, rank = sys.argv[1], int(sys.argv[2])
+block = tailrace.Block((2,), (rank,), (1,), "i8")
+with tailrace.Bridge(address, rank=rank, size=2, arrays={"u": block}) as bridge:
+    while True:
+        print(bridge.wait_for_analysis(), flush=True)
+        time.sleep(0.1)
+"""
+
+
+def test_two_simulations_that_are_started_by_hand_together_are_refused_until_they_are_named():
+    def start_pair():
+        for rank in "01":
+            command = [sys.executable, "-c", HALF, cluster.address, rank]
+            process = stack.enter_context(subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True))
+            stack.callback(process.kill)
+            yield process
+
+    with ExitStack() as stack:
+        cluster = stack.enter_context(tailrace.LocalCluster(workers=1))
+        stack.enter_context(tailrace.Client(cluster.address)).submit(lambda arrays: {"u": arrays["u"]})
+        early = list(start_pair())
+        assert all("True\n" in process.stdout for process in early)
+        for process in [*start_pair(), *early]:
+            assert "TAILRACE_SIMULATION" in process.communicate(timeout=PATIENCE_S)[1]

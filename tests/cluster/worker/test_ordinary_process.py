@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -17,7 +18,7 @@ import psutil
 import pytest
 
 import tailrace
-from tailrace.net import loops
+from tailrace.net import contact, loops
 from tests.cluster.commands import one_rank
 from tests.cluster.playing import published, run, values
 from tests.system import PATIENCE_S, eventually
@@ -228,7 +229,6 @@ def test_a_job_that_needs_more_files_than_a_worker_has_is_refused_and_leaves_non
         assert values(published(job)["f"]) == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=False, raises=tailrace.ClusterError, reason="bug 4526, which shows by chance")
 def test_a_simulation_that_waits_for_its_turn_leaves_files_for_the_present_run(monkeypatch):
     size = 300
     loops.raise_file_limit()
@@ -248,6 +248,41 @@ def test_a_simulation_that_waits_for_its_turn_leaves_files_for_the_present_run(m
         ranks.put(3)
         ranks.close()
         assert values(published(client.jobs()[0])["f"]) == [0, 1, 2]
+
+
+def test_links_that_have_yet_to_say_whose_they_are_leave_files_for_the_present_run():
+    with (
+        tailrace.LocalCluster(workers=1) as cluster,
+        applying(cluster, abs) as (ranks, _),
+        tailrace.Client(cluster.address) as client,
+        ExitStack() as stack,
+    ):
+        (worker,), store = client.status().workers, psutil.Process(cluster.workers[0].pids[0])
+        store.rlimit(resource.RLIMIT_NOFILE, (256, 256))
+        for _ in range(300):
+            stack.enter_context(socket.create_connection(contact.split(worker.address)))
+        eventually(lambda: store.num_fds() > 128, "the links to be accepted")
+        job = client.submit({"g": client.array("x")[:, 0]}, name="needs an executor")
+        ranks.put(3)
+        ranks.close()
+        assert values(published(job)["g"]) == [0, 1, 2]
+
+
+def test_a_worker_without_a_free_file_enforces_a_deadline_with_no_error(capfd):
+    numbers = {"x": np.zeros((1, 1))}
+    with (
+        tailrace.LocalCluster(workers=1) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, numbers, {"x": (1,)}) as ranks,
+    ):
+        sleeps = client.array("x").apply(lambda x: time.sleep(600), shape=(), dtype=float)
+        before = set(cluster.workers[0].pids)
+        client.submit({"f": sleeps}, deadline=3)
+        executors = [psutil.Process(pid) for pid in set(cluster.workers[0].pids) - before]
+        psutil.Process(cluster.workers[0].pids[0]).rlimit(resource.RLIMIT_NOFILE, (3, 256))
+        ranks.put(1)
+        eventually(lambda: any(map(has_ended, executors)), "the executor to be ended")
+        assert "Traceback" not in capfd.readouterr().err
 
 
 def test_a_long_error_is_cut_and_still_names_its_line(cluster):

@@ -27,6 +27,8 @@ class RunLookup:
         """The first worker that has been dialled since the latest answer."""
         self._is_stuck = False
         """Whether a link has closed since then without an answer, or two answers are overdue."""
+        self._seeks_room = False
+        """Whether a crowded worker has sent it away since it last learned which workers there are."""
         self._fresh_until = self._retry_at = 0
         self._pause_ticks = TIMEOUTS.retry
 
@@ -45,7 +47,7 @@ class RunLookup:
 
     @property
     def needs_addresses(self) -> bool:
-        return self._is_stuck or not self._addresses.known
+        return self._is_stuck or self._seeks_room or not self._addresses.known
 
     def owns(self, link: Link) -> bool:
         return link in self._heard_at or link == self._addresses.scheduler_link
@@ -57,6 +59,7 @@ class RunLookup:
                 self._unanswering, self._is_stuck = "", False
                 self._retry_at, self._pause_ticks = 0, TIMEOUTS.retry
             self._addresses.learn(addresses)
+        self._seeks_room = False
 
     def look_for_addresses(self, now: float) -> None:
         if self.needs_addresses and self._addresses.ask_in_turn(now):
@@ -80,10 +83,18 @@ class RunLookup:
         if isinstance(message, WorkerList):
             self._addresses.hang_up()
             self.learn(message.addresses)
+            if message.addresses and ticks < self._retry_at and not self._unanswering:
+                return None  # A worker's answer still stands.
             is_listed = self._unanswering in message.addresses
             return Wait(f"the worker at {self._unanswering}" if is_listed else "a worker")
         if link not in self._heard_at or not isinstance(message, Wait | Directions):
             return None
+        if isinstance(message, Wait) and message.is_crowded:  # It will ask the next worker, in a while.
+            self._machine.hangup(link)
+            self._forget(link)
+            self._unanswering, self._is_stuck, self._seeks_room = "", False, True
+            self._retry_at = ticks + TIMEOUTS.reminder
+            return message
         del self._heard_at[link]
         self._end_search()
         self._heard_at[link] = ticks
@@ -127,4 +138,4 @@ class RunLookup:
         for link in self._heard_at:
             self._machine.hangup(link)
         self._heard_at, self._directing, self._fresh_until = {}, None, 0
-        self._unanswering, self._is_stuck = "", False
+        self._unanswering, self._is_stuck, self._seeks_room = "", False, False

@@ -217,6 +217,11 @@ class Admission:
     def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
         self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
+    def abort(self, reason: str) -> None:
+        schedule = self.run_state.schedule
+        aborted = endings.graver(schedule.aborted, reason)
+        self._run_state = replace(self.run_state, schedule=replace(schedule, aborted=aborted))
+
     def end_leg(self) -> None:
         self._run_state = replace(self.run_state, end=self.run_state.schedule.reached)
 

@@ -9,9 +9,11 @@ from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.arrays.assembly import assemble_packed
 from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import SIMULATION_VARIABLE, Join, Wait
+from tailrace.protocol.wire.places import Unvouched
 
 _MUST_AGREE = {
     "size": "their number",
@@ -19,6 +21,7 @@ _MUST_AGREE = {
     "leg_end": "the step before which they call redistribute",
 }
 """Attributes of a `Join`, each with the words for it."""
+CONTEST = Wait(endings.CONTESTED, fatal=True)
 Listings: TypeAlias = dict[tuple[str, int | None], Join]
 """By simulation and first process: a join that lists the processes of that communicator."""
 
@@ -40,6 +43,8 @@ class Roll(NamedTuple):
     """What a verdict depends on: each rank's number and instance, its redistributions and its leg's end."""
     opinions: set[tuple[int | None, ...]]
     """The values of the attributes that they must agree on."""
+    contested: set[str]
+    """The instances that have been refused for good."""
 
     @staticmethod
     def of(joins: Collection[Join]) -> "Roll":
@@ -47,6 +52,7 @@ class Roll(NamedTuple):
             {join.rank for join in joins},
             {(join.rank, join.instance, join.redistributions, join.leg_end) for join in joins},
             set(map(attrgetter(*_MUST_AGREE), joins)),
+            {join.instance for join in joins if join.is_contested},
         )
 
     @staticmethod
@@ -91,7 +97,10 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     While the ranks are arriving and nothing is wrong, their roll alone gives the answer.
     """
     instances: dict[int, str] = {}
-    for join in joins if len(roll.ranks) < len(roll.questions) else ():
+    has_repeats = len(roll.ranks) < len(roll.questions)
+    if roll.contested or (has_repeats and _has_interchangeable_ranks(joins)):
+        return CONTEST
+    for join in joins if has_repeats else ():
         if instances.setdefault(join.rank, join.instance) != join.instance:
             return Wait(
                 f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
@@ -118,6 +127,23 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     if sides := _disagreement(ordered, "redistributions"):  # The slower ranks may yet catch up.
         return Wait(f"all ranks to call redistribute equally often; the count is {sides}")
     return ordered
+
+
+def _has_interchangeable_ranks(joins: list[Join]) -> bool:
+    """Whether two processes could take the same place in a run, and nothing vouches for either."""
+    processes: dict[tuple[int, int, int], str] = {}
+    return any(
+        processes.setdefault((join.rank, join.size, join.first_step), claimant.process) != claimant.process
+        for join in joins
+        if (claimant := join.place.claimant)
+    )
+
+
+def _unvouched(ordered: list[Join]) -> Unvouched | None:
+    """None if the ranks surely belong together, as they do if they share a process or have shared a run."""
+    processes = [join.place.claimant.process for join in ordered if join.place.claimant]
+    is_sure = len(processes) < len(ordered) or len(set(processes)) == 1 or ordered[0].cohort
+    return None if is_sure else Unvouched(ordered[0].simulation, processes)
 
 
 def _disagreement(joins: list[Join], attribute: str) -> str:
@@ -149,4 +175,5 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         simulation=ordered[0].simulation if ordered[0].is_named else "",
         redistributions=ordered[0].redistributions,
         may_repeat=ordered[0].may_repeat and not ordered[0].cohort,
+        unvouched=_unvouched(ordered),
     )

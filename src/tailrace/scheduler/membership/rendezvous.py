@@ -94,7 +94,8 @@ class _Cohort:
         return [lobby for lobby in self.links if lobby.answered_call < self.changed_at]
 
     def _check_declarations(self, ordered: list[m.Join]) -> None:
-        self.verdict = cohorts.make_run(ordered)
+        verdict = cohorts.make_run(ordered)
+        self.verdict = self.verdict or verdict  # They may have been refused meanwhile.
 
 
 class Rendezvous:
@@ -127,6 +128,16 @@ class Rendezvous:
 
     def has_new_launch(self) -> bool:
         return any(not join.cohort for lobby in self._lobbies.values() for join in lobby.joins.values())
+
+    def strays(self, launch: str) -> list[m.Join]:
+        """The launch's ranks that have had no run, unless they surely are a whole simulation."""
+        cohort = self._cohorts.get(Origin("", launch, None))
+        is_whole = cohort and isinstance(cohort.verdict, Run) and not cohort.verdict.unvouched
+        return cohort.joins if cohort and not is_whole else []
+
+    def contest(self, launch: str) -> None:
+        """Refuses the launch's `strays`. Their lobbies and they themselves then remember that."""
+        self._cohorts[Origin("", launch, None)].verdict = cohorts.CONTEST
 
     def machines(self) -> set[str]:
         """Those of the waiting ranks that are in reach."""
@@ -172,6 +183,12 @@ class Rendezvous:
             for origin, cohort in self._cohorts.items()
         )
 
+    def watch(self) -> None:
+        """Brings the cohorts up to date. Call it on each tick, before `form_run`."""
+        self._watch_lobbies()
+        if self._has_news:
+            self._sort_into_cohorts()
+
     def form_run(
         self, run_id: str, obstacle: str, next_leg: Callable[[list[m.Join], Run | m.Wait], Run | m.Wait]
     ) -> Run | None:
@@ -179,9 +196,6 @@ class Rendezvous:
 
         `next_leg` has the last word on a cohort whose ranks have redistributed.
         """
-        self._watch_lobbies()
-        if self._has_news:
-            self._sort_into_cohorts()
         self.state = m.Wait("a simulation")
         # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
         for origin, cohort in sorted(self._cohorts.items(), key=lambda item: item[0].run, reverse=True):

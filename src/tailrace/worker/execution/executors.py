@@ -127,7 +127,7 @@ class Executor:
     @property
     def is_gone(self) -> bool:
         """Whether it has been killed, and none of its threads can run any more."""
-        return self._death is not None and not (self._handle and self._handle.is_running())
+        return self._death is not None and not self._may_be_running()
 
     def own_bytes(self) -> int:
         """Memory that it shares neither with the store nor with the fork server, and that of its children."""
@@ -185,9 +185,10 @@ class Executor:
             self._batch, self._batch_ticks, self._stuck_s, self._last_cpu_s = batch, 0, 0.0, None
         self._batch_ticks += 1
         if self._batch_ticks % CHECK_TICKS == 0:
-            with suppress(psutil.Error):
+            with suppress(psutil.Error, OSError):
                 self._check()
-            self._count_children()
+            with suppress(OSError):
+                self._count_children()
         self._activity.tick()
         if self._deadline_s is not None and (step := self._activity.step()) != IDLE:
             deadline_s = max(self._deadline_s, LOAD_DEADLINE_S) if step == LOADING else self._deadline_s
@@ -199,7 +200,7 @@ class Executor:
         self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
         if self._handle:
             # Itself first: it would take a child's death for the child's answer, and finish the step.
-            children = descendants.of(self._handle.pid) if self._handle.is_running() else ()
+            children = descendants.of(self._handle.pid) if self._may_be_running() else ()
             for process in (self._handle, *children):
                 with suppress(psutil.Error, OSError):
                     process.kill()
@@ -216,9 +217,15 @@ class Executor:
             return self.kill(f"was killed by {SIGNALS.get(-code, 'a signal')} ({signal.strsignal(-code)})")
         return self.kill("ended its process" if code is None else f"exited with status {code}")
 
+    def _may_be_running(self) -> bool:
+        with suppress(OSError):  # Looking takes a file.
+            return self._handle is not None and self._handle.is_running()
+        return True
+
     def _count_children(self) -> None:
-        if self._counting and self._counting.done():
-            self._children_bytes, self._counting = self._counting.result(), None
+        if (counting := self._counting) and counting.done():
+            self._counting = None  # This comes first, or one failed count would be the last.
+            self._children_bytes = counting.result()
         if self._handle and not self._counting:
             self._counting = _counter.submit(descendants.private_bytes, self._handle.pid)
 

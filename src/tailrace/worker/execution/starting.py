@@ -63,9 +63,10 @@ def reap() -> None:
 
 def wake_fork_server() -> None:
     """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
-    for child in psutil.Process().children():
-        with suppress(psutil.Error):
-            child.resume()
+    with suppress(OSError):  # Looking for it takes a file.
+        for child in psutil.Process().children():
+            with suppress(psutil.Error):
+                child.resume()
 
 
 def _is_own_folder(path: str) -> bool:

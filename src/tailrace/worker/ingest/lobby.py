@@ -4,6 +4,8 @@ The worker decides nothing. It holds their links, so that the scheduler needs no
 and departures in batches, and hands out the answers. The scheduler knows each rank by its link's number.
 """
 
+from msgspec.structs import replace
+
 from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
@@ -44,6 +46,8 @@ class Lobby:
                 self._machine.send(link, answer)
                 if isinstance(answer, m.Directions):
                     self._joins.pop(link, None)
+                elif answer.is_contest and link in self._joins and not self._joins[link].is_contested:
+                    self.receive(link, replace(self._joins[link], is_contested=True))
 
     def report(self) -> None:
         """Tells the scheduler what has changed: once in a tick, and whenever it has asked."""

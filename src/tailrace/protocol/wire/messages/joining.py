@@ -6,6 +6,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays.assembly import Packed
+from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import Link, Message
 from tailrace.protocol.wire.messages.bounds import (
     MAX_RANKS,
@@ -51,6 +52,8 @@ class Join(Message):
     """Whether `first_step` may be that of the checkpoint which the simulation has restarted from."""
     earlier_cohort: str | None = None
     """Its cohort before, until an admitted step shows that all ranks have heard of the latest run."""
+    is_contested: bool = False
+    """Whether it has been told `endings.CONTESTED`. That still holds once the other claimants have gone."""
 
 
 class Directions(Message):
@@ -70,6 +73,12 @@ class Wait(Message):
     reason: str
     fatal: bool = False
     """Whether the cause is a mistake, such as clashing declarations, so that waiting will not help."""
+    is_crowded: bool = False
+    """Whether it comes from a worker that has no file for the rank's link, and now hangs up."""
+
+    @property
+    def is_contest(self) -> bool:
+        return self.reason == endings.CONTESTED
 
     @property
     def awaited(self) -> str:

@@ -1,0 +1,49 @@
+"""Noticing that a run may have been put together from the ranks of two simulations.
+
+Ranks that neither a name nor a launcher vouches for form a run as soon as each number is there, since that is
+all that a single simulation shows. A further process may then claim one of those numbers. If it was started
+after the run's first step, it cannot have been computing with the run's ranks, and so waits for its turn.
+Otherwise nobody knows whose it is. The run is then aborted, and its ranks and their rivals are refused.
+"""
+
+from math import inf
+
+from tailrace.protocol.control import endings
+from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.messages import Join
+from tailrace.scheduler.flow.admission import Admission
+from tailrace.scheduler.membership.rendezvous import Rendezvous
+
+
+class Splices:
+    def __init__(self, rendezvous: Rendezvous) -> None:
+        self._rendezvous = rendezvous
+        self._unstarted_at = 0.0
+        """The latest Unix time at which this scheduler has seen a run that had yet to put a step."""
+        self._born_at: dict[str, float] = {}
+        """By the instance of each waiting rank: a Unix time at which its process already existed."""
+
+    def watch(self, run: Run | None, admission: Admission, unix_time: float) -> None:
+        if run is None or run.unvouched is None or (progress := admission.progress) is None:
+            return
+        schedule, ranks = admission.run_state.schedule, progress.ranks
+        if schedule.reached == run.first_step and not (run.earlier_legs or schedule.aborted):
+            self._unstarted_at = unix_time
+        self._born_at = {
+            join.instance: self._born_at.get(join.instance, unix_time - claimant.age_s)
+            for join in self._rendezvous.strays(run.unvouched.launch)
+            if (claimant := join.place.claimant)
+            and _would_fit(join, run)
+            and claimant.process != run.unvouched.processes[join.rank]
+        }
+        if min(self._born_at.values(), default=inf) > max(run.started, self._unstarted_at):
+            return
+        if progress.present and ranks.putting and not (ranks.left or ranks.disconnected):
+            admission.abort(endings.CONTESTED)
+        elif schedule.aborted == endings.CONTESTED and ranks.left and not ranks.gone:
+            # Only the answer of the run's ranks shows that the others are not the restart of a dead run.
+            self._rendezvous.contest(run.unvouched.launch)
+
+
+def _would_fit(join: Join, run: Run) -> bool:
+    return join.rank < join.size == run.size and join.first_step == (run.earlier_legs or run).first_step
