@@ -345,6 +345,19 @@ def test_an_old_copy_of_a_contact_file_is_replaced_by_whoever_wakes_first(cluste
     assert await_workers_jobs(client, cluster.path) == ["recipe"]
 
 
+def test_ranks_and_analysts_in_a_copy_of_the_folder_leave_the_original_alone(cluster, tmp_path_factory):
+    cluster.start_with_a_recipe()
+    eventually(lambda: contact.read_workers(contact.read(cluster.path)))
+    copy, drafts = tmp_path_factory.mktemp("trial") / "copy", shutil.ignore_patterns("draft-*", "workers?*")
+    path = shutil.copytree(cluster.path.parent, copy, ignore=drafts) / cluster.path.name
+    with pytest.raises(tailrace.ClusterError, match="lies in a copy"):
+        tailrace.Client(path, timeout=3)
+    with tailrace.Bridge(
+        path, rank=0, size=1, arrays={"u": tailrace.Block((1,), (0,), (1,), "f8")}
+    ) as bridge:
+        eventually(lambda: "lies in a copy" in bridge._shell.trouble)
+
+
 def test_workers_in_a_copy_of_the_folder_wait_for_its_own_scheduler(cluster, tmp_path_factory):
     cluster.start_with_a_recipe()
     eventually(lambda: contact.read_workers(contact.read(cluster.path)))

@@ -135,11 +135,11 @@ def is_same_folder(own: Path, other: Path) -> bool:
         raise ClusterError(f"the log {own} cannot be written: {error.strerror}") from None
 
 
-def lies_in_a_copy(address: str) -> bool:
+def lies_in_a_copy(found: Contact, own: Path) -> bool:
     """Whether the contact file is seen to have been copied with its log, as for a cluster of its own."""
     with suppress(ClusterError, OSError):
-        found, own = read(address), Path(address)
-        if found.path and read_workers(replace(found, path=paths.text_of(own))):
+        is_elsewhere = found.path and paths.path_of(found.path) != own.absolute()
+        if is_elsewhere and read_workers(replace(found, path=paths.text_of(own))):
             return not is_same_folder(log_folder(own), log_folder(paths.path_of(found.path)))
     return False
 

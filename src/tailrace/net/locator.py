@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 from tailrace.errors import ClusterError
 from tailrace.net import contact, threads
@@ -103,6 +104,11 @@ class Locator:
             found, unreadable = contact.read(self._address), ""
         except (ClusterError, ValueError) as error:
             found, unreadable = None, str(error)
+        if found and contact.lies_in_a_copy(found, Path(self._address)):  # It leads to the original cluster.
+            found = None
+            unreadable = (
+                f"{self._address} lies in a copy of a cluster's folder, where no scheduler has started"
+            )
         workers = contact.read_workers(found) if found and found.path and self.on_workers else []
         with suppress(RuntimeError):  # The loop has been closed meanwhile.
             loop.call_soon_threadsafe(self._finish, found, unreadable, workers)

@@ -6,7 +6,8 @@ from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Machine
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.jobs.registry import JobRegistry
-from tailrace.scheduler.leadership.entries import Entry, stand_in_hosts
+from tailrace.scheduler.leadership.entries import stand_in_hosts
+from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
 from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.phases import Appending, Running
@@ -20,10 +21,10 @@ class Regrouping:
         self._machine, self._membership = machine, membership
         self._absences, self._registry = absences, registry
 
-    def prepare(self, before: Placement, reports: dict[str, m.Report], entry: Entry) -> Appending:
+    def prepare(self, before: Placement, reports: dict[str, m.Report], log: Log) -> Appending:
         """Works out the epoch that follows the log's latest entry. Workers without a report are dropped."""
         membership, absences, registry = self._membership, self._absences, self._registry
-        ticks = self._machine.ticks
+        ticks, entry = self._machine.ticks, log.head
         absences.regroup(before, reports.keys())
         has_worked = registry.admission.run_state.complete
 
@@ -41,6 +42,15 @@ class Regrouping:
             has_worked=has_worked,
             has_room=lambda members: registry.has_room_on(before, as_placed(members)),
         )
+        # A new run or leg can begin ahead of a stalled log, but only if joins and retirements go on waiting.
+        former = {member.id for member in before.members}
+        is_new_run = registry.run is not None and registry.run.id != before.run
+        puts_off_change = log.is_stalled and is_new_run and bool(former) and former <= reports.keys()
+        if puts_off_change := puts_off_change and former != {worker.member.id for worker in serving}:
+            everyone = [*serving, *benched]
+            serving = [worker for worker in everyone if worker.member.id in former]
+            benched = [worker for worker in everyone if worker.member.id not in former]
+            log.check_soon()
         is_any_kept = membership.crowded and any(worker.leaving for worker in serving)
         registry.successors = as_placed(membership.crowded) if is_any_kept else []
         for worker in [worker for worker in membership.workers.values() if worker.report is None]:
@@ -69,4 +79,5 @@ class Regrouping:
         for worker in (*serving, *benched):
             workers[worker.member.id], worker.report = (worker.link, reports[worker.member.id]), None
         root, _ = workers[placement.members[placement.root].id]
-        return Appending(m.Install(placement, registry.admission.run_state, closed), Running(root), workers)
+        running = Running(root, awaits_log=puts_off_change)
+        return Appending(m.Install(placement, registry.admission.run_state, closed), running, workers)

@@ -193,18 +193,20 @@ class Scheduler(Machine):
         if self.is_deposed:
             return
         if self.is_stopping:
-            if self.log.latest.roster.members and not self.log.pending:
-                self.log.append(self.log.latest.stopping())
+            if self.log.head.roster.members and not self.log.is_awaited:
+                self.log.append(self.log.head.stopping())
             return
-        if isinstance(self.phase, Appending) and not self.log.pending:
-            self._install(self.phase)
+        if isinstance(self.phase, Appending):
+            self.log.go_ahead_if_stalled()
+            if not self.log.is_awaited:
+                self._install(self.phase)
         if isinstance(self.phase, Running) and self.absences.has_lost_coordinators(self.placement):
             self.seal()
         if isinstance(self.phase, Running) and self.phase.awaits_log and self.log.is_checked:
             self.seal()
         if isinstance(self.phase, Running):
             self._run(self.phase, now)
-        if isinstance(self.phase, Sealing) and not self.log.pending:
+        if isinstance(self.phase, Sealing) and not self.log.is_awaited:
             self._gather(self.phase)
 
     def seal(self) -> None:
@@ -227,7 +229,7 @@ class Scheduler(Machine):
         return redistribution.next_leg(self.registry, joins, verdict, is_cluster_ready=is_ready)
 
     def _ask_all(self, phase: Sealing) -> None:
-        self._epoch = self.log.latest.epoch
+        self._epoch = self.log.head.epoch
         phase.ask_all(self._seal_message())
 
     def _seal_message(self) -> m.Seal:
@@ -487,7 +489,7 @@ class Scheduler(Machine):
 
     def _gather(self, phase: Sealing) -> None:
         """Takes in the reports on a seal, and works out the next placement once that is safe."""
-        entry, takeover = self.log.latest, self._takeover
+        entry, takeover = self.log.head, self._takeover
         if self._workers_epoch > entry.epoch:  # Either the log was lost, or this append finds a successor.
             self.log.append(entry.next(beyond_epoch=self._workers_epoch))
             return
@@ -510,8 +512,8 @@ class Scheduler(Machine):
         phase.look_for_the_missing(self.placement, self._rendezvous.machines(), has_ranks)
         if phase.may_end(self.placement):
             before = self.balance.apply(self.placement, reports.values(), self.ticks)
-            takeover.conclude(before, reports, phase.may_miss_verdicts(before))
-            self.phase = self._regrouping.prepare(before, reports, entry)
+            takeover.conclude(before, reports, phase)
+            self.phase = self._regrouping.prepare(before, reports, self.log)
             self.log.append(entry.installing(self.phase.install.placement, installed_epochs(reports)))
 
     def _awaited(self) -> list[Member]:
@@ -527,7 +529,10 @@ class Scheduler(Machine):
         return are_long_gone and not may_be_cut_off(side, awaited, self.membership.able_stand_ins)
 
     def _install(self, phase: Appending) -> None:
-        """Begins the epoch that the log now has."""
+        """Begins the epoch that the log now has, or that need not wait for it."""
+        if self.log.pending:
+            placement = replace(phase.install.placement, ahead_of=self.log.latest.roster.epoch)
+            phase.install = replace(phase.install, placement=placement)
         self.placement, self._run_state = phase.install.placement, phase.install.run_state
         self.phase, self.membership.installed_at = phase.running, self.ticks
         self.epochs += 1

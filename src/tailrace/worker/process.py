@@ -22,7 +22,7 @@ from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
 from tailrace.net.frames import INLINE
-from tailrace.net.locator import READ_PATIENCE_S, Locator
+from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
 from tailrace.net.threads import Pool
@@ -124,7 +124,6 @@ def serve(
             gc.collect()  # That unmaps the old store's memory.
 
     async def serve_one_cluster(stop: asyncio.Event) -> None:
-        await _await_own_scheduler(scheduler, stop)
         route = host if host and host not in hosts.WILDCARDS else await _route_to(scheduler, stop)
         if not route or stop.is_set():
             return
@@ -159,19 +158,6 @@ def serve(
             raise ClusterError(error)
 
     loops.serve(main)
-
-
-async def _await_own_scheduler(scheduler: str, stop: asyncio.Event) -> None:
-    """A worker in a copy of a cluster's folder must not join that cluster, although its file leads there."""
-    look, has_said = partial(contact.lies_in_a_copy, scheduler), False
-    with suppress(TimeoutError):
-        while not stop.is_set() and await asyncio.wait_for(loops.in_daemon_thread(look), READ_PATIENCE_S):
-            if not has_said:
-                has_said = True
-                logger.warning(
-                    "waiting for a scheduler, since %s lies in a copy of a cluster's folder", scheduler
-                )
-            await asyncio.sleep(TIMEOUTS.beat * TICK_S)
 
 
 async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:

@@ -233,6 +233,11 @@ class Store(Machine):
         self._downloads.watch(heard)
         is_sending = not (self.is_drained or self.suspects or self._scheduler_link.stale_ticks)
         self.departure.watch(self.view, is_sending=is_sending, has_results=bool(self._replicas.results))
+        self.stand_in.watch_cluster(
+            is_stale=self._stale,
+            has_scheduler=self._scheduler_link.is_answered,
+            has_ranks=self._lobby.has_ranks or self._reachability.hears_ranks,
+        )
         self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks)
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))

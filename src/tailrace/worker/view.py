@@ -102,6 +102,14 @@ class View:
         self._holding_pipelines = {pipeline_id for job in placement.jobs for pipeline_id in job.state_holders}
 
     @property
+    def is_tentative(self) -> bool:
+        """Whether a new scheduler could still miss this epoch, so that nothing may be published in it.
+
+        The scheduler sends a further run state only once every serving worker has reported.
+        """
+        return bool(self.placement.ahead_of) and not self.run_state.schedule.serial
+
+    @property
     def speed(self) -> float:
         """That of this worker, which must be serving."""
         return self.placement.speeds[self.me]

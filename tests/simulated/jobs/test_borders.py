@@ -185,7 +185,6 @@ def test_steps_before_a_close_are_reported_as_skipped_although_their_leg_is_slow
     test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skipped(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4523")
 def test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_over_its_quota(story):
     story.world.folder.is_over_quota = True
     story.run.redistribute()

@@ -182,6 +182,26 @@ def test_a_recipe_serves_the_next_run_beside_joiners_that_cannot_load_it(seed):
     assert max(chunked_values(campaign)) >= second.position - 2
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_recipe_that_only_one_worker_can_load_serves_the_run_after_the_module_is_installed(seed):
+    campaign = after_a_first_run(seed)
+    world, cluster = campaign.world, campaign.cluster
+    for _ in range(4):
+        cluster.add_worker()
+    for name, lacking in [("second", cluster.workers[1:]), ("third", [])]:
+        world.unfit = Lacking(lacking)
+        world.run(5)
+        run = Run(world, name, 4, 1.0)
+        world.run(15, run.is_admitted)
+        run.put()
+        world.run(10)
+        run.end(killed=False)
+        world.run(10)
+    (recipe,) = campaign.placement.campaigns
+    assert [attempt.error for attempt in recipe.attempts] == [""] * 3
+    assert max(chunked_values(campaign)) >= run.position - 2
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_another_machine_compiles_a_recipe_that_hangs_on_its_own(seed):
     campaign = after_a_first_run(seed)

@@ -48,6 +48,7 @@ def test_a_module_that_no_worker_has_fails_its_job_alone_until_it_is_installed(f
     assert latest(needy).status == "failed"
     story.world.unfit.clear()
     assert story.world.run(15, lambda: latest(needy).status == "ok")
+    assert story.cluster.scheduler.machine.placement.epoch <= placement.epoch + 1
     time_steps(story)
     assert story.world.run(100, lambda: len(working(story)) == len(placement.members))
     assert story.finish(needy, excuses=Excuses(failed=frozenset(["chunked"]))) == []
@@ -83,6 +84,11 @@ def test_a_job_whose_submit_has_returned_starts_although_a_joiner_cannot_load_it
     needy = story.submit(200, "total")
     add_unfit(story, 1, 200)
     assert story.world.run(200, lambda: "ok" in statuses(needy))
+    story.world.unfit.clear()
+    time_steps(story)
+    assert story.world.run(400, lambda: len(working(story)) == 3)
+    position = story.simulation.position
+    assert story.world.run(200, lambda: latest(needy).step > position and latest(needy).status == "ok")
     assert "failed" not in statuses(needy)
 
 

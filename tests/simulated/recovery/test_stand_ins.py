@@ -145,6 +145,30 @@ def test_accepted_steps_are_published_although_every_rank_was_on_the_schedulers_
     assert world.run(LONG_S, lambda: set.union(*by_rank) <= {got.step for got in story.results})
 
 
+@pytest.mark.parametrize("last", [0, 3], ids=["with a stand-in", "without"])
+@pytest.mark.parametrize("way", ["pause", "cut"])
+def test_the_last_machine_takes_over_if_the_scheduler_falls_silent_with_all_others(way, last):
+    story = Story(workers=4, period_s=1.0, has_stand_ins=True)
+    world, cluster = story.world, story.cluster
+    lost = [cluster.scheduler, *(node for node in cluster.workers if node is not cluster.workers[last])]
+    undo = befall(world, lost, way)
+    world.cuts |= (without_files := both_ways(lost, [world.files]))
+    assert world.run(45, lambda: serving(cluster) == {f"worker{last}"})
+    reader = story.submit(200, "peak")
+    assert world.run(30, lambda: any(got.status == "ok" for got in reader.reading.results))
+    undo()
+    world.heal(without_files)
+    assert world.run(60, cluster.is_repaired)
+    assert flows(story, 30) and {got.status for got in story.results} <= {"ok", "skipped"}
+
+
+def test_a_machine_that_is_cut_off_with_ranks_leaves_the_cluster_to_the_others():
+    story = Story(workers=4, period_s=1.0, has_stand_ins=True)
+    world, side = story.world, [story.cluster.workers[3], *story.simulation.nodes[2:]]
+    world.cuts |= both_ways(side, set(world.nodes.values()) - {*side, world.files})
+    assert not world.run(60, lambda: leader(story).is_stand_in)
+
+
 def test_a_takeover_waits_for_a_stalled_file_system():
     story = Story(has_stand_ins=True)
     story.world.files.paused = True

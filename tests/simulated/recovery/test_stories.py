@@ -389,13 +389,7 @@ def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
     assert judge(Record(simulation.logs(), [story.reader.reading]), users.models(SIZE, used)) == []
 
 
-@pytest.mark.parametrize(
-    "is_replaced",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3522")),
-    ],
-)
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either(is_replaced):
     story = Story()
     world, simulation = story.world, story.simulation

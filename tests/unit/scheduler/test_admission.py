@@ -463,9 +463,10 @@ def test_a_peek_hangs_with_the_pipeline_whose_state_it_waits_for():
     assert driven.admission.hung == {2, 3}
 
 
-def test_only_inherited_offers_wait_for_an_absent_rank_once_another_leaves():
+def test_only_doubted_offers_wait_for_an_absent_rank_once_another_leaves():
     first = Driven(job(1))
     successor = Driven(job(1), run_state=first.run_state)
+    successor.admission.doubt_offers()
     for driven in first, successor:
         driven.hear(adopted=NO_REVISION, ranks=RankSummary(putting=True, active=True, left=True))
     assert (first.offered, successor.offered) == ({}, {0: [1], 1: [1]})

@@ -485,6 +485,8 @@ class Placement(Struct, frozen=True):
     """The id of the cluster. Epochs order only the placements of one."""
     schedulers: list[str] = []
     """The addresses of the scheduler and of its stand-ins. Only the one that leads listens."""
+    ahead_of: int = 0
+    """If it has begun ahead of the leadership log: the latest epoch that the log then had."""
 
     @property
     def version(self) -> tuple[int, int]:

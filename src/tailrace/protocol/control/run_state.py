@@ -176,6 +176,8 @@ class RunState(Message):
     cursors: dict[int, Cursor] = {}
     next_offer: int = 0
     """The id of the next offer."""
+    doubted_before: int = 0
+    """Offers with lower ids may have been agreed to by an earlier scheduler, with workers that are gone."""
     latest_skip: Skip | None = None
     """The latest skip of any running pipeline, which the status shows."""
     accepted: int = 0

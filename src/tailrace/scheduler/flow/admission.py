@@ -110,6 +110,9 @@ class Admission:
         if steps != self.run_state.overdue:
             self._run_state = replace(self.run_state, overdue=steps)
 
+    def doubt_offers(self) -> None:
+        self._run_state = replace(self.run_state, doubted_before=self.run_state.next_offer)
+
     def inherit_offers(self, delivered: Set[int]) -> None:
         self._steps.take_over(delivered)
 
@@ -152,7 +155,7 @@ class Admission:
     def absorb(self, progress: ProgressReport, now: float) -> None:
         """Applies a progress report: gives the offers their verdicts, and moves the leases on."""
         before = self.run_state
-        verdicts = self._steps.count_votes(progress)
+        verdicts = self._steps.count_votes(progress, before.doubted_before)
         run_state = self._with_ranks(before, progress)
         run_state = replace(run_state, schedule=self._steps.written_into(run_state.schedule))
         passed = self._steps.pass_before(run_state.schedule.decided)

@@ -89,7 +89,6 @@ class StepTable:
             for step in schedule.admitted
         }
         self._delivered: Set[int] = frozenset()
-        self._inherited = {offer.id for offer in schedule.offers}
         for offer in schedule.offers:
             self.add(offer)
 
@@ -114,7 +113,8 @@ class StepTable:
         for step in self._steps_in(State.OFFERED):
             self._apply(step, Event.TAKE_OVER)
 
-    def count_votes(self, progress: ProgressReport) -> Verdicts:
+    def count_votes(self, progress: ProgressReport, doubted_before: int = 0) -> Verdicts:
+        """`doubted_before` is as in `RunState`."""
         verdicts = Verdicts([], [])
         for step, record in [(step, record) for step, record in self._records.items() if record.offers]:
             for offer in list(record.offers):
@@ -122,7 +122,7 @@ class StepTable:
                     record.offers.remove(offer)
                     verdicts.agreed.append(offer)
                     self._apply(step, Event.AGREE)
-                elif self._is_declined(offer, progress):
+                elif self._is_declined(offer, progress, doubted_before):
                     record.offers.remove(offer)
                     record.declined.update(offer.readers)
                     verdicts.declined.append(offer)
@@ -155,9 +155,9 @@ class StepTable:
         has_evidence = offer.step in progress.votes.admitted or offer.step in self._delivered
         return offer.id in (progress.votes.yes or ()) or (record.state is State.INHERITED and has_evidence)
 
-    def _is_declined(self, offer: Offer, progress: ProgressReport) -> bool:
-        """A rank that leaves declines all. An inherited offer first waits for what the others know of it."""
-        is_known_open = progress.present or offer.id not in self._inherited
+    def _is_declined(self, offer: Offer, progress: ProgressReport, doubted_before: int) -> bool:
+        """A rank that leaves declines all. A doubted offer first waits for what the others know of it."""
+        is_known_open = progress.present or offer.id >= doubted_before
         return offer.id in progress.votes.no or (progress.ranks.left and is_known_open)
 
     def _steps_in(self, *states: State) -> list[int]:

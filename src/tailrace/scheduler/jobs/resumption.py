@@ -39,7 +39,7 @@ def resumed(
     committed = max(pipeline.resume, cursor.watermark if cursor else Watermark(), key=_step)
     held = [
         report.watermarks.get(pipeline.id, Watermark())
-        if report.placement.epoch == pipeline.fences[-1][0]
+        if report.placement.epoch >= pipeline.fences[-1][0]
         else Watermark()
         for coordinator in coordinators
         if (report := reports.get(coordinator))

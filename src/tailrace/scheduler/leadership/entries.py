@@ -4,6 +4,10 @@ A scheduler leads from the entry in which it claims the cluster, until another a
 epoch's workers before it installs that epoch. A claim therefore stops every earlier scheduler from beginning
 an epoch, and the latest entry names the only workers that can have anything newer. This is Vertical Paxos,
 with the shared file system as its master. `tests/model/leadership.py` checks it.
+
+While the log is stalled or full, an epoch with the same workers may begin ahead of it. It publishes
+nothing until all of them have taken it up. So a successor that has sealed any one of them either learns of
+that epoch, or has stopped it.
 """
 
 from collections import defaultdict
@@ -19,6 +23,8 @@ from tailrace.protocol.control.placement import Member, Placement
 
 STAND_INS = 3
 SAMPLED_WORKERS = 256
+EPOCHS_AHEAD = 1 << 14
+"""A leader may use this many epochs beyond its latest entry, so a claim passes over them all."""
 
 
 def stand_in_hosts(members: Sequence[Member]) -> list[Member]:
@@ -120,11 +126,11 @@ class Entry(Struct, frozen=True):
         return replace(self, number=self.number + 1, epoch=max(self.epoch, beyond_epoch) + 1)
 
     def claimed_by(self, leader: Leader) -> "Entry":
-        return replace(self.next(), leader=leader)
+        return replace(self.next(self.epoch + EPOCHS_AHEAD), leader=leader)
 
     def emptied_by(self, leader: Leader, cluster: str, least_epoch: int) -> "Entry":
         """The first entry of a new cluster, which builds on nothing."""
-        epoch = max(self.epoch + 1, least_epoch)
+        epoch = max(self.claimed_by(leader).epoch, least_epoch)
         return Entry(self.number + 1, cluster, leader, epoch, has_ended_another=True, first_epoch=epoch)
 
     def installing(self, placement: Placement, installed: Mapping[str, int]) -> "Entry":

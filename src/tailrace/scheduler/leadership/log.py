@@ -2,10 +2,12 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tailrace.errors import ClusterError
 from tailrace.protocol.state_machine import Machine
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.scheduler.leadership.entries import Entry
+from tailrace.scheduler.leadership.entries import EPOCHS_AHEAD, Entry
 from tailrace.scheduler.leadership.folder import LogFolder
 
 
@@ -41,6 +43,8 @@ class Log:
         self.is_checked = True
         """Whether something has been written since the last `check_soon` or error."""
         self._machine = machine
+        self._assumed = latest
+        """The latest pending entry whose epoch has begun without waiting for it."""
         self._running: Operation | None = None
         self._began_at = 0
         self._read_at = TIMEOUTS.log_read
@@ -50,9 +54,32 @@ class Log:
         is_slow = self._running is not None and self._machine.ticks - self._began_at > TIMEOUTS.uneasy
         return is_slow or bool(self.error)
 
+    @property
+    def head(self) -> Entry:
+        """The entry that the next one builds on."""
+        return self._assumed if self._assumed.epoch > self.latest.epoch else self.latest
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether nothing may follow until the pending entry is in the log."""
+        return self.pending is not None and self.pending.epoch > self.head.epoch
+
     def append(self, entry: Entry) -> None:
-        assert self.pending is None
-        self.pending = entry
+        """The entry takes the place of a pending one that is not awaited."""
+        assert not self.is_awaited
+        self.pending = replace(entry, number=self.latest.number + 1)
+
+    def go_ahead_if_stalled(self) -> None:
+        """Stops waiting for the pending entry, if its epoch has the same workers as the one before.
+
+        Their standbys may change only with the run, when no rank has a step that those could make safe.
+        """
+        if self.pending and self.is_stalled and self.pending.epoch <= self.latest.epoch + EPOCHS_AHEAD:
+            before, after = self.head.roster, self.pending.roster
+            if after.members == before.members and (
+                after.standbys == before.standbys or after.run != before.run
+            ):
+                self._assumed = self.pending
 
     def read_soon(self) -> None:
         self._read_at = self._machine.ticks
@@ -76,4 +103,6 @@ class Log:
         self.is_checked = not self.error and (self.is_checked or self._running.tries_write)
         self._running = None
         if isinstance(outcome, Entry) and outcome != self.latest:
-            self.latest, self.pending = outcome, None
+            pending, self.latest, self.pending = self.pending, outcome, None
+            if pending and pending.leader == outcome.leader and pending.epoch > outcome.epoch:
+                self.append(pending)  # It is the one before it that has come through.

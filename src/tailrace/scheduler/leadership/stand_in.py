@@ -168,7 +168,8 @@ class WorkersStandIn(StandIn):
         roster = self.log.latest.roster
         if self._vacancy is None or roster.epoch < self._vacancy.epoch:
             return False
-        return any(host.id == self._worker.id for host in roster.stand_in_hosts)
+        hosts = roster.members if self._vacancy.is_abandoned else roster.stand_in_hosts
+        return any(host.id == self._worker.id for host in hosts)
 
     def _claim_after(self, canvass: Canvass) -> Entry | None:
         assert self._vacancy
@@ -178,10 +179,12 @@ class WorkersStandIn(StandIn):
             return None  # Another has only just claimed the cluster.
         if any(stats.running and stats.heard_leader == entry.leader.id for stats in answers):
             return None
-        if is_majority(entry.roster.sample, canvass.silent):
+        # If the silent workers were alive and well, the log would by then show an epoch without this one.
+        is_left_over = self._vacancy.is_abandoned and self._waited_ticks >= TIMEOUTS.rejoin
+        if is_majority(entry.roster.sample, canvass.silent) and not is_left_over:
             return None
         # As in a seal, the side with the ranks goes first. Without any, the scheduler's own side does.
-        is_preferred = not canvass.lacks_half or any(stats.hears_ranks for stats in answers)
+        is_preferred = is_left_over or not canvass.lacks_half or any(stats.hears_ranks for stats in answers)
         if not is_preferred and self._waited_ticks < TIMEOUTS.rejoin + TIMEOUTS.failover:
             return None
         leader = replace(

@@ -144,6 +144,10 @@ class Sealing:
         """Whether steps may have been decided that no report tells of. Only serving workers vote on each."""
         return bool(self._ahead_of(placement)) or self._missing(placement.members) == placement.members
 
+    def misses_a_voter(self, placement: Placement) -> bool:
+        """Whether a worker is missing from which a rank may have heard a verdict that no other knows."""
+        return bool(self._missing(placement.members + self._log.latest.roster.members))
+
     @property
     def _quiet_ticks(self) -> int:
         return self._machine.ticks - self._reported_at

@@ -19,6 +19,7 @@ from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.recovery import suspect_jobs
 from tailrace.scheduler.recovery.reports import age, newest_of
+from tailrace.scheduler.recovery.sealing import Sealing
 
 
 class _Restoration:
@@ -114,11 +115,13 @@ class Takeover:
             self._machine.hangup(self._membership.remove(min(asked)).link)
             self._silent_ticks = 0
 
-    def conclude(self, placement: Placement, reports: Mapping[str, Report], may_miss_verdicts: bool) -> None:
+    def conclude(self, placement: Placement, reports: Mapping[str, Report], seal: Sealing) -> None:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
-        admission = self._registry.admission
+        admission, may_miss_verdicts = self._registry.admission, seal.may_miss_verdicts(placement)
         if self._is_inherited:
             admission.reasons.interruption = skips.TAKEOVER
+            if may_miss_verdicts or seal.misses_a_voter(placement):
+                admission.doubt_offers()
         if self._is_inherited and placement.run and may_miss_verdicts and not admission.run_state.vacated:
             admission.forget_verdicts()
         elif self._is_inherited and placement.run:  # Even if the root is here, an earlier root may not be.

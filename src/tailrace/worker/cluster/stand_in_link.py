@@ -1,4 +1,7 @@
-"""A worker keeping a stand-in scheduler running, and telling it when the scheduler's heartbeats stop."""
+"""A worker keeping a stand-in scheduler running, and telling it when the scheduler's heartbeats stop.
+
+Only a few workers keep one. If those are all lost with the scheduler, the others start their own in turn.
+"""
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import STAND_IN, Ending, Link, Machine
@@ -19,6 +22,15 @@ class StandInLink:
         self._heartbeat_link: Link | None = None
         self._silent_ticks = 0
         self._has_ended = False
+        self._stale_ticks = self._needed_until = 0
+        self._is_abandoned = False
+        """As in `Vacancy`."""
+        self._abandoned_in: int | None = None
+        """The latest epoch in which that was so."""
+
+    @property
+    def _logged_epoch(self) -> int:
+        return self._placement.ahead_of or self._placement.epoch
 
     @property
     def heard_leader(self) -> str:
@@ -32,7 +44,7 @@ class StandInLink:
         return self._link is not None and self._link == self._able_link and is_recent
 
     def hear_beat(self, link: Link, beat: CouldLead) -> None:
-        if link == self._link and beat.epoch >= self._placement.epoch:
+        if link == self._link and beat.epoch >= self._logged_epoch:
             self._able_link, self._able_at = link, self._machine.ticks
 
     def hear(self, link: Link, leading: Leading) -> None:
@@ -47,10 +59,23 @@ class StandInLink:
             self._has_ended = True
             self._report_vacancy()
 
+    def watch_cluster(self, *, is_stale: bool, has_scheduler: bool, has_ranks: bool) -> None:
+        """Notes whether a simulation has long been waiting here for a cluster that nobody leads."""
+        ticks, members = self._machine.ticks, self._placement.members
+        self._stale_ticks = self._stale_ticks + 1 if is_stale else 0
+        if has_ranks:  # They try other workers in between.
+            self._needed_until = ticks + TIMEOUTS.minority
+        in_turn = members[: max(0, self._stale_ticks - TIMEOUTS.rejoin)]
+        is_needed = ticks < self._needed_until and bool(self._member.stand_in) and not has_scheduler
+        self._is_abandoned = is_needed and any(member.id == self._member.id for member in in_turn)
+        if self._is_abandoned:
+            self._abandoned_in = self._placement.epoch
+
     def watch(self, placement: Placement, round_trip_ticks: int) -> None:
         self._placement, ticks = placement, self._machine.ticks
         self._silent_ticks += 1
-        is_wanted = self._member.stand_in in placement.schedulers and bool(self.leading.leader)
+        is_listed = self._member.stand_in in placement.schedulers and bool(self.leading.leader or self._link)
+        is_wanted = is_listed or self._abandoned_in == placement.epoch
         if is_wanted and self._link is None and ticks >= self._start_at:
             self._link, self._start_at = self._machine.dial(STAND_IN), ticks + TIMEOUTS.failover
         elif not is_wanted and self._link is not None:
@@ -62,5 +87,6 @@ class StandInLink:
     def _report_vacancy(self) -> None:
         if self._link is not None:
             self._machine.send(
-                self._link, Vacancy(self.leading.leader, self._has_ended, self._placement.epoch)
+                self._link,
+                Vacancy(self.leading.leader, self._has_ended, self._logged_epoch, self._is_abandoned),
             )

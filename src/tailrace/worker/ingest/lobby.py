@@ -25,6 +25,11 @@ class Lobby:
         self._roll_call: int | None = None
         """The latest that has yet to be answered."""
 
+    @property
+    def has_ranks(self) -> bool:
+        """Whether any rank waits here whose machine answers."""
+        return len(self.links) > len(self._unanswered)
+
     def receive(self, link: Link, message: Message) -> None:
         if isinstance(message, m.Join):
             self._joins[link] = message

@@ -150,7 +150,7 @@ class Coordinator:
         """Writes the next record if its outcome is known, and returns whether it did."""
         run_state, watermark = self._run_state, self._written
         schedule, end = run_state.schedule, run_state.end_of(self._pipeline)
-        if watermark.step >= end or self._pipeline.silent_coordinators:
+        if watermark.step >= end or self._pipeline.silent_coordinators or self._view.is_tentative:
             return False
         asked = self._pipeline.steps.between(watermark.step, end)
         if not asked:

@@ -30,7 +30,9 @@ class Vacancy(Message):
     has_ended: bool
     """Whether its machine closed the link, so that it is not merely paused or cut off."""
     epoch: int
-    """That of the worker's placement."""
+    """The log must have this epoch, as the worker's placement shows."""
+    is_abandoned: bool = False
+    """Whether the worker has long been without its cluster, while ranks have been in touch with it."""
 
 
 AboutStandIns: TypeAlias = Leading | CouldLead | Vacancy

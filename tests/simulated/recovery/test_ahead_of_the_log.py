@@ -1,0 +1,141 @@
+"""Runs and legs go on while the leadership log is stalled or full, and a successor misses nothing of them."""
+
+import pytest
+
+from tailrace.errors import ClusterError
+from tailrace.scheduler.leadership import log
+from tests.simulated.campaign import Edition
+from tests.simulated.redistribution import MovingRun, Redistributions
+from tests.simulated.scenario import Cluster
+from tests.simulated.story import Story
+from tests.simulated.world import both_ways
+
+FAULTS = ["is_full", "is_over_quota", "paused"]
+
+
+def set_fault(world, fault, is_on):
+    setattr(world.files if fault == "paused" else world.folder, fault, is_on)
+
+
+def begun(seed):
+    story = Redistributions(seed)
+    story.propose(Edition())
+    story._put(run := MovingRun(story.world, "run", 0, 0.1), 3, waits=True)
+    return story, run
+
+
+def take_legs(story, run, legs):
+    for _ in range(legs):
+        run.redistribute()
+        story._put(run, 2, waits=True)
+
+
+def close_and_check(story, run):
+    last_step = run.position - 1
+    run.end(killed=False)
+    assert story.world.run(60, lambda: story._run_state.has_ended and not story._unfinished())
+    assert not story._run_state.schedule.aborted
+    story.check(run, last_step)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_run_redistributes_and_closes_and_the_next_begins(fault, waits):
+    story, run = begun(0)
+    set_fault(story.world, fault, True)
+    take_legs(story, run, 2 * waits)
+    run.redistribute()
+    story._put(run, 2, waits=waits)
+    close_and_check(story, run)
+    assert story.world.run(30, MovingRun(story.world, "next", run.position, 0.1).is_admitted)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("change", [1, -1])
+def test_a_worker_that_waits_to_join_or_retire_holds_up_no_leg(fault, change):
+    story, run = begun(0)
+    world, cluster, workers = story.world, story.cluster, len(story.cluster.workers)
+    set_fault(world, fault, True)
+    cluster.add_worker() if change > 0 else cluster.retire(cluster.workers[0])
+    world.run(3)
+    take_legs(story, run, 2)
+    set_fault(world, fault, False)
+    assert world.run(10, lambda: len(story.placement.members) == workers + change)
+    close_and_check(story, run)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_successor_builds_on_the_legs_that_the_log_never_got(is_killed):
+    story, run = begun(0)
+    world, cluster = story.world, story.cluster
+    world.cuts |= both_ways([cluster.scheduler], [world.files])
+    take_legs(story, run, 3)
+    used_epoch = story.placement.epoch
+    if is_killed:
+        world.kill(cluster.scheduler)
+    cluster.restart_scheduler()
+    assert cluster.scheduler.machine.log.latest.epoch > used_epoch + 1
+    take_legs(story, run, 2)
+    close_and_check(story, run)
+
+
+def test_a_stand_in_takes_over_from_a_scheduler_that_is_ahead_of_the_log():
+    story = Story(workers=3, has_stand_ins=True)
+    story.world.cuts |= both_ways([story.cluster.scheduler], [story.world.files])
+    story.scheduler.seal()
+    assert story.world.run(5, lambda: story.scheduler.placement.ahead_of and story.cluster.is_repaired())
+    story.world.kill(story.cluster.scheduler)
+    assert story.finish() == []
+
+
+def test_nothing_is_published_ahead_of_the_log_until_every_worker_has_the_epoch():
+    story = Story(workers=6, analysis="corner")
+    world, scheduler = story.world, story.scheduler
+    placement = scheduler.placement
+    needed = {*placement.pipelines()[100].coordinators, *placement.holders(0)}
+    spare = next(member for place, member in enumerate(placement.members) if place not in needed)
+    world.files.paused = True
+    scheduler.seal()
+    assert world.run(1, lambda: scheduler.log.pending)
+    world.nodes[spare.address].paused = True
+    assert world.run(2, lambda: scheduler.placement.ahead_of)
+    published = len(story.results)
+    assert not world.run(1, lambda: len(story.results) > published)
+    world.resume(world.nodes[spare.address])
+    world.files.paused = False
+    assert story.finish() == []
+
+
+def test_a_scheduler_stops_at_the_last_epoch_that_a_claim_would_pass(monkeypatch):
+    monkeypatch.setattr(log, "EPOCHS_AHEAD", 2)
+    story = Story()
+    logged = story.scheduler.log.latest.epoch
+    story.world.folder.is_full = True
+    for _ in range(4):
+        story.scheduler.seal()
+        story.world.run(1)
+    assert {node.machine._sealed for node in story.cluster.workers} == {logged + 2}
+    story.world.folder.is_full = False
+    assert story.finish() == []
+
+
+class WithAFailingLog(Redistributions):
+    """Each of its faults comes while the log is out of order."""
+
+    def _plan_fault(self, run):
+        set_fault(self.world, fault := self.rng.choice(FAULTS), True)
+        self.cluster.restart_scheduler = self._restart_once_there_is_room
+        self.world.run(self.rng.choice([0, 3.5]))
+        self.world.after(self.rng.uniform(0.3, 6), set_fault, self.world, fault, False)
+        super()._plan_fault(run)
+
+    def _restart_once_there_is_room(self):
+        try:
+            Cluster.restart_scheduler(self.cluster)
+        except ClusterError:
+            self.world.after(0.5, self._restart_once_there_is_room)
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2])
+def test_no_fault_at_a_border_changes_a_result_while_the_log_fails(seed):
+    WithAFailingLog(seed).play()
