@@ -39,13 +39,10 @@ def close_and_check(story, run):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-@pytest.mark.parametrize("waits", [False, True])
-def test_a_run_redistributes_and_closes_and_the_next_begins(fault, waits):
+def test_a_run_redistributes_and_closes_and_the_next_begins(fault):
     story, run = begun(0)
     set_fault(story.world, fault, True)
-    take_legs(story, run, 2 * waits)
-    run.redistribute()
-    story._put(run, 2, waits=waits)
+    take_legs(story, run, 3)
     close_and_check(story, run)
     assert story.world.run(30, MovingRun(story.world, "next", run.position, 0.1).is_admitted)
 
@@ -62,6 +59,31 @@ def test_a_worker_that_waits_to_join_or_retire_holds_up_no_leg(fault, change):
     set_fault(world, fault, False)
     assert world.run(10, lambda: len(story.placement.members) == workers + change)
     close_and_check(story, run)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("failure", ["", "it diverged"])
+def test_ranks_that_leave_while_their_next_leg_waits_for_the_log_have_not_vanished(seed, failure):
+    """A worker dies as the leg opens, so that cannot go ahead."""
+    story, run = begun(seed)
+    world, scheduler = story.world, story.cluster.scheduler.machine
+    world.files.paused = True
+    run.redistribute()
+    while not scheduler.registry.run.earlier_legs:
+        world.run(0.0001)
+    world.kill(story.cluster.workers[-1])
+    for node in run.nodes:
+        node.machine.close(failure)
+    assert world.run(60, lambda: all(node.machine.is_closed(firm=False) for node in run.nodes))
+    for node in run.nodes:
+        node.machine.leave_now()
+        world.flush(node)
+        world.after(0.5, world.kill, node)
+    world.run(30)
+    world.files.paused = False
+    assert world.run(60, lambda: story._run_state.vacated and not story._unfinished())
+    aborted = story._run_state.schedule.aborted
+    assert aborted.endswith(failure) if failure else not aborted
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

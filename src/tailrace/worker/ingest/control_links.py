@@ -24,6 +24,8 @@ class ControlLinks:
         self._closed: set[tuple[str, int]] = set()
         self._closed_in_silence: set[tuple[str, int]] = set()
         """Those of `_closed` whose machines had stopped answering before."""
+        self._last_words: dict[tuple[str, int], str] = {}
+        """By leg and rank: the `failure` of its end marker."""
         self._unanswered: set[Link] = set()
         """The links whose machines have stopped answering, which a busy rank's does not."""
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
@@ -63,6 +65,18 @@ class ControlLinks:
     def was_closed_in_silence(self, rank: int) -> bool:
         return (self._run, rank) in self._closed_in_silence
 
+    def note_end_marker(self, attach: m.Attach, marker: m.EndMarkerCopy) -> None:
+        self._last_words[attach.run, attach.rank] = marker.failure
+        self._changed |= attach.run != self._view.placement.run
+
+    def earlier_last_words(self) -> dict[int, str]:
+        """As in `LinkReport`. A rank may close and go while the next leg is on its way."""
+        return {
+            rank: failure
+            for (leg, rank), failure in self._last_words.items()
+            if leg != self._view.placement.run and legs.whole_run(leg) == self._run
+        }
+
     def ping(self) -> None:
         """Pings every rank that has a control link here, or dials one before the next epoch."""
         self._is_pinging = True
@@ -81,6 +95,9 @@ class ControlLinks:
         self._moved = {run: epoch for run, epoch in self._moved.items() if run == view.placement.run}
         self._view, self._told, self._changed, self._is_pinging = view, {}, True, False
         self._closed = {(run, rank) for run, rank in self._closed if run == self._run}
+        self._last_words = {
+            who: failure for who, failure in self._last_words.items() if legs.whole_run(who[0]) == self._run
+        }
         self._closed_in_silence &= self._closed
 
     def attach(self, link: Link, attach: m.Attach) -> Link:
@@ -203,8 +220,11 @@ class ControlLinks:
             for rank in (rank for its_run, rank in found if its_run == run and rank < len(primaries)):
                 seen[primaries[rank]][side].add(rank)
         stands_by_for = {primary for primary in primaries if view.placement.standbys[primary] == view.me}
+        last_words = self.earlier_last_words()
         for primary in sorted((stands_by_for | seen.keys() | self._told.keys()) - {view.me}):
-            report = m.LinkReport(*map(frozenset, seen[primary]))
+            opened, closed, silent = map(frozenset, seen[primary])
+            words = {rank: last_words[rank] for rank in sorted(closed.intersection(last_words))}
+            report = m.LinkReport(opened, closed, silent, words)
             if report != self._told.get(primary):
                 self._told[primary] = report
                 self._machine.send(self._peers.link(primary), report)

@@ -124,6 +124,8 @@ class Ranks:
     def receive(self, link: Link, message: Message, payload: Payload, stale: bool) -> None:
         attach = self._bulk.get(link) or self._control_links.attached[link]
         session = self._sessions.get(attach.rank) if attach.run == self._view.placement.run else None
+        if type(message) is m.EndMarkerCopy:
+            self._control_links.note_end_marker(attach, message)
         match message:
             case m.Copy() if session and not session.gone and _is_well_formed(attach.rank, message):
                 self._take(session, message, payload)
@@ -196,7 +198,9 @@ class Ranks:
     def lost_witness(self, worker: int) -> None:
         """Forgets the open control links of a benched worker that has gone silent."""
         if worker >= len(self._view.placement.members) and (report := self._link_reports.get(worker)):
-            self._link_reports[worker] = m.LinkReport(frozenset(), report.closed)
+            self._link_reports[worker] = m.LinkReport(
+                frozenset(), report.closed, last_words=report.last_words
+            )
 
     def note(self, copy: m.Copy) -> None:
         """Takes in what an item says about its rank."""
@@ -254,14 +258,30 @@ class Ranks:
                 if alive := frozenset(filter(self._control_links.of, report.closed & heard_now)):
                     self._control_links.refute(worker, alive)
         if not (self._view.is_sealed or stale):
-            given_up = self._view.run_state.ranks_given_up
+            given_up, overdue = self._view.run_state.ranks_given_up, []
             for rank, session in self._sessions.items():
                 if self._has_standby_reported:
                     session.dead_ticks = session.dead_ticks + 1 if self._seems_dead(rank, session) else 0
                 silent_ticks = session.silent_ticks if given_up is GivenUp.SILENT else 0
                 is_overdue = max(session.dead_ticks, silent_ticks) > self._view.placement.rank_timeout_ticks
                 if is_overdue and not session.has_left:
-                    self._replicas.add(m.Copy(m.Key(m.Kind.DEATH, 0, rank)), b"", shared=True, fresh=True)
+                    overdue.append(rank)
+            if overdue:
+                self._go_on_without(overdue)
+
+    def _go_on_without(self, ranks: list[int]) -> None:
+        """Declares the ranks dead, but for those that closed before they could join this leg."""
+        assert self._view.run
+        last_words = self._control_links.earlier_last_words()
+        for report in self._link_reports.values():
+            last_words |= report.last_words
+        for rank in ranks:
+            copy = m.Copy(m.Key(m.Kind.DEATH, 0, rank))
+            if rank in last_words:
+                copy = m.EndMarkerCopy(
+                    m.Key(m.Kind.END_MARKER, self._view.run.first_step, rank), last_words[rank]
+                )
+            self._replicas.add(copy, b"", shared=True, fresh=True)
 
     def never_put(self, rank: int, step: int) -> bool:
         end_marker, run = self._sessions[rank].end_marker, self._view.run

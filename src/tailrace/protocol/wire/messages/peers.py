@@ -36,6 +36,8 @@ class LinkReport(Message):
     closed: frozenset[int]
     unanswered: frozenset[int] = frozenset()
     """Those of `open` whose machines have stopped answering, and those of `closed` whose machines had."""
+    last_words: dict[int, str] = {}
+    """By rank: the `failure` of an end marker that it has left in an earlier leg of the run."""
 
 
 class Padding(Message):
