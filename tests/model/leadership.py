@@ -63,7 +63,7 @@ class State(NamedTuple):
     """Whether an epoch has published without building on all that was published before."""
 
 
-def _with(items, index, item):
+def with_item(items, index, item):
     return (*items[:index], item, *items[index + 1 :])
 
 
@@ -115,7 +115,7 @@ class Model:
         """Yields each outcome of an append: the log, and whether the scheduler believes that it has won."""
         if place == len(log) or self.error == "rename in place of link":
             # NFS may repeat a link whose answer was lost, and then reports that the name exists.
-            outcomes = [(_with(log, place, entry), says_exists) for says_exists in (False, True)]
+            outcomes = [(with_item(log, place, entry), says_exists) for says_exists in (False, True)]
         else:
             outcomes = [(log, True)]
         for after, says_exists in outcomes:
@@ -129,7 +129,7 @@ class Model:
             target = len(state.log) if self.error == "a stale entry is appended at the end" else place + 1
             for log, has_won in self._link(state.log, target, entry):
                 if has_won:
-                    schedulers = _with(state.schedulers, number, Scheduler(target, entry))
+                    schedulers = with_item(state.schedulers, number, Scheduler(target, entry))
                     yield state._replace(log=log, schedulers=schedulers)
 
     def _seal(self, state, number, machines):
@@ -137,11 +137,13 @@ class Model:
         for machine in machines:
             worker = state.workers[machine]
             if worker.sealed <= scheduler.place + 1:
-                workers = _with(state.workers, machine, worker._replace(sealed=scheduler.place + 1))
+                workers = with_item(state.workers, machine, worker._replace(sealed=scheduler.place + 1))
                 yield state._replace(workers=workers)
                 report = Report(worker.installed, worker.results, self._member(state, machine))
                 informed = scheduler._replace(reports=scheduler.reports | {report})
-                yield state._replace(workers=workers, schedulers=_with(state.schedulers, number, informed))
+                yield state._replace(
+                    workers=workers, schedulers=with_item(state.schedulers, number, informed)
+                )
 
     def _plan(self, state, number):
         scheduler = state.schedulers[number]
@@ -162,7 +164,7 @@ class Model:
                 planning = scheduler._replace(reports=frozenset(), plan=plan)
                 early = {(roster, newest.results)} if self.error == "install before the append" else set()
                 yield state._replace(
-                    schedulers=_with(state.schedulers, number, planning), installs=state.installs | early
+                    schedulers=with_item(state.schedulers, number, planning), installs=state.installs | early
                 )
 
     def _append_plan(self, state, number):
@@ -172,7 +174,7 @@ class Model:
             after = Scheduler(scheduler.place + 1, entry) if has_won else Scheduler()
             installs = state.installs | ({(entry.roster, results)} if has_won else set())
             yield state._replace(
-                log=log, schedulers=_with(state.schedulers, number, after), installs=installs
+                log=log, schedulers=with_item(state.schedulers, number, after), installs=installs
             )
 
     def _install(self, state, machine):
@@ -181,12 +183,12 @@ class Model:
             is_due = worker.sealed == roster.epoch or self.error == "a late install undoes a seal"
             if is_due and worker.installed < roster.epoch:
                 installed = Worker(worker.restarts, roster.epoch, roster.epoch, results)
-                yield state._replace(workers=_with(state.workers, machine, installed))
+                yield state._replace(workers=with_item(state.workers, machine, installed))
 
     def _return_empty(self, state, machine):
         if sum(worker.restarts for worker in state.workers) < self.crashes:
             empty = Worker(state.workers[machine].restarts + 1, installed=-1)
-            yield state._replace(workers=_with(state.workers, machine, empty))
+            yield state._replace(workers=with_item(state.workers, machine, empty))
 
     def _publish(self, state, machines):
         if len(state.published) == self.results:
@@ -198,7 +200,7 @@ class Model:
             ):
                 workers, published = state.workers, (*state.published, roster.epoch)
                 for machine, worker in holders.items():
-                    workers = _with(workers, machine, worker._replace(results=published))
+                    workers = with_item(workers, machine, worker._replace(results=published))
                 is_broken = any(worker.results != state.published for worker in holders.values())
                 yield state._replace(workers=workers, published=published, is_broken=is_broken)
 

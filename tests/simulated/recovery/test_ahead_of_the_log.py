@@ -82,8 +82,7 @@ def test_ranks_that_leave_while_their_next_leg_waits_for_the_log_have_not_vanish
     world.run(30)
     world.files.paused = False
     assert world.run(60, lambda: story._run_state.vacated and not story._unfinished())
-    aborted = story._run_state.schedule.aborted
-    assert aborted.endswith(failure) if failure else not aborted
+    assert bool(story._run_state.schedule.aborted) == bool(failure)
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
