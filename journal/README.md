@@ -55,6 +55,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [gateway.md](gateway.md) | An analyst with one port |
 | [groups.md](groups.md) | How are regions of any form reduced? |
 | [leadership.md](leadership.md) | Who leads |
+| [ahead-of-the-log.md](ahead-of-the-log.md) | When an epoch may begin without its entry in the leadership log. |
 | [living-clusters-files.md](living-clusters-files.md) | Why a removed, restored or copied contact file or log no longer ends a cluster. |
 | [intermediate-values.md](intermediate-values.md) | What must the plan count of a step's own values? |
 | [ledger.md](ledger.md) | Reserving memory, and lending the rest |

@@ -14,7 +14,7 @@ high bits, the contact file, a list of earlier clusters, a majority that no othe
 | Raft among the workers | Not built. Votes need a disk, and two machines have no majority. |
 | **A log beside the contact file, appended by `link()`** | The cluster already needs that file system. It is the witness that two machines lack. |
 
-The price is that a failover, and the start of a run, wait while that file system is stalled or full. We did not look for a rule that lets a majority go ahead of the log.
+The price is that a failover, and the start of a run, wait while that file system is stalled or full. Runs and legs have since been allowed to [go ahead of it](ahead-of-the-log.md).
 A change that can wait, such as a new worker, is put off while a read of the log is overdue, so a stall alone costs a running simulation no step.
 
 ## The protocol

@@ -20,4 +20,12 @@ Clocks now matter in one case: the whole folder is removed while its leader is p
 A copy cannot be recognised on a machine that does not see the original, if the scheduler that it names no longer answers.
 If the disk fills between the trial write and the append, the sealed epoch waits for room.
 
-`tests/model` was not extended. It has one log that loses nothing, for which appends are as they were. Restored logs are covered only by unit tests and by the cases.
+## The model
+
+`tests/model/failing_log.py` has one cluster, whose log may fill up or be cut back to any earlier length. With two machines, two schedulers and up to three new epochs, it shows:
+
+- A restored backup changes no published result if the leader mends the log before a scheduler that lacks its entry appends. Nor does it if every worker answers each seal.
+- **With neither, both sides of a cut can publish.** The log is then just as if the other side had never appended, so no rule for reading it helps. The window is the 2 s until the leader mends it, or for as long as the leader cannot reach the folder.
+- On a log that is already full, no planned change stops results. Without the trial write one does.
+
+It has no copied folders, and no second cluster.

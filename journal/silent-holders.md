@@ -37,5 +37,5 @@ The flaw was older, but an epoch was rare while the cluster waited. Fences at th
 
 ## Still open
 
-If the scheduler falls silent together with most machines, no stand-in leads. One that did could take the cluster from a healthy majority whenever it was cut off with a few ranks.
-A new scheduler that reaches no worker of the last epoch waits too, since it knows neither the jobs nor the verdicts.
+The scheduler's loss together with most machines is now [bug 4521](bugs/4521-nobody-goes-on-unattended.md).
+A new scheduler that reaches no worker of the last epoch waits, since it knows neither the jobs nor the verdicts.

@@ -14,16 +14,16 @@ Only an offer of an earlier scheduler needs that wait, and 0.6.0 applied it only
 
 ## Fix
 
-Only the offers that the scheduler took over wait for an absent rank.
+An offer waits for an absent rank only if it is in doubt. Ranks hear verdicts only from serving workers, so a new scheduler to which all of those have reported knows every verdict.
+Otherwise it marks the open offers in the run state (`doubted_before`), so that the doubt outlasts it too.
+
+The first fix doubted all offers of an earlier scheduler. A stand-in replaces even one that pauses for a few seconds, so `tests.promises.endings` still failed once, with its seed 750012.
 
 ## What is left
 
-If the scheduler is replaced while the rank is paused, `close` still waits its 30 s. A stand-in now replaces even a scheduler that pauses for a few seconds.
-So `tests.promises.endings` can still fail, as it did in one run of its seed 750012.
+If the scheduler is lost together with a worker while a rank is paused, `close` still waits its 30 s. That rank alone may have heard that a step was admitted, so declining it could give the ranks different verdicts.
 
 ## Test
 
-`test_only_inherited_offers_wait_for_an_absent_rank_once_another_leaves`. On real processes, none of 44 runs failed with
-`python -m tests.promises.endings DIRECTORY --endings close-beside-a-paused-rank --faults kill cut-with-ranks`, with the two faults repeated 15 times.
-
-For what is left, `test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either` in `tests/simulated/recovery/test_stories.py` is an expected failure. It passes if the scheduler stays.
+`test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either` in `tests/simulated/recovery/test_stories.py`, and `test_only_doubted_offers_wait_for_an_absent_rank_once_another_leaves`. The former has what is left as an expected failure.
+After the first fix, none of 44 runs failed with `python -m tests.promises.endings DIRECTORY --endings close-beside-a-paused-rank --faults kill cut-with-ranks`, with the two faults repeated 15 times.

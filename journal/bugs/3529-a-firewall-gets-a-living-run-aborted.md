@@ -17,3 +17,8 @@ It was not traced. The [guarantees](../../docs/guarantees.md#limits) say that su
 
 `test_a_firewall_around_a_worker_and_some_ranks_ends_no_run` in `tests/simulated/recovery/test_evidence.py` is an expected failure, and passes if the firewall drops packets.
 Its three ranks are walled off from the scheduler and two of three workers, which is the limit that the guarantees state. We did not check that the seed's story is the same.
+
+## Why it stays
+
+From outside, a firewall that resets every link and refuses every dial sends just what a machine sends whose processes have died. The one worker that still hears the ranks is behind the same wall.
+A run whose ranks have died must be aborted within a minute, and this wall stands for 70 s. So any rule that passes the test breaks that promise when a worker dies with three ranks. Nothing was changed.

@@ -1,6 +1,6 @@
 # 4521: Nobody goes on unattended
 
-State: open. Harm: stops. Found by the tester `leads`, a model.
+State: partly fixed. Harm: stops. Found by the tester `leads`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,25 @@ After ONE cut into halves between runs, a simulation that reaches two healthy ma
 
 ## Fix
 
-None has landed.
+`most` had two causes. No stand-in claimed the cluster while most machines were silent, and the fourth machine kept none.
+
+A worker counts as abandoned once it has been without its cluster for 10 s, while ranks reach it. It then starts a stand-in if it has none. Workers take turns at that, a tick apart.
+An abandoned worker's stand-in claims the cluster after 10 s in which the log answered and still listed that worker. A living majority would have appended an epoch without it by then.
+The new scheduler waits its 16 s like any minority's.
 
 ## Test
 
-`tests/known/cases/leads/nobody_goes_on_unattended.py`, as an expected failure.
+`test_the_last_machine_takes_over_if_the_scheduler_falls_silent_with_all_others` in `tests/simulated/recovery/test_stand_ins.py`. The test after it checks that a healthy majority is left alone.
+
+## Cost
+
+If the scheduler and most machines pause for over 20 s, the rest now replace the scheduler.
+
+## What is left
+
+`halves` is open: `tests/known/cases/leads/nobody_goes_on_unattended.py` is an expected failure.
+
+No safe rule keeps the promise in every such cut. When half of the machines fall silent, the scheduler's half must publish the accepted steps that it still has, since the others may be dead.
+It cannot know which half the next simulation will reach. And once one half has published, the other cannot until they meet: `test_a_machine_that_goes_on_alone_stops_the_other_for_as_long_as_they_are_apart` in `tests/model` shows that.
+
+The case's own cluster is idle, so that argument does not cover it. An idle half could put off its entry until a rank or an analyst needs it. That was not built: the first submit or cancel would bring the bug back, and until then the states would get no new second copies.

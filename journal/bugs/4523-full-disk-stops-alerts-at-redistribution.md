@@ -1,6 +1,6 @@
 # 4523: Full disk stops alerts at redistribution
 
-State: partly fixed. Harm: stops. Found by the tester `operator`, a model.
+State: fixed. Harm: stops. Found by the tester `operator`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,17 +10,13 @@ With a full disk or quota under the contact file (the job's folder in the Slurm 
 
 ## Fix
 
-An append that finds the disk full empties the oldest kept entry, and takes its room. That can go on for ever, and serves failovers and new runs too.
-
-It fails if another writer takes the freed block first, if the quota is exceeded by more than the log holds, or if no inode is left. The leg then still waits. The log also still gains an empty file for each leg.
-A leg that needs no entry would end both, but a claim would then have to fence off a whole range of epochs. There was no time to check that in the model.
+An append that finds the disk full empties the oldest kept entry, and takes its room.
+That alone failed if another writer took the block first, if the quota was far exceeded, or if no inode was left. So a run or leg with the same workers now [goes ahead of the log](../ahead-of-the-log.md).
 
 ## Test
 
-`test_on_a_full_disk_each_entry_takes_the_room_of_an_older_one` in `tests/unit/scheduler/test_leadership_log.py`.
-
-`test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_over_its_quota` in `tests/simulated/jobs/test_borders.py` is expected to fail: steps are still skipped 30 s after the redistribution. It passes if the disk has room.
+`tests/simulated/recovery/test_ahead_of_the_log.py`, `test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_over_its_quota` in `tests/simulated/jobs/test_borders.py`, and `test_runs_and_legs_begin_while_the_log_cannot_be_used` in `tests/cluster/test_succession.py`.
 
 ## Cost
 
-None while there is room.
+None while the log works. The first leg in a stall begins a second later. The log still gains an empty file for each leg.

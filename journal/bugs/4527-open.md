@@ -21,3 +21,6 @@ It does not show the cancelling of an innocent job.
 
 Resetting the count of crashes only after a scheduler has run for a while was not built. The count also rises when an operator ends a scheduler, so four quick restarts would cancel a healthy job.
 A fix first needs a way to set a job aside without cancelling it.
+
+The test also kills each scheduler just as an operator or the kernel would, as soon as the cluster has recovered. `test_stand_ins_replace_each_other_and_give_way_to_a_scheduler_that_somebody_starts` does the same eight times to a healthy job, half a second later, and demands that nothing is lost.
+No process can tell the two stories apart but by their length or pace, and a cancel loses accepted steps. So no count of crashes was added.

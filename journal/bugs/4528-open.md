@@ -16,3 +16,9 @@ None has landed.
 
 `test_close_leaves_no_step_undelivered_though_the_scheduler_died_during_a_vote` in `tests/simulated/recovery/test_stories.py`, as an expected failure.
 It kills the scheduler as an offer reaches a rank, so that step never gets its verdict. It passes if another scheduler is started.
+
+## Why it stays
+
+A rank that has voted yes cannot tell a scheduler that died before it decided from one that has admitted the step, or declined it, and is only cut off. So `undelivered` is the one true answer, and the step was never `accepted`.
+Having the relay tree's root decide was considered, and not built. It has all the votes, but a scheduler that still runs declines an offer once a rank leaves, and the two verdicts could differ.
+Fencing that scheduler off takes the log, which is what a stand-in does. The bug therefore needs workers that cannot write beside the contact file, or the loss of all stand-ins, for which see [4521](4521-nobody-goes-on-unattended.md).

@@ -16,7 +16,18 @@ None has landed.
 
 `tests/known/cases/leads/alert_waits_for_its_old_results.py`, as an expected failure.
 
-## What is in the way
+## Why no safe rule lets it go on
 
-From reading, the wait is in `resumed` (`scheduler/jobs/resumption.py`). Without either coordinator nobody knows which results were published, and results are numbered without gaps.
-Going on would take a second stretch of results that the first is later joined to. That was not tried.
+The wait is in `resumed` (`scheduler/jobs/resumption.py`). The two holders may have published any of the admitted steps, and an analyst may have read those results.
+`test_no_rule_lets_an_analysis_go_on_while_both_holders_of_its_results_are_silent` in `tests/model` shows that the third machine and the log are the same in either case, and that going on then replaces a published result.
+
+The second promise has an analysis publish each step once, and in order. So before any new step, the rest of the cluster would have to do one of three things with those in doubt.
+
+| | What breaks |
+|---|---|
+| Compute them again | A result can change: a function may be random, a step may have failed there, and sums are added in another order. |
+| Call them missing | Accepted steps are lost, although their holders may return. |
+| Leave them open | Results come out of order. |
+
+Only the last loses nothing. It takes a second stretch of results, and readers that accept a late one, which changes the client's interface. It was not built.
+Submitting the alert under another name gives it holders that are present.

@@ -1,6 +1,6 @@
 # 5037: Workers that start in a copy of the folder before its scheduler serve the original cluster for good (rest of 4501)
 
-State: partly fixed. Harm: promise. Found by the tester `core`, a model.
+State: fixed. Harm: promise. Found by the tester `core`, a model.
 
 ## How it showed
 
@@ -12,14 +12,14 @@ Only a scheduler checks `is_copy` (scheduler/leadership/succession.py). A worker
 
 ## Fix
 
-A worker whose contact file was copied with its log waits until a scheduler has started in the copy, and says so.
-
-Ranks and analysts that start in the copy before its scheduler still reach the original. The same check would have every rank look at two more folders, and was not tried there.
+A contact file that was copied with its log leads nowhere until a scheduler has started in the copy. The check is in `net/locator.py`, through which workers, ranks, clients and commands all read the file, and each says why it waits.
+The first fix had it in the worker alone, so ranks and analysts still reached the original.
 
 ## Test
 
-`test_workers_in_a_copy_of_the_folder_wait_for_its_own_scheduler` in `tests/cluster/test_succession.py`. What remains has no test, and the tester's case now passes.
+`test_workers_in_a_copy_of_the_folder_wait_for_its_own_scheduler` and `test_ranks_and_analysts_in_a_copy_of_the_folder_leave_the_original_alone` in `tests/cluster/test_succession.py`.
 
 ## Cost
 
-A worker can no longer be added through a copy of the whole folder on a machine that sees the original. A copy of the contact file alone still serves.
+A cluster can no longer be reached through a copy of its whole folder on a machine that sees the original. A copy of the contact file alone still serves.
+A process that was given another path than the scheduler's own reads one more file, and looks at two folders.

@@ -42,3 +42,5 @@ I read the hunks of changed, deleted and renamed files, but for those that only 
 ## Since this review
 
 Point 1 is restored, and passes. Points 2 to 5 and the sampler are not.
+
+Point 4 was restored later. Installing the module now starts one epoch, in 8 of the 9 stories, so the test allows one and no more. The recipe that only one worker can load is no longer refused for its second run, and its test demands that.

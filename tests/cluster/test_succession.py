@@ -4,7 +4,9 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -343,6 +345,22 @@ def test_an_old_copy_of_a_contact_file_is_replaced_by_whoever_wakes_first(cluste
         cluster.workers.line("left over from a scheduler that has ended")
     eventually(lambda: contact.read(cluster.path).cluster == own.cluster)
     assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
+def test_runs_and_legs_begin_while_the_log_cannot_be_used():
+    arrays = {"u": tailrace.Block((1,), (0,), (1,), "i8")}
+    with tailrace.LocalCluster(workers=2) as cluster, tailrace.Client(cluster.address) as client:
+        results = client.submit(lambda arrays: {"u": arrays["u"]}).results("u", timeout=PATIENCE_S)
+        eventually(lambda: [worker.state for worker in client.status().workers] == ["serving"] * 2)
+        (unreadable := contact.log_folder(Path(cluster.address)) / "999999").mkdir()
+        for first in 0, 2:
+            with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as bridge:
+                for value in first, first + 1:
+                    assert bridge.wait_for_analysis(PATIENCE_S)
+                    bridge.put({"u": np.full(1, value)})
+                    bridge.redistribute(arrays)
+        assert [next(results).value.tolist() for _ in range(4)] == [[0], [1], [2], [3]]
+        unreadable.rmdir()
 
 
 def test_ranks_and_analysts_in_a_copy_of_the_folder_leave_the_original_alone(cluster, tmp_path_factory):

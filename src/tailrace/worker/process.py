@@ -140,11 +140,10 @@ def serve(
             rack=rack or "",
             stand_in=contact.join(advertised, reserved.getsockname()[1]),
         )
-        shell = _StoreShell(
-            Store(member), listener, host or route, scheduler=scheduler, token=secrets.token_hex()
-        )
+        shell = _StoreShell(Store(member), host or route, scheduler=scheduler, token=secrets.token_hex())
         shell.names = [own]
         shell.start()
+        shell.door.listen(listener)
         logger.info("listening at %s", own)
         stopping: asyncio.Future[Any] = asyncio.create_task(stop.wait())
         await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
@@ -181,9 +180,7 @@ def _private_bytes() -> int:
 class _StoreShell(Shell[Store]):
     longest_pause_s = 0.8  # A new scheduler waits only a few seconds for the workers that know the jobs.
 
-    def __init__(
-        self, machine: Store, listener: socket.socket, host: str, *, scheduler: str, token: str
-    ) -> None:
+    def __init__(self, machine: Store, host: str, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
         member, self._host = machine.member, host
         self.cluster_ended = asyncio.Future[Dismissed | Stop]()
@@ -207,7 +204,7 @@ class _StoreShell(Shell[Store]):
         """What the executors' present shares of the CPU were worked out from."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
-        self._door = Door(self, listener)
+        self.door = Door(self)
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
 
@@ -351,7 +348,7 @@ class _StoreShell(Shell[Store]):
 
     def _may_wait_here(self, join: Join) -> bool:
         is_present = join.cohort and legs.is_same_run(join.cohort, self.machine.view.placement.run)
-        return is_present or self._door.has_room_to_wait()
+        return is_present or self.door.has_room_to_wait()
 
     async def _answer_allocate(self, to: Connection, executor: Executor, request: tasks.Allocate) -> None:
         to.send(await self._deposits.allocate(executor, request))
@@ -447,7 +444,7 @@ class _StoreShell(Shell[Store]):
         self.machine.phase_ticks = round(time.time() / TICK_S) - self.machine.ticks
 
     def tick(self) -> None:
-        self._door.tick()
+        self.door.tick()
         self.set_phase()
         self._intake.tick(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)
@@ -480,7 +477,7 @@ class _StoreShell(Shell[Store]):
         self._lend_scratch()
 
     def stop(self) -> None:
-        self._door.close()
+        self.door.close()
         super().stop()
         for executor in self._executors.values():
             executor.kill()

@@ -389,12 +389,23 @@ def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
     assert judge(Record(simulation.logs(), [story.reader.reading]), users.models(SIZE, used)) == []
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either(is_replaced):
+@pytest.mark.parametrize(
+    ("is_replaced", "loses_worker"),
+    [
+        (False, False),
+        (True, False),
+        pytest.param(
+            True, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3522")
+        ),
+    ],
+)
+def test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either(is_replaced, loses_worker):
     story = Story()
     world, simulation = story.world, story.simulation
     simulation.halted, simulation.nodes[2].paused = {2}, True
     world.run(10)
+    if loses_worker:
+        world.kill(story.cluster.workers[1])
     if is_replaced:
         world.kill(story.cluster.scheduler)
         story.cluster.restart_scheduler()

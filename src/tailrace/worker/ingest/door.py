@@ -24,30 +24,36 @@ MOST_STRANGERS = RUN_FILES // 4
 
 
 class Door:
-    def __init__(self, shell: Shell[Any], listener: socket.socket) -> None:
-        self._shell, self._listener, self._loop = shell, listener, asyncio.get_running_loop()
+    def __init__(self, shell: Shell[Any]) -> None:
+        self._shell, self._loop = shell, asyncio.get_running_loop()
+        self._listener: socket.socket | None = None
         self._strangers: dict[Connection, int] = {}
         """Those that were let in while files were short, each with its tick."""
         self._other_files: int | None = None
         """The open files that are no connections. Counting is slow, so it is done once in a tick at most."""
         self._is_open = self._has_warned = False
+
+    def listen(self, listener: socket.socket) -> None:
         listener.setblocking(False)
+        self._listener = listener
+        self.tick()
 
     def tick(self) -> None:
         """Opens the door, if it is shut. Strangers that have had their time make way for the queue."""
         self._other_files = None
         self._forget_introduced()
-        if self._is_open:
+        if self._is_open or self._listener is None:
             return
         for stranger, since in self._strangers.items():
             if self._shell.machine.ticks - since > TIMEOUTS.uneasy:
                 stranger.fail("it is slow to say whose it is, and the worker has few files left")
         self._is_open = True
-        self._loop.add_reader(self._listener, self._let_in)
+        self._loop.add_reader(self._listener, self._let_in, self._listener)
 
     def close(self) -> None:
-        self._shut()
-        self._listener.close()
+        if self._listener:
+            self._loop.remove_reader(self._listener)
+            self._listener.close()
 
     def has_room_to_wait(self) -> bool:
         """Whether a rank of another run may keep its link."""
@@ -63,12 +69,12 @@ class Door:
             self._other_files = starting.open_files() - links
         return self._other_files + links + RUN_FILES > starting.most_files()
 
-    def _let_in(self) -> None:
+    def _let_in(self, listener: socket.socket) -> None:
         self._forget_introduced()
         while len(self._strangers) < MOST_STRANGERS:
             is_short = self._is_short
             try:
-                sock, _ = self._listener.accept()
+                sock, _ = listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError:
@@ -77,7 +83,8 @@ class Door:
             if is_short:
                 self._strangers[connection] = self._shell.machine.ticks
             self._shell.spawn(self._adopt(connection, sock))
-        self._shut()
+        self._is_open = False
+        self._loop.remove_reader(listener)
 
     async def _adopt(self, connection: Connection, sock: socket.socket) -> None:
         try:
@@ -87,7 +94,3 @@ class Door:
 
     def _forget_introduced(self) -> None:
         self._strangers = {link: since for link, since in self._strangers.items() if link.is_stranger}
-
-    def _shut(self) -> None:
-        self._is_open = False
-        self._loop.remove_reader(self._listener)
