@@ -13,12 +13,17 @@ After ONE cut into halves between runs, a simulation that reaches two healthy ma
 `most` had two causes. No stand-in claimed the cluster while most machines were silent, and the fourth machine kept none.
 
 A worker counts as abandoned once it has been without its cluster for 10 s, while ranks reach it. It then starts a stand-in if it has none. Workers take turns at that, a tick apart.
-An abandoned worker's stand-in claims the cluster after 10 s in which the log answered and still listed that worker. A living majority would have appended an epoch without it by then.
-The new scheduler waits its 16 s like any minority's.
+An abandoned worker's stand-in claims the cluster after 19 s in which the log answered and still listed that worker. Any other scheduler, even a minority's, would have appended an epoch without it by then.
+So the new scheduler does not wait for those again, and may suspend the analyses that lack data.
 
 ## Test
 
-`test_the_last_machine_takes_over_if_the_scheduler_falls_silent_with_all_others` in `tests/simulated/recovery/test_stand_ins.py`. The test after it checks that a healthy majority is left alone.
+`test_the_last_machine_takes_over_if_the_scheduler_falls_silent_with_all_others` in `tests/simulated/recovery/test_stand_ins.py`. The two after it check that stand-ins do not duel, and that a healthy majority is left alone. `tests/cluster/test_succession.py` has the takeover on real processes.
+
+## What did not work
+
+The first version passed its simulated story, and failed the real case in four ways. A stand-in that had never heard a heartbeat crashed on an empty path. A worker counted ranks that it had heard before the cut.
+Stand-ins claimed after 10 s and then waited 16 s, so the next deposed them first. And the winner suspended nothing, since it did not know that the others had stand-ins.
 
 ## Cost
 

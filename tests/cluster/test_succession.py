@@ -7,6 +7,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -361,6 +362,29 @@ def test_runs_and_legs_begin_while_the_log_cannot_be_used():
                     bridge.redistribute(arrays)
         assert [next(results).value.tolist() for _ in range(4)] == [[0], [1], [2], [3]]
         unreadable.rmdir()
+
+
+@pytest.mark.slow
+def test_a_worker_without_a_stand_in_leads_once_the_scheduler_and_all_others_are_silent():
+    arrays = {"u": tailrace.Block((1,), (0,), (1,), "i8")}
+    with ExitStack() as stack:
+        cluster = stack.enter_context(tailrace.LocalCluster(workers=3))
+        log = LogFolder(Path(cluster.address))
+        stack.enter_context(tailrace.Client(cluster.address)).submit(lambda arrays: {"u": arrays["u"]})
+        stack.callback((bridge := tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays)).close, 0)
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        hosts = {contact.split(host.address)[1] for host in log.read().roster.stand_in_hosts}
+        silent = [cluster.scheduler]
+        for worker in cluster.workers:
+            if any(
+                link.laddr.port in hosts for link in psutil.Process(worker.pids[0]).net_connections("tcp")
+            ):
+                silent.append(worker)
+        assert len(silent) == len(cluster.workers)
+        for process in [psutil.Process(pid) for node in silent for pid in node.pids]:
+            process.suspend()
+            stack.callback(process.kill)
+        eventually(lambda: len(log.read().roster.members) == 1, "an epoch of the last worker")
 
 
 def test_ranks_and_analysts_in_a_copy_of_the_folder_leave_the_original_alone(cluster, tmp_path_factory):

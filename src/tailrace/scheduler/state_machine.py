@@ -94,6 +94,8 @@ class Scheduler(Machine):
         self._splices = Splices(self._rendezvous)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
         self.absences.miss(claim.roster.members + claim.roster.benched)
+        if claim.leader.is_left_over:  # They would have gone on, if this side were merely cut off.
+            self.membership.able_stand_ins.update(host.id for host in claim.roster.stand_in_hosts)
 
     @property
     def is_deposed(self) -> bool:

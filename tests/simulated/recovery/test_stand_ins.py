@@ -1,5 +1,6 @@
 """A lost scheduler is replaced with nobody there, and a healthy one is left alone."""
 
+from itertools import permutations
 from unittest import mock
 
 import pytest
@@ -154,12 +155,23 @@ def test_the_last_machine_takes_over_if_the_scheduler_falls_silent_with_all_othe
     undo = befall(world, lost, way)
     world.cuts |= (without_files := both_ways(lost, [world.files]))
     assert world.run(45, lambda: serving(cluster) == {f"worker{last}"})
+    assert world.run(15, lambda: cluster.scheduler.machine.registry.admission.run_state.awaits_workers)
     reader = story.submit(200, "peak")
     assert world.run(30, lambda: any(got.status == "ok" for got in reader.reading.results))
     undo()
     world.heal(without_files)
     assert world.run(60, cluster.is_repaired)
     assert flows(story, 30) and {got.status for got in story.results} <= {"ok", "skipped"}
+
+
+def test_machines_that_reach_only_the_ranks_and_the_log_do_not_depose_each_other_for_ever():
+    story = Story(workers=4, period_s=1.0, has_stand_ins=True)
+    world, cluster = story.world, story.cluster
+    befall(world, [cluster.scheduler], "power")
+    world.cuts |= set(permutations(cluster.workers, 2))
+    assert world.run(45, lambda: len(serving(cluster)) == 1)
+    first = leader(story)
+    assert not world.run(60, lambda: leader(story) != first)
 
 
 def test_a_machine_that_is_cut_off_with_ranks_leaves_the_cluster_to_the_others():

@@ -46,6 +46,8 @@ class Leader(Struct, frozen=True):
     """Whether a worker keeps it. It has the options of the scheduler that it replaced."""
     contact_file: str = ""
     """The path that it was given, which tells its entries from those of a log that was copied over them."""
+    is_left_over: bool = False
+    """Whether it has claimed for a minority, after all other schedulers had let their turns pass."""
 
 
 class Roster(Struct, frozen=True, dict=True):

@@ -179,8 +179,10 @@ class WorkersStandIn(StandIn):
             return None  # Another has only just claimed the cluster.
         if any(stats.running and stats.heard_leader == entry.leader.id for stats in answers):
             return None
-        # If the silent workers were alive and well, the log would by then show an epoch without this one.
-        is_left_over = self._vacancy.is_abandoned and self._waited_ticks >= TIMEOUTS.rejoin
+        # Any scheduler among the silent workers would by then have begun an epoch without this one.
+        is_left_over = (
+            self._vacancy.is_abandoned and self._waited_ticks >= TIMEOUTS.minority + TIMEOUTS.failover
+        )
         if is_majority(entry.roster.sample, canvass.silent) and not is_left_over:
             return None
         # As in a seal, the side with the ranks goes first. Without any, the scheduler's own side does.
@@ -192,6 +194,7 @@ class WorkersStandIn(StandIn):
             id=f"{self._worker.id}.{entry.epoch}",
             address=self._worker.stand_in,
             is_stand_in=True,
+            is_left_over=is_left_over,
         )
         has_crashed = was_heard and self._vacancy.has_ended and not entry.is_idle
         return replace(entry.claimed_by(leader), crashes=entry.crashes + has_crashed)

@@ -136,7 +136,10 @@ class Sealing:
             return ahead
         silent = self._silent(placement.members)
         are_most = placement.documents() and is_majority(placement.members, {member.id for member in silent})
-        is_in_touch = self._absences.believes_refusals and self._waited_ticks >= TIMEOUTS.minority
+        has_waited = self._is_first and self._log.latest.leader.is_left_over
+        is_in_touch = self._absences.believes_refusals and (
+            has_waited or self._waited_ticks >= TIMEOUTS.minority
+        )
         may_go_on = is_in_touch and not (self._is_first and self.may_miss_verdicts(placement))
         return silent if are_most and not may_go_on else []
 

@@ -63,8 +63,8 @@ class StandInLink:
         """Notes whether a simulation has long been waiting here for a cluster that nobody leads."""
         ticks, members = self._machine.ticks, self._placement.members
         self._stale_ticks = self._stale_ticks + 1 if is_stale else 0
-        if has_ranks:  # They try other workers in between.
-            self._needed_until = ticks + TIMEOUTS.minority
+        if has_ranks and self._stale_ticks > TIMEOUTS.install:  # By then a cut from the ranks would show.
+            self._needed_until = ticks + TIMEOUTS.abandon  # They try other workers in between.
         in_turn = members[: max(0, self._stale_ticks - TIMEOUTS.rejoin)]
         is_needed = ticks < self._needed_until and bool(self._member.stand_in) and not has_scheduler
         self._is_abandoned = is_needed and any(member.id == self._member.id for member in in_turn)
