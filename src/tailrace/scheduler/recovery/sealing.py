@@ -136,10 +136,7 @@ class Sealing:
             return ahead
         silent = self._silent(placement.members)
         are_most = placement.documents() and is_majority(placement.members, {member.id for member in silent})
-        has_waited = self._is_first and self._log.latest.leader.is_left_over
-        is_in_touch = self._absences.believes_refusals and (
-            has_waited or self._waited_ticks >= TIMEOUTS.minority
-        )
+        is_in_touch = self._absences.believes_refusals and self._waited_ticks >= TIMEOUTS.minority
         may_go_on = is_in_touch and not (self._is_first and self.may_miss_verdicts(placement))
         return silent if are_most and not may_go_on else []
 
@@ -158,7 +155,8 @@ class Sealing:
     @property
     def _waited_ticks(self) -> int:
         """For how long the other side could have returned, or have taken the log."""
-        return min(self._quiet_ticks, self._machine.ticks - self._stalled_at)
+        before_claim = TIMEOUTS.minority if self._is_first and self._log.latest.leader.is_left_over else 0
+        return before_claim + min(self._quiet_ticks, self._machine.ticks - self._stalled_at)
 
     def _suspects(self, placement: Placement, *others: str) -> set[str]:
         """The workers that are missed by one which has served and has reported, or by one of the `others`."""
