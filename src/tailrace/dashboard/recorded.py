@@ -130,7 +130,7 @@ class Recording:
         while not self._closed.wait(wait_s):
             wait_s = RELOAD_S
             try:
-                if self._written_ns() != self._opened_ns:
+                if self._dates_ns() != self._opened_ns:
                     started = time.monotonic()
                     self._open()
                     wait_s = max(RELOAD_S, (time.monotonic() - started) / RELOAD_SHARE)
@@ -140,14 +140,14 @@ class Recording:
             except (OSError, ValueError) as error:
                 log.warning("Cannot read the recording again: %s", error)
 
-    def _written_ns(self) -> int:
+    def _dates_ns(self) -> dict[Path, int]:
         """A store's `zarr.json` is written last whenever rows are added, and a capture changes its folder."""
         files = [*self._directory.glob("*.zarr/zarr.json"), *self._directory.glob(f"{CAPTURES}/*")]
-        return max((file.stat().st_mtime_ns for file in files), default=0)
+        return {file: file.stat().st_ctime_ns for file in files}
 
     def _open(self) -> None:
         """The panels go on if rows have only been added. After a restart they begin again."""
-        written_ns, about = self._written_ns(), manifest.read(self._directory)
+        written_ns, about = self._dates_ns(), manifest.read(self._directory)
         datasets = read_datasets(self._directory, gaps_as_nan=False)
         paths = stores.by_analysis(self._directory)
         results = {name: RecordedResults(data, schemas.read(paths[name])) for name, data in datasets.items()}

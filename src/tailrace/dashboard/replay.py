@@ -78,7 +78,10 @@ class RecordedResults:
         self.batch_rows = min(BATCH_ROWS, 1 + BATCH_BYTES // max(1, row_bytes))
 
     def extends(self, earlier: "RecordedResults") -> bool:
-        return np.array_equal(self._stored_rows[: len(earlier.steps)], earlier._stored_rows)
+        """Whether rows were only added. A restore may change them, and so does a result that comes late."""
+        pairs = [(self._labels[name], earlier._labels[name]) for name in ("run", "step", "status")]
+        pairs.append((self._stored_rows, earlier._stored_rows))
+        return all(np.array_equal(now[: len(before)], before) for now, before in pairs)
 
     def read(self, rows: range, whole: bool) -> Iterator[tuple[Result, Legend]]:
         """Unless `whole` is set, the values have only the members that are drawn over time."""

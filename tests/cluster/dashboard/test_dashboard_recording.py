@@ -138,6 +138,17 @@ def test_a_recorded_campaign_is_drawn_as_the_live_one_was(cluster, client, tmp_p
     assert ("hot", 7, 55) in [(mark.name, mark.x, mark.y) for mark in picture.marks]
 
 
+def test_a_recording_that_is_restored_from_another_copy_is_drawn_anew(tmp_path):
+    good = record(tmp_path / "good", "good", np.ones((3, 4, 3)), 0)
+    record(tmp_path / "kept", "trial", np.zeros((3, 4, 3)), 0)
+    with Recording(tmp_path / "kept") as recording:
+        (tmp_path / "kept").rename(tmp_path / "trial")
+        (tmp_path / "good").rename(tmp_path / "kept")
+        expected = drawn(Recording(tmp_path / "kept"))
+        assert expected.keys() == good.keys()
+        eventually(lambda: drawn(recording) == expected)
+
+
 def replace_job(stretch):
     return msgspec.structs.replace(stretch, job="")
 

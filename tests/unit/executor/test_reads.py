@@ -61,6 +61,11 @@ COMPARED = {
     "os.path.isdir('pictures') and open('pictures/1', 'w')": [],
     "[*os.fwalk('pictures')]": ["entries START/./pictures/*", "file pictures"],
     "[name for name in os.environ if name.startswith('EDGE_')]": ["variable ="],
+    "os.utime('tables/a.txt'); open('tables/a.txt')": ["file tables/a.txt"],
+    "open('gain'); watcher.packed(watcher.take()); os.utime('gain'); os.utime('.'); open('gain')": [
+        "file gain"
+    ],
+    "os.utime('ahead', (2**32,) * 2); os.utime('.'); open('ahead')": ["file ahead"],
     "os.getenvb(b'GAIN')": ["variable GAIN"],
     "open('home/.cache/rates/carbon')": ["file home/.cache/rates/carbon"],
     "open('home/.cache/numpy/index')": [],
@@ -149,7 +154,7 @@ COMPARED = {
 def test_the_analysts_reads_are_observed_and_those_of_libraries_are_not(tmp_path, tmp_path_factory):
     (tmp_path / "link").symlink_to("gain")
     (tmp_path / "tables").mkdir()
-    for name in "gain", "tables/a.txt", "tables/job.log", "beside.py":
+    for name in "gain", "ahead", "tables/a.txt", "tables/job.log", "beside.py":
         (tmp_path / name).write_text("1")
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-o", "compiled.so", "-x", "c", "-"],

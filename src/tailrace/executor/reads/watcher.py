@@ -13,6 +13,9 @@ from tailrace.executor.reads.subjects import Observed, Picker
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, OUTPUT, Subject
 
+MOST_SKEW_NS = 10**9
+"""A date that lies further ahead comes from another clock, and says nothing of when its file was made."""
+
 
 class Watcher:
     """Observes the code that runs in its `with` blocks."""
@@ -22,8 +25,10 @@ class Watcher:
         self._log: EventLog | None = event_log()
         self._is_in_run = is_in_run
         self._picker, self._began_ns = Picker(), time.time_ns()
-        self._updatable: dict[int, set[str]] = {}
-        """By inode, the fingerprints so far of each file from before the run that was opened for updating."""
+        self._first_seen: dict[Subject, str] = {}
+        """The fingerprint that each had at first, or DATA once it has had another."""
+        self._updatable: set[int] = set()
+        """The inodes of the older files that were opened for updating, which HDF5 dates anew."""
         self._held: set[Subject] = set()
         """Those of them that the code keeps open, and so may write to with no further event."""
         self._files: set[Subject] = set()
@@ -56,7 +61,7 @@ class Watcher:
         observed = observed or Observed()
         for inode, date_ns in observed.dates_at_opening_ns.items():
             if date_ns <= self._began_ns:
-                self._updatable.setdefault(inode, set())
+                self._updatable.add(inode)
         found: dict[Subject, str] = {}
         with self._log.turned(on=False):
             held, self._held = self._held, set()
@@ -87,20 +92,25 @@ class Watcher:
             is_new = changes_with_writes and self._began_ns < os.stat(locate(subject.name)).st_mtime_ns
         except OSError:
             is_new = is_written
-        if is_new and (is_written or self._is_in_run):
-            return OUTPUT if is_written else self._despite_new_date(subject)
-        return self.fingerprints.of(subject)
-
-    def _despite_new_date(self, subject: Subject) -> str:
-        """HDF5 gives a new date to a file that it opens for updating, so only the contents show a change."""
-        so_far = self._updatable.get(os.stat(locate(subject.name)).st_ino)
-        if so_far is None or len(so_far) > 1:
+        if is_new and is_written:
+            return OUTPUT
+        if not (changes_with_writes and self._is_in_run):
+            return self.fingerprints.of(subject)
+        first = self._first_seen.get(subject)
+        if first == DATA or (is_new and first is None and self._was_made_in_run(locate(subject.name))):
             return DATA
         fingerprint = self.fingerprints.of(subject)
-        if subject.kind == "file":
-            so_far.add(fingerprint)
+        if first or len(self._first_seen) < reads.MOST_COMPARED:
+            self._first_seen[subject] = fingerprint if first in (None, fingerprint) else DATA
+        if is_new and subject.kind == "file" and os.stat(locate(subject.name)).st_ino in self._updatable:
             self._held.add(subject)
         return fingerprint
+
+    def _was_made_in_run(self, path: str) -> bool:
+        """For a file with a new date. Making it has given its folder one too, which a `touch` does not."""
+        status, folder = os.stat(path), os.stat(os.path.dirname(os.path.realpath(path)))
+        is_plausible = status.st_mtime_ns < time.time_ns() + MOST_SKEW_NS
+        return is_plausible and self._began_ns < folder.st_mtime_ns and status.st_ino not in self._updatable
 
 
 def _is_open(file: Subject) -> bool:
