@@ -11,10 +11,21 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.campaign import files, helper_tasks, retention
 from tailrace.campaign.rechunk import Rechunk
+from tailrace.protocol.control import memory
 from tailrace.protocol.state import snapshots
+from tailrace.protocol.wire.campaign_messages import Resume
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.worker.results.coordinator import Coordinator
-from tests.simulated.campaign import LENGTH, PLACES, Campaign, Edition, HeadReader, Run, expected
+from tests.simulated.campaign import (
+    LENGTH,
+    PLACES,
+    Campaign,
+    Edition,
+    HeadReader,
+    HelperProcess,
+    Run,
+    expected,
+)
 from tests.simulated.seeds import mostly_slow
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
@@ -200,6 +211,27 @@ def test_a_recipe_that_only_one_worker_can_load_serves_the_run_after_the_module_
     (recipe,) = campaign.placement.campaigns
     assert [attempt.error for attempt in recipe.attempts] == [""] * 3
     assert max(chunked_values(campaign)) >= run.position - 2
+
+
+def test_states_are_resumed_in_turn_where_a_process_for_each_has_no_room(monkeypatch):
+    campaign, at_once = after_a_first_run(0), set()
+    monkeypatch.setattr(memory, "EXECUTOR_COPIED_BYTES", 1 << 50)
+    receive = HelperProcess.receive
+
+    def counting(process, link, message, payload):
+        process.order = vars(process).get("order", message)
+        living = (node.machine for node in process.node.host.executors if node.alive)
+        at_once.add(sum(isinstance(vars(other).get("order"), Resume) for other in living))
+        receive(process, link, message, payload)
+
+    monkeypatch.setattr(HelperProcess, "receive", counting)
+    world, second = campaign.world, Run(campaign.world, "second", 4, 1.0)
+    assert world.run(30, second.is_admitted)
+    second.put()
+    world.run(3)
+    second.end(killed=False)
+    world.run(10)
+    assert max(at_once) == 1 and max(chunked_values(campaign)) >= 4
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -10,6 +10,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import RESUMED, JobEntry, Placement
 from tailrace.protocol.control.run_state import RunState
@@ -142,7 +143,7 @@ class HelperManager:
                         scheduler, cm.Unreadable(helper.order.pipeline, helper.outcome[0].error)
                     )
         for key, order in orders.items():
-            if key not in self._helpers:
+            if key not in self._helpers and (isinstance(order, cm.Compile) or self._has_room_for(order)):
                 link = self._launch(order)
                 self._helpers[key] = (
                     _Compiling(link, order) if isinstance(order, cm.Compile) else _Resuming(link, order)
@@ -223,6 +224,21 @@ class HelperManager:
     def _find(self, link: Link) -> _HelperProcess | None:
         helpers = chain(self._helpers.values(), self._saves.values())
         return next((helper for helper in helpers if helper.link == link and not helper.outcome), None)
+
+    def _has_room_for(self, order: cm.Resume) -> bool:
+        """States are resumed in turn where the executors leave no room for a second process each.
+
+        One is always under way, and none waits for a lower priority's.
+        """
+        view, priority = self._view, self._view.analyses[order.pipeline].priority
+        shares = memory.divide(view.workers[view.me].memory_limit_bytes)
+        most_processes = shares.task_bytes // (memory.EXECUTOR_BASE_BYTES + memory.EXECUTOR_COPIED_BYTES)
+        under_way = sum(
+            view.analyses[helper.order.pipeline].priority >= priority
+            for helper in self._helpers.values()
+            if isinstance(helper, _Resuming) and not helper.outcome
+        )
+        return under_way < max(1, most_processes - len(view.analyses))
 
     def _launch(self, order: cm.Order) -> Link:
         link = self._machine.dial(cm.HELPER)
