@@ -2,6 +2,7 @@
 
 import math
 from functools import partialmethod
+from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
@@ -15,6 +16,7 @@ from tailrace.protocol.control import memory
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.wire.campaign_messages import Resume
 from tailrace.scheduler.jobs import restore_sources
+from tailrace.worker.execution import helpers
 from tailrace.worker.results.coordinator import Coordinator
 from tests.simulated.campaign import (
     LENGTH,
@@ -215,7 +217,8 @@ def test_a_recipe_that_only_one_worker_can_load_serves_the_run_after_the_module_
 
 def test_states_are_resumed_in_turn_where_a_process_for_each_has_no_room(monkeypatch):
     campaign, at_once = after_a_first_run(0), set()
-    monkeypatch.setattr(memory, "EXECUTOR_COPIED_BYTES", 1 << 50)
+    huge_processes = SimpleNamespace(**vars(memory) | {"EXECUTOR_COPIED_BYTES": 1 << 50})
+    monkeypatch.setattr(helpers, "memory", huge_processes, raising=False)
     receive = HelperProcess.receive
 
     def counting(process, link, message, payload):
