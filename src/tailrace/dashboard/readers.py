@@ -169,6 +169,7 @@ class PanelReader:
         self._show_history_of(job.run)
         panel.has_new_job = panel.step is not None
         panel.legend = Legend.of(job.schema(panel.analysis))
+        panel.may_be_alert = job.spec.by_name()[panel.analysis].has_objects
         if panel.legend.captures and not self._lists_captures:
             self._lists_captures = True
             start(self._poll_captures)

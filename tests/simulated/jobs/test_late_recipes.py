@@ -171,7 +171,7 @@ def test_it_skips_only_the_step_that_was_put_before_it_was_ready(monkeypatch, fa
     assert [got.step for got in total] == [*range(STEPS)]
     skipped = [got for got in total if got.status != "ok"]
     assert [got.step for got in skipped] == [0]
-    assert all("before the recipe was ready" in got.reason for got in skipped)
+    assert all("before the job was ready" in got.reason for got in skipped)
     assert all(got.value == late.run.weights[got.step] * PLACES @ PLACES for got in total[len(skipped) :])
 
 

@@ -703,3 +703,10 @@ def test_a_changed_file_does_not_bring_back_an_older_releases_state_of_the_same_
     states = replace(analysis.states, signature=replace(signature, changed_reads=reads.pack({gain: "2"})))
     past = restore_sources.restore_source_of(3, replace(analysis, states=states), history, None, 10)
     assert past.note.startswith("starts afresh, since it reads the file 'gain.txt', which has changed.")
+
+
+def test_an_analysis_whose_first_step_has_yet_to_come_does_not_say_that_it_lacks_a_state():
+    history = History([Segment("a", 0, 5), Segment("b", 5, 5, "a")], [])
+    for first, is_whole in (4, False), (5, True):
+        late = compiled(lambda x, first=first: tailrace.time_average(x[first:])).analyses[0]
+        assert restore_sources.restore_source_of(2, late, history, None, 5).is_whole == is_whole

@@ -62,6 +62,12 @@ def test_slow_tasks_are_found_among_jobs_that_are_equally_far_behind(where, exec
     assert found.advice.startswith(advice)
 
 
+def test_the_same_worker_is_named_while_all_are_about_as_slow(monkeypatch):
+    monkeypatch.setitem(globals(), "QUICK", QUICK._replace(**SLOW))
+    assert {diagnose([worker], {"step_s": 3.2}).worker for worker in (3, 7)} == {"cn0:1"}
+    assert diagnose(ONE, {"step_s": 6.0}).worker == "cn7:1"
+
+
 def test_a_worker_is_named_after_its_first_slow_step_if_the_analysis_is_behind():
     found = diagnose(ONE, {"last_step_s": 8.0}, behind=2, period_s=5.0)
     assert (found.job, found.worker, found.advice) == ("second", "cn7:1", "")

@@ -8,16 +8,19 @@ from msgspec.structs import replace
 from prometheus_client import generate_latest
 from prometheus_client.parser import text_string_to_metric_families
 
+import tailrace
 from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard.model import board
 from tailrace.dashboard.model.alerts import MOST_STRETCHES
+from tailrace.dashboard.model.board import STALLS
 from tailrace.dashboard.model.panel import MOST_SET_ASIDE
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.dashboard.views.metrics import SnapshotCollector
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.snapshots import STRIP_STEPS
+from tailrace.graph import compile_job
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
@@ -29,6 +32,7 @@ from tailrace.protocol.control.status import (
     Status,
     WorkerStatus,
 )
+from tests.unit.harness import Simulation
 
 
 class Room:
@@ -511,9 +515,22 @@ def test_a_waterfall_says_that_it_leaves_a_windows_shift_out():
     assert (waterfall.y.name, waterfall.y.values[0]) == ("z less its shift", 0)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 4629")
 def test_an_array_that_has_never_had_a_value_is_not_taken_for_a_blind_alert():
     room = Room()
-    room.panel.legend = Legend({"": Labels(("z",))})
     room.put(status="failed")
+    assert room.snapshot.banner.state == "Alerts unknown"
+    room.panel.may_be_alert = False
     assert room.snapshot.banner.state == "No alert is watching"
+
+
+def test_the_compiler_says_which_analyses_may_be_alerts():
+    x = Simulation({"x": np.ones((3, 2))}, (2,))["x"]
+    job = compile_job("job", {"sum": x.sum(axis=1), "hot": tailrace.alert(x, above=1)}, None)
+    assert [name for name, spec in job.by_name().items() if spec.has_objects] == ["hot"]
+
+
+def test_the_plot_of_stalls_has_no_column_of_times():
+    room = Room()
+    room.put(1.0)
+    (plot,) = room.board.sheet(STALLS, Viewpoint()).plots
+    assert len(plot.x.values) == 1 and plot.x.times is None

@@ -27,6 +27,8 @@ LEAST_DELAY_S = 2.0
 """Quick steps are committed in batches, so a shorter backlog than this means nothing."""
 FILLED_SHARE = 0.5
 """A link that carries less than this share of its capacity is waiting for its senders."""
+ALIKE_SHARE = 0.75
+"""A time of at least this share of another may differ from it by chance."""
 NO_CAUSE = "No worker has been slow on average, so the trouble may be over, or have only just begun."
 ADD_WORKERS = "Add workers on further machines"
 
@@ -145,7 +147,7 @@ class Measurements:
         times_s = {name: own.step_s for name, own in executors.items()}
         if max(times_s.values(), default=0.0) < FULL_SHARE * allowed_s:
             return None
-        worker = max(times_s, key=times_s.__getitem__)
+        worker = _slowest(times_s, allowed_s)
         slowest, usual_s = executors[worker], self._usual(times_s, worker)
         finding = f"It gets a step every {_time(allowed_s)}, and takes {self._compared(times_s, worker)}."
         thin = f"thin the analysis to one step in {floor(slowest.step_s / self.period_s / FULL_SHARE) + 1}"
@@ -172,7 +174,7 @@ class Measurements:
         times_s = {name: own.last_step_s for name, own in self.executors_of(pipeline).items()}
         if max(times_s.values(), default=0.0) <= (allowed_s := self._allowed_s(pipeline)):
             return None
-        worker = max(times_s, key=times_s.__getitem__)
+        worker = _slowest(times_s, allowed_s)
         finding = (
             f"It gets a step every {_time(allowed_s)}, and the last took {self._compared(times_s, worker)}."
         )
@@ -226,6 +228,13 @@ class Measurements:
         else:
             advice = "Read less."
         return _Cause(worker, finding, advice)
+
+
+def _slowest(times_s: Mapping[str, float], allowed_s: float) -> str:
+    """Of several workers that are too slow by about as much, it is the first, so that the name stays."""
+    most_s = max(times_s.values())
+    least_s = min(most_s, max(allowed_s, ALIKE_SHARE * most_s))
+    return next(worker for worker, time_s in times_s.items() if time_s >= least_s)
 
 
 def _name(job: JobEntry, pipeline: Pipeline) -> str:

@@ -137,7 +137,7 @@ class Board:
                 condition = conditions.of_analysis(panel, own, run, waited_s, pace)
                 is_replaced = own is not job.status and bool(job.status.analyses) and panel.ended
                 views.append(PanelView.of(panel, condition, is_replaced))
-                if not is_replaced and (panel.is_alert or not panel.latest):
+                if not is_replaced and (panel.is_alert if panel.latest else panel.may_be_alert):
                     watches.append(WatchedAlert(panel, condition))
         views.sort(key=lambda view: view.is_replaced or view.condition.state == "cancelled")
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]

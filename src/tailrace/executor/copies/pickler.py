@@ -13,8 +13,8 @@ from dataclasses import dataclass
 from enum import Enum
 from functools import cached_property
 from math import inf
-from operator import attrgetter
-from types import CellType, FunctionType, ModuleType
+from operator import attrgetter, methodcaller
+from types import CellType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple, NewType, TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -146,6 +146,9 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced is NotImplemented or len(reduced) < 3:  # It is one of Python's own.
             return reduced
         make, (*arguments, key, _), members, _, _, set_members = reduced
+        for name, member in vars(kind).items():
+            if isinstance(member, MemberDescriptorType):  # Cloudpickle misses a slot whose name is private.
+                members[0].pop(name, None)
         is_importable = is_in_own_module and kind.__module__ != "__main__"
         self.holders.append(Holder(kind.__qualname__, kind.__module__ if is_importable else None, True))
         pythons.note_sent(kind)
@@ -175,6 +178,9 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (item.func,), {"attrname": item.attrname}
         if kind is caches.CACHE:
             return caches.reduce(item, lambda entry: not self._why_not(entry))
+        if kind.__module__ == "pint" and kind.__name__ in ("Quantity", "Unit"):
+            # Its own pickle would leave the registry behind, and take the worker's default one.
+            return methodcaller(kind.__name__, *item.__reduce__()[1][1:]), (item._REGISTRY,)
         if kind is TypeVar:
             return _make_typevar, _decompose_typevar(item)
         if kind is NewType:

@@ -157,7 +157,11 @@ def _compile(
         warmup.stretch,
         array.published_labels(),
         _origin(array),
-        [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
+        [
+            Sharer(label, x.published_labels(), _origin(x), x.dtype.hasobject)
+            for label, x in arrays.items()
+            if is_shared
+        ],
         steers=reaction.steers,
         shards=shard_plan,
         states=resumable.with_history(states, graph, is_needed, expressions),
@@ -170,6 +174,7 @@ def _compile(
         sent_bytes=footprint.sent_bytes,
         received_bytes=footprint.received_bytes,
         working_bytes=footprint.working_bytes,
+        has_objects=array.dtype.hasobject,
         runs_own_code=bool(applied) or any(trace and trace.has_foreign_calls for trace in traces),
         piece_lags=_lags_of(graph, is_needed, PIECE),
         time_lags=_lags_of(graph, is_needed, TIMESTAMP),

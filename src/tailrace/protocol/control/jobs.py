@@ -170,6 +170,7 @@ class Sharer(Struct, frozen=True):
     name: str
     labels: dict[str, Labels]
     origin: tuple[tuple[int, int, int, int] | None, ...]
+    has_objects: bool = True
     definition: str = ""
 
 
@@ -373,6 +374,8 @@ class AnalysisSpec(Struct, frozen=True):
     """The most that an executor holds for a moment, beside the values that wait."""
     restored_bytes: Amounts = NO_AMOUNTS
     """With `renewed_bytes`: each partition's state as it is saved, such as a mean without its log."""
+    has_objects: bool = True
+    """Whether its value may be other than numbers, such as an alert."""
     runs_own_code: bool = False
     """Whether its tasks call an analyst's functions, whose memory no plan knows."""
     piece_lags: tuple[int, ...] = ()

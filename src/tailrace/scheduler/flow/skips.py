@@ -21,7 +21,7 @@ UNRECORDED = (
 )
 UNREAD = "suspended: the stream waits for its reader"
 UNREADY = (
-    "late offer: the simulation began before the recipe was ready. "
+    "late offer: the simulation began or redistributed before the job was ready. "
     "wait_for_analysis waits for it, but only briefly if it is new or behind, and of a lower priority."
 )
 RECOVERY = "recovery: the cluster was changing its placement"
