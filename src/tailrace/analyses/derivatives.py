@@ -41,7 +41,7 @@ def _rate(x: VirtualArray, before: VirtualArray, interval: VirtualArray) -> Virt
             operand.astype(np.float32) if operand.dtype == np.float16 else operand for operand in (x, before)
         )
         change = x - before
-    # The plus sign keeps a later sum of products from widening this arithmetic too.
+    # The plus sign keeps its extremes in NumPy's type, even if `x` is a product.
     rate: VirtualArray = +(change / interval)
     return rate
 

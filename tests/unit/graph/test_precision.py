@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy import sparse
 
-from tailrace import alert, derivative, incremental_pca, time_average
+from tailrace import alert, derivative, evaluate, incremental_pca, time_average
 from tailrace.graph import compile_job
 from tests.unit.harness import Simulation
 
@@ -375,3 +375,21 @@ def test_the_top_rows_are_chosen_by_the_true_products(scale):
     sim = Simulation({"e": [{"id": np.arange(50), "w": weights}]}, (3,))
     (top,) = sim.values(sim["e"][["id"]].top(3, by=sim["e"]["w"] * sim["e"]["w"]))
     assert top["id"].tolist() == np.argsort(-weights)[:3].tolist()
+
+
+def test_a_derivative_beyond_float32_reaches_means_extremes_and_alerts():
+    def recipe(arrays):
+        rate = derivative(n := arrays["n"])
+        return {
+            "mean": rate.mean(axis=1),
+            "average": time_average(rate)[:, 2],
+            "where": abs(rate).argmax(axis=1),
+            "growth": (rate / n).max(axis=1),
+            "fired": alert(abs(rate / n), above=1e15)["count"],
+        }
+
+    steps = np.float32(1e25 * (1 + np.outer([0, 1], [0.01, -0.01, 0.03, 0.01])))
+    results = evaluate(recipe, {"n": steps}, time=[0, 1e-16])
+    assert [own[1].value for own in results.values()] == pytest.approx(
+        [1e39, 3e39, 2, 2.9126e14, 0], rel=1e-4
+    )

@@ -107,9 +107,9 @@ def divisor_of(x: Any) -> Elementwise | None:
 
 
 def _is_arithmetic(x: Elementwise) -> bool:
-    """A plus sign ends the arithmetic, except on a derivative of a product."""
+    """A plus sign ends the arithmetic, except on a derivative."""
     if x.function is np.positive:
-        return bool(divisor_of(x.operands[0])) and multiplies(x.operands[0].operands[0])
+        return bool(divisor_of(x.operands[0]))
     return (x.function in _ARITHMETIC or isinstance(x.function, Choice | Polynomial)) and x.dtype.kind in "fc"
 
 
