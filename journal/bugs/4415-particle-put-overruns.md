@@ -1,6 +1,6 @@
 # 4415: Particle put overruns
 
-State: open. Harm: promise. Found by the tester `clients`, a model.
+State: fixed. Harm: promise. Found by the tester `clients`, a model.
 
 ## How it showed, and its likely cause
 
@@ -10,8 +10,17 @@ This is the tester's report. The cause comes from reading, and the lines are tho
 
 ## Fix
 
-None was tried. Pricing strides, or giving up at a deadline, would keep the bound only by failing accepted steps that are analysed today. A copy that passes over a structured array once would fail none.
+Since [5341](5341-step-without-room-is-accepted-and-failed.md), giving up is a skip, and no longer fails an accepted step. So `put` now compares and copies in stretches, and stops once it has used 90% of `put_timeout`.
+It counts its thread's CPU time and its waits for room, so a busy machine causes no skip. Higher priorities are copied first. A step that is sure to fit is copied in one stretch, as before.
 
 ## Test
 
-`tests/known/cases/clients/particle_put_overruns.py`, as an expected failure.
+`test_put_gives_a_lower_priority_up_once_its_time_has_run_out` in `tests/unit/bridge/test_particle_tiles.py`. It fails if the clock is never read between stretches.
+
+## Cost
+
+Steps that used to overrun the bound are now skipped. Fresh pages come as they are written, which an earlier measurement put at 41 ms in place of 35 for 48 MiB.
+
+## What did not work
+
+The first version compared 65,536 rows at a time, so that a structured array stayed in the cache. It was dropped on paper: NumPy gives up the GIL in each call, and another thread may then keep it for 5 ms.

@@ -1,6 +1,6 @@
 # 4416: A rank with particles passes `buffer_bytes`
 
-State: partly fixed. Harm: promise. Found by the tester `stress`, a model.
+State: fixed. Harm: promise. Found by the tester `stress`, a model.
 
 ## How it showed
 
@@ -15,20 +15,19 @@ The buffers that `put` allocates in a hurry were not counted when the next spare
 A spare is made only if it fits in the budget beside all buffers in use. It is faulted in by 4 MiB at a time, and is given up if a `put` takes the room meanwhile. A `put` that must allocate drops the spares if they are in the way.
 The case peaks at 196 MB.
 
-## What is left
-
-A step counts with its own size, but its buffer is usually a quarter larger, and up to 2.5 times the largest recent step. A sudden large step beside such buffers can still exceed the budget by their unused part.
-Counting that part would fail steps that fit today. Giving its pages back was not built.
+A step now also counts with the unused part of its buffer, and so do the fields' buffers for promised steps. Idle buffers for fields give way to particles.
+That had to wait until a lack of room was a skip ([5341](5341-step-without-room-is-accepted-and-failed.md)). A rank that has refused a step then promises fewer, so that the next one fits.
 
 ## Test
 
 `test_no_spare_buffer_is_kept_beside_one_that_put_has_allocated_unless_both_fit_the_budget` in `tests/unit/bridge/test_particle_tiles.py`. It fails without the fix.
 
-`test_a_sudden_large_step_beside_a_partly_used_buffer_keeps_to_the_budget`, in the same file, is expected to fail: the buffers take 2,650 bytes of a budget of 2,000. It passes with the same total if the earlier step fills its buffer.
+`test_a_sudden_large_step_beside_a_partly_used_buffer_keeps_to_the_budget` and the test after it, in the same file, fail without the second part.
 
 ## Cost
 
 Near the budget, more puts pay for fresh pages. That was not timed.
+If the fields alone fill `buffer_bytes`, the first steps with many particles are skipped.
 
 ## What did not work
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from math import isfinite
 from operator import index
-from time import perf_counter
+from time import perf_counter, thread_time
 from typing import Any, Literal, Protocol, Self
 
 from numpy.typing import ArrayLike
@@ -265,6 +265,7 @@ class Bridge:
                 checked, lent = self._arguments.take_back(checked, reservation)
                 if reservation:
                     cut = reservation.cut
+                    began_cpu_s = thread_time() if cut.particles else 0.0
                     orders = cut.fill(checked, reservation.piece, True)
                     if cut.particles:
                         await_room = partial(self._await_room, receipt.step, began)
@@ -277,6 +278,7 @@ class Bridge:
                                 machine.outbox,
                                 machine.held_bytes,
                                 await_room,
+                                began_cpu_s,
                             ),
                         )
                     if cut.size_bytes or cut.particles:

@@ -134,8 +134,15 @@ class Rank(Machine):
         return any(clause.pipeline not in held.readers and step in clause.steps for clause in clauses)
 
     def held_bytes(self) -> int:
-        """The size of the pieces that it holds. `put` asks without the lock."""
+        """The size of the pieces that it holds. `put` asks without the lock.
+
+        The buffers of promised steps count too, if the simulation has set a `buffer_bytes`.
+        """
         entries = {step: taken.entry for step, taken in self.handoff.uncollected().items()}
+        if (session := self.session) and self.join.buffer_bytes is not None:
+            entries |= {
+                step: held.entry for step, held in session.buffers.reserved.copy().items() if held.claims
+            }
         entries |= self.outbox.entries
         return sum([entry.buffer_bytes for entry in entries.values() if entry.copies != {}])
 

@@ -1,5 +1,7 @@
 """What a rank makes of its particles, and what an executor then reads."""
 
+from itertools import chain, repeat
+
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
@@ -14,6 +16,7 @@ from tailrace.executor.pieces import ColumnReader, PartIndex, TooManyParticles
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.particles import ColumnRead, Comparison
 from tailrace.protocol.control.jobs import Read, Steps
+from tailrace.protocol.control.run_state import Offer
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.pushdown import MOST_FILTERS
 from tailrace.protocol.wire.tiles import Clause
@@ -249,13 +252,56 @@ def test_no_spare_buffer_is_kept_beside_one_that_put_has_allocated_unless_both_f
     assert len(memory.take(1500)) + memory.pool.current_bytes == 1500
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4416")
-def test_a_sudden_large_step_beside_a_partly_used_buffer_keeps_to_the_budget():
-    memory = ParticleMemory(2000)
-    memory.take(1000)
-    memory.follow_steps()
-    memory.add_buffer()
-    held = memory.take(600)
-    limits = PutLimits(3, 0.2, 2000, Outbox(print), lambda: len(held), print)
-    sudden = b"" if limits.why_too_large(1400, priority=0) else memory.take(1400)
-    assert len(sudden) + memory.pool.current_bytes <= 2000
+def driven_with_budget(monkeypatch, budget_bytes, *clauses):
+    """Returns the buffers of a rank that has promised four steps, and a function that puts so many rows."""
+    monkeypatch.setitem(test_rank.BLOCKS, "e", Particles(DTYPES).cell(1, 2))
+    reader = Clause(9, -9, Steps(), [Read("e", ((1, 2, 1),), column=column("x"))])
+    driven = test_rank.Driven([reader, *clauses], (), budget_bytes)
+    rank, readers = driven.rank, (9, *(clause.pipeline for clause in clauses))
+    driven.hear("old", test_rank.Schedule(offers=[Offer(step, step, readers) for step in range(4)]))
+    driven.flush()
+
+    def put(rows):
+        driven.flush()
+        _, reservation = rank.begin()
+        limits = PutLimits(1, 0.2, budget_bytes, rank.outbox, rank.held_bytes, print)
+        reservation.copy_particles({"e": table(rows)}, limits)
+        return reservation
+
+    return rank.session.buffers, put
+
+
+def test_a_sudden_large_step_beside_a_partly_used_buffer_keeps_to_the_budget(monkeypatch):
+    buffers, put = driven_with_budget(monkeypatch, 2000)
+    buffers.particles.take(1000)
+    held = [put(72), put(176)]
+    assert buffers.particles.pool.lent_bytes == 1250
+    assert len(held[1].particles.buffer) + buffers.current_bytes <= 2000
+
+
+def test_particles_keep_to_the_budget_beside_the_buffers_of_promised_steps(monkeypatch):
+    monkeypatch.setitem(test_rank.BLOCKS, "long", Block((2000,), (1000,), (1000,), "uint8"))
+    field = Clause(1, -1, Steps(), [Read("long", ((1000, 2000, 1),))])
+    buffers, put = driven_with_budget(monkeypatch, 4200, field)
+    held = put(200)
+    assert len(held.particles.buffer) + buffers.current_bytes <= 4200
+    buffers.particles.follow_steps()
+    assert buffers.slots == 1
+
+
+@pytest.mark.parametrize("where", [(), above("u", 3)])
+@pytest.mark.parametrize("looks", [None, 3])
+def test_put_gives_a_lower_priority_up_once_its_time_has_run_out(monkeypatch, where, looks):
+    """The time runs out after so many `looks` at the clock. Before that, little of it is left."""
+    clock = chain(repeat(0.17998, looks or 10**6), repeat(1.0))
+    monkeypatch.setattr("tailrace.bridge.particles.limits.thread_time", clock.__next__)
+    for name in "COMPARED_BYTES", "COPIED_BYTES":
+        monkeypatch.setattr(f"tailrace.bridge.particles.cutting.{name}", 7000)
+    limits = PutLimits(3, 0.2, None, Outbox(print), int, print, 0.0)
+    step = Step(columns := table(5000), [column("kind")], [column("x", where)], limits=limits)
+    assert_array_equal(step.read(0, column("kind")), columns["kind"])
+    if looks:
+        with pytest.raises(TooManyParticles, match="within its put_timeout"):
+            step.read(1, column("x", where))
+    else:
+        assert_array_equal(step.read(1, column("x", where)), columns["x"][columns["u"] > 3 if where else ...])

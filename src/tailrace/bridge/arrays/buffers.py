@@ -75,7 +75,7 @@ class Reservation:
         receipt, cut = self.entry.receipt, self.cut.particles
         assert receipt and cut
         copied = self.particles = cut.copy(arrays, limits, self.particle_memory)
-        self.entry.buffer_bytes += copied.nbytes
+        self.entry.buffer_bytes += self.particle_memory.taken_bytes
         self.entry.left_out = cut.left_out(copied)
         receipt.nbytes += copied.nbytes
         receipt.distinct_bytes += copied.distinct_bytes
@@ -112,7 +112,7 @@ class Buffers:
         self.revision = NO_REVISION
         """The latest revision of the placement whose clauses `contract` has."""
         self.pool = Pool(0, pages.touched)
-        self.particles = ParticleMemory(budget_bytes)
+        self.particles = ParticleMemory(budget_bytes, self.pool)
         self.declares_particles = any(isinstance(held, Block) and held.columns for held in blocks.values())
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""

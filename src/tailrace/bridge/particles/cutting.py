@@ -5,8 +5,9 @@ has the time or the memory for. The columns that it leaves out then name that li
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import reduce
+from itertools import chain, groupby
 from operator import or_
 from typing import Any, NamedTuple, TypeAlias
 
@@ -24,6 +25,15 @@ from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
 Columns: TypeAlias = dict[str, NDArray[Any]]
+COMPARED_BYTES, COPIED_BYTES = 64 << 20, 8 << 20
+"""If time may run short, `put` reads the clock whenever it has passed over this much memory.
+
+Comparisons get long stretches, since NumPy may lose the GIL to another thread for each.
+"""
+
+
+class _OutOfTime(Exception):
+    """Its message is the reason for the skip."""
 
 
 class TalliedColumns(Columns):
@@ -72,37 +82,37 @@ class ParticleCut:
         self._requests: dict[frozenset[int], int] = {}
         """The numbers of each pipeline's columns, and its priority. The first gets time and memory first."""
         self._request_of: dict[int, frozenset[int]] = {}
-        """By pipeline."""
+        """By pipeline: those of its columns that lie in its own tiles."""
+        readers = [tile.readers for _, tile, _ in self._tiles for _ in tile.reads]
         for clause in sorted(clauses, key=lambda clause: (-clause.priority, _unfiltered_bytes(clause.reads))):
             own = _columns_in(clause.reads)
             request = frozenset(number for number, column in enumerate(self._columns) if column in own)
             if request:
                 self._requests.setdefault(request, clause.priority)
-                self._request_of[clause.pipeline] = request
+                self._request_of[clause.pipeline] = frozenset(
+                    n for n in request if clause.pipeline in readers[n]
+                )
 
     def copy(self, arrays: Mapping[Any, Any], limits: PutLimits, memory: ParticleMemory) -> Copied:
         """Copies one step. This is all that `put` waits for."""
-        rows = _Rows(arrays)
-        sent, failures = self._within(limits, rows)
+        rows = _Rows(arrays, limits)
+        sent, failures = self._within(limits, rows, memory)
         places, size_bytes = {}, 0
         for number, column in sent.items():
             places[number] = size_bytes, rows.count(column)
             size_bytes += _padded(column.itemsize * places[number][1])
-        buffer, whole = memory.take(size_bytes), list[Any]()
-        filtered: dict[tuple[str, Filter], list[tuple[NDArray[Any], int]]] = {}
-        for number, column in sent.items():
-            offset, count = places[number]
-            if (stop := offset + column.itemsize * count) == offset:
-                continue
-            buffer[stop : _padded(stop)] = bytes(-stop % ALIGN_BYTES)  # It may have held anything before.
-            values = arrays[column.array][column.name]
-            if column.where:
-                filtered.setdefault((column.array, column.where), []).append((values, offset))
-            else:
-                whole.append((values, offset, offset, None))
-        _native.gather(buffer, whole, True)
-        for (array, where), columns in filtered.items():
-            _native.compress(buffer, columns, *rows.passing(array, where))
+        buffer, left = memory.take(size_bytes), set(sent)
+        try:
+            for _, requests in groupby(self._requests, self._requests.__getitem__):
+                numbers = left.intersection(chain(*requests))
+                rows.write(buffer, [(sent[number], places[number][0]) for number in sorted(numbers)])
+                left -= numbers
+        except _OutOfTime as error:
+            # A tile is one stretch of the buffer, which must not take unwritten bytes along.
+            first = min(left)
+            failures |= {number: str(error) for number in sent if number >= first}
+            sent = {number: column for number, column in sent.items() if number < first}
+            places = {number: places[number] for number in sent}
         tallies = {name: held.tally for name, held in arrays.items() if type(held) is TalliedColumns}
         return Copied(
             buffer,
@@ -144,7 +154,9 @@ class ParticleCut:
             first += len(reads)
         return tiles
 
-    def _within(self, limits: PutLimits, rows: "_Rows") -> tuple[dict[int, _Column], dict[int, str]]:
+    def _within(
+        self, limits: PutLimits, rows: "_Rows", memory: ParticleMemory
+    ) -> tuple[dict[int, _Column], dict[int, str]]:
         """Returns by number the columns to send, and why each of the others stays."""
         sent: dict[int, _Column] = {}
         failures: dict[int, str] = {}
@@ -152,9 +164,10 @@ class ParticleCut:
             trial = {number: self._columns[number] for number in sorted(request.union(sent))}
             # The filters run only if there is time for them, and their rows are counted after that.
             failure = limits.why_too_slow(rows.compared_bytes(trial.values()))
-            if not failure:
-                size_bytes = rows.size_bytes(trial.values())
-                failure = limits.why_too_slow(size_bytes) or limits.why_too_large(size_bytes, priority)
+            failure = failure or rows.run_filters(trial.values(), rows.size_bytes(sent.values()))
+            failure = failure or limits.why_too_slow(size_bytes := rows.size_bytes(trial.values()))
+            if not failure and (failure := limits.why_too_large(size_bytes, priority)):
+                memory.expect(size_bytes)
             if failure:
                 failures = dict.fromkeys(request, failure) | failures
             else:
@@ -163,23 +176,65 @@ class ParticleCut:
 
 
 class _Rows:
-    """One step's particles. Each filter runs once, when its rows are first needed."""
+    """One step's particles. Each filter runs once."""
 
-    def __init__(self, arrays: Mapping[str, Columns]) -> None:
-        self._arrays = arrays
+    def __init__(self, arrays: Mapping[str, Columns], limits: PutLimits) -> None:
+        self._arrays, self._limits = arrays, limits
         self._passing: dict[tuple[str, Filter], tuple[NDArray[np.bool_], int]] = {}
+        """By array and filter: the mask of the rows that pass, and their number."""
 
-    def passing(self, array: str, where: Filter) -> tuple[NDArray[np.bool_], int]:
-        """The mask of the rows that pass the filter, and their number."""
-        if (array, where) not in self._passing:
-            mask = passing(where, self._arrays[array].__getitem__)
-            self._passing[array, where] = mask, int(np.count_nonzero(mask))
-        return self._passing[array, where]
+    def run_filters(self, columns: Iterable[_Column], reserved_bytes: int) -> str:
+        """Returns why it has stopped early, which it does to leave the time for copying `reserved_bytes`."""
+        for array, _, where, _ in columns:
+            if where and (array, where) not in self._passing:
+                mask, held = np.empty(self._length(array), bool), self._arrays[array]
+                row_bytes = sum([abs(held[test.column].strides[0]) for test in where])
+                try:
+                    for rows in self._stretches(
+                        len(mask), COMPARED_BYTES // max(1, row_bytes), reserved_bytes
+                    ):
+                        compared = {test.column: held[test.column][rows] for test in where}
+                        mask[rows] = passing(where, compared.__getitem__)
+                except _OutOfTime as error:
+                    return str(error)
+                self._passing[array, where] = mask, int(np.count_nonzero(mask))
+        return ""
+
+    def write(self, buffer: memoryview, columns: Iterable[tuple[_Column, int]]) -> None:
+        """Copies each column to its offset. Those with the same rows share one pass over a struct array."""
+        passes: dict[tuple[str, Filter], list[tuple[NDArray[Any], int]]] = {}
+        for column, offset in columns:
+            if (stop := offset + column.itemsize * self.count(column)) > offset:
+                buffer[stop : _padded(stop)] = bytes(-stop % ALIGN_BYTES)  # It may have held anything before.
+                values = self._arrays[column.array][column.name]
+                passes.setdefault((column.array, column.where), []).append((values, offset))
+        for (array, where), sources in passes.items():
+            length, written = self._length(array), 0
+            mask, total = self._passing[array, where] if where else (None, length)
+            width, counts = length, [total]
+            row_bytes = sum([max(values.itemsize, abs(values.strides[0])) for values, _ in sources])
+            if self._limits.why_out_of_time(length * row_bytes):
+                starts = range(0, length, width := max(1, COPIED_BYTES // row_bytes))
+                counts = [width] * len(starts) if mask is None else _counts(mask, width)
+            for rows, count in zip(self._stretches(length, width), counts, strict=True):
+                parts = [(values[rows], offset + written * values.itemsize) for values, offset in sources]
+                if mask is None:
+                    _native.gather(buffer, [(part, offset, offset, None) for part, offset in parts], True)
+                else:
+                    _native.compress(buffer, parts, mask[rows], count)
+                written += count
+
+    def _stretches(self, length: int, width: int, reserved_bytes: int = 0) -> Iterator[slice]:
+        for start in range(0, length, width := max(1, width)):
+            if start and (reason := self._limits.why_out_of_time(reserved_bytes)):
+                raise _OutOfTime(reason)
+            yield slice(start, start + width)
+
+    def _length(self, array: str) -> int:
+        return len(next(iter(self._arrays[array].values())))
 
     def count(self, column: _Column) -> int:
-        if column.where:
-            return self.passing(column.array, column.where)[1]
-        return len(next(iter(self._arrays[column.array].values())))
+        return self._passing[column.array, column.where][1] if column.where else self._length(column.array)
 
     def size_bytes(self, columns: Iterable[_Column]) -> int:
         return sum([column.itemsize * self.count(column) for column in columns])
@@ -198,7 +253,7 @@ class _Rows:
         for (array, name), by_filter in by_name.items():
             column = by_filter.get(()) or next(iter(by_filter.values()))
             if name and column.where and len(by_filter) > 1:
-                in_any = reduce(or_, (self.passing(array, where)[0] for where in by_filter))
+                in_any = reduce(or_, (self._passing[array, where][0] for where in by_filter))
                 total += column.itemsize * int(np.count_nonzero(in_any))
             else:
                 total += column.itemsize * self.count(column)
@@ -216,6 +271,13 @@ def _columns_in(reads: Iterable[Read]) -> list[_Column]:
 def _unfiltered_bytes(reads: Iterable[Read]) -> int:
     """What every row costs. Among equals, the pipeline that reads less has the better chance to fit."""
     return sum(column.itemsize for column in _columns_in(reads) if not column.where)
+
+
+def _counts(mask: NDArray[np.bool_], width: int) -> list[int]:
+    """How many rows pass in each stretch of this width."""
+    whole = len(mask) - len(mask) % width
+    counts: list[int] = mask[:whole].view(np.uint8).reshape(-1, width).sum(axis=1, dtype=np.uint32).tolist()
+    return counts + [int(np.count_nonzero(mask[whole:]))] * (whole < len(mask))
 
 
 def _padded(size_bytes: int) -> int:

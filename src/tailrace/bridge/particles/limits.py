@@ -1,13 +1,16 @@
 """How many bytes of particles one `put` has the time and the memory for."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import ceil
+from time import perf_counter, thread_time
 from typing import TypeAlias
 
 from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, LEAST_SLOTS
 
+WORKING_SHARE = 0.9
+"""`put` gives up on particles that are not copied within this share of `put_timeout`."""
 AwaitRoom: TypeAlias = Callable[[Callable[[], bool], float], None]
 """Waits until the condition holds, or until `put` has only the given seconds left for its copy.
 
@@ -23,6 +26,18 @@ class PutLimits:
     outbox: Outbox
     held_bytes: Callable[[], int]
     await_room: AwaitRoom
+    began_cpu_s: float = field(default_factory=thread_time)
+    _waited_s: float = 0.0
+
+    def why_out_of_time(self, reserved_bytes: int = 0) -> str:
+        """Empty while there is time left to copy `reserved_bytes`. Time without a core does not count."""
+        spent_s = thread_time() - self.began_cpu_s + self._waited_s
+        if spent_s + reserved_bytes / COPY_BYTES_PER_S <= WORKING_SHARE * self.put_timeout_s:
+            return ""
+        return (
+            f"rank {self.rank} could not pick and copy its particles within its put_timeout of "
+            f"{self.put_timeout_s:g} s. Raise that, or read less."
+        )
 
     def why_too_slow(self, size_bytes: int) -> str:
         if (needed_s := size_bytes / COPY_BYTES_PER_S) <= self.put_timeout_s:
@@ -54,7 +69,9 @@ class PutLimits:
             return fits()
 
         if size_bytes <= budget_bytes:
+            began = perf_counter()
             self.await_room(make_room, size_bytes / COPY_BYTES_PER_S)
+            self._waited_s += perf_counter() - began
             if fits():
                 return ""
         return f"{self._has(size_bytes)}, and holds {self.held_bytes():,} other bytes, but {advice}"

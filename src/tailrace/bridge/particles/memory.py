@@ -20,8 +20,12 @@ TOUCHED_BYTES = 4 << 20
 
 
 class ParticleMemory:
-    def __init__(self, budget_bytes: int | None) -> None:
+    def __init__(self, budget_bytes: int | None, beside: Pool | None = None) -> None:
+        """The buffers of the pool `beside` it come out of the same budget."""
         self.pool = Pool(0, pages.touched)
+        self.taken_bytes = 0
+        """The whole size of the latest buffer that was taken, with its unused part."""
+        self._beside = Pool(0, pages.touched) if beside is None else beside
         self._budget_bytes = budget_bytes
         self._recent_bytes: deque[int] = deque(maxlen=RECENT_STEPS)
         self._hurried_bytes: dict[int, int] = {}
@@ -30,13 +34,17 @@ class ParticleMemory:
 
     def take(self, size_bytes: int) -> memoryview:
         self._recent_bytes.append(size_bytes)
-        if self.pool.idle:
+        self.taken_bytes, pooled_bytes = size_bytes, self.pool.size_bytes
+        if self.pool.idle and size_bytes:
             # The size is checked afterwards, since the background thread may resize the pool meanwhile.
             if len(room := self.pool.take(size_bytes)) == size_bytes:
+                self.taken_bytes = max(size_bytes, pooled_bytes)
                 return room
             del room
         if not self._has_room(size_bytes + len(self.pool.idle) * self.pool.size_bytes):
             self.pool.idle.clear()
+            if not self._has_room(size_bytes):
+                self._beside.idle.clear()
         self._hurried_bytes[number := next(self._numbers)] = size_bytes
         try:
             buffer = pages.allocate_in_a_hurry(size_bytes)
@@ -45,6 +53,11 @@ class ParticleMemory:
             raise
         weakref.finalize(buffer, self._hurried_bytes.pop, number)
         return buffer.data
+
+    def expect(self, size_bytes: int) -> None:
+        """Notes a step that has found no room. If it could, the rank then holds and promises fewer others."""
+        if self._budget_bytes is not None and size_bytes + self._beside.size_bytes <= self._budget_bytes:
+            self._recent_bytes.append(size_bytes)
 
     def follow_steps(self) -> None:
         """Gives the buffers the size that the recent steps call for."""
@@ -78,4 +91,5 @@ class ParticleMemory:
 
     def _has_room(self, size_bytes: int) -> bool:
         taken_bytes = self.pool.lent_bytes + sum(list(self._hurried_bytes.values()))
+        taken_bytes += self._beside.lent_bytes + len(self._beside.idle) * self._beside.size_bytes
         return self._budget_bytes is None or taken_bytes + size_bytes <= self._budget_bytes

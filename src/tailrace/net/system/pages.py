@@ -45,10 +45,11 @@ def allocate_in_a_hurry(size_bytes: int) -> NDArray[np.uint8]:
     """Like `allocate`, but in small pages, which take a steady time to fault in.
 
     Huge ones are at best ten times quicker, but in a virtual machine they are often five times slower.
+    The pages come as they are written, so that the writer can stop when its time is up.
     """
     if size_bytes < BORROW_BYTES:
         return np.empty(size_bytes, np.uint8)
-    return np.ndarray(size_bytes, np.uint8, Pages(-1, size_bytes, mmap.MAP_PRIVATE | mmap.MAP_POPULATE))
+    return np.ndarray(size_bytes, np.uint8, Pages(-1, size_bytes, mmap.MAP_PRIVATE))
 
 
 def allocate_some(size_bytes: int, most: int) -> list[NDArray[np.uint8]]:
