@@ -42,4 +42,3 @@ The fourth row is also why a job that reads particles may need a new epoch. The 
 ## Open
 
 - If a rank dies between sending a refused tile and reporting that, the step of the aborted run can be `failed` where it should be `lost`. That rank never accepted it.
-- A hung analysis keeps the room that it has. Equals whose steps need more than the rest skip them.

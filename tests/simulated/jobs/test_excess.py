@@ -306,3 +306,30 @@ def test_the_backlog_of_a_lower_priority_does_not_hold_up_a_redistribution(no_fl
     assert statuses(story.reader) == {"ok"}
     assert statuses(slow) == {"ok", "skipped"}
     assert any("a higher priority could not wait" in got.reason for got in skipped(slow))
+
+
+def test_a_step_without_room_is_skipped_though_a_draining_job_holds_one_of_its_number():
+    shares = [0.01]
+    with with_shares_of_a_room(lambda step: [shares[0], 0, 0, 0]):
+        story = Story(analysis="chunked")
+        story.world.hung.add(100)
+        story.simulation.last_step = story.simulation.position + 3
+        assert story.world.run(30, lambda: all(story.simulation.closed))
+        held, shares[0] = story.cursors[100].uncommitted()[0], 2
+        story.simulation = users.Simulation(story.world, 4, 0.5, name="next")
+        assert story.world.run(10, lambda: all(node.machine.session for node in story.simulation.nodes))
+        reader = story.submit(200, "total")
+        story.simulation.start()
+        story.world.run(10)
+    assert statuses(reader) == verdicts(story, held) == {"skipped"}
+
+
+def test_a_hung_reader_that_holds_most_of_the_room_costs_its_equals_no_step_once_it_is_suspended():
+    with with_shares_of_a_room(lambda step: [0.6, 0, 0, 0]):
+        story = Story(period_s=1.0)
+        story.submit(200, "total")
+        story.world.hung.add(200)
+        assert story.world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
+        story.world.run(30)
+    assert [got.status for got in story.results[-20:]] == ["ok"] * 20
+    assert story.results[-1].step >= story.simulation.position - 2

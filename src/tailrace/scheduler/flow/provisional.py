@@ -115,9 +115,10 @@ class Dependencies:
 
     def _listed(self, run_state: RunState) -> RunState:
         """Brings `Schedule.provisional` up to date. A step that ranks have reached can only leave it."""
-        schedule, cursors = run_state.schedule, run_state.cursors.values()
+        schedule = run_state.schedule
         if not (self._dependent or schedule.provisional):
             return run_state
+        cursors = [cursor for cursor in run_state.cursors.values() if not cursor.is_draining]
         steps = {offer.step for offer in schedule.offers if not self._dependent.isdisjoint(offer.readers)}
         steps = steps.union(*(cursor.provisional for cursor in cursors))
         steps = steps.difference(*(cursor.firm for cursor in cursors))

@@ -5,6 +5,7 @@ and as it would lie after the loss of a failure group. The rest floats, and `flo
 """
 
 import dataclasses
+from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -70,11 +71,14 @@ class Reservations:
             (claim.job, claim.priority) for claim in demand.claims if claim.spec.reads_particles
         ):
             oldest_readers.setdefault(priority, job)
-        for earlier, job in enumerate(oldest_readers.values()):
+        counts = Counter(claim.priority for claim in demand.claims if claim.spec.reads_particles)
+        for earlier, (priority, job) in enumerate(oldest_readers.items()):
             rooms = np.array([memory.particle_room(limit, earlier) for limit in loads.limits])
             served = np.bincount(placement.standbys, minlength=len(rooms)).clip(min=1)
             # Half is for its own ranks, and each worker that it stands by for may send it an equal part.
             self.fixed[job] += rooms // 2 + rooms // (1 + served) * served
+            if counts[priority] > 1:  # One reader may hang with a full room, and the others go on beside it.
+                self.fixed[job] += rooms // 2
         self.tasks = self.nothing
         """The room for the executors."""
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}

@@ -133,7 +133,8 @@ class Excess:
         item = self._replicas.get(key) if key.particle_tile else None
         if not (item and isinstance(item.copy, m.TileCopy) and (size_bytes := item.copy.excess_bytes)):
             return True
-        if (rooms := _Rooms(self._view)).sizes == rooms.copied_sizes:
+        rooms, holders = _Rooms(self._view), {reader for other in self._held for reader in other.readers}
+        if rooms.sizes == rooms.copied_sizes and not any(map(self._is_suspended, holders)):
             return True
         held = filter(None, map(self._replicas.get, self._held))
         copied_bytes = sum(self._held[other.copy.key] for other in held if other.shared)
@@ -188,7 +189,7 @@ class Excess:
             return m.Want([key])
         if not (readers := rooms.readers_of(key)):
             return None  # Its jobs are gone, so it will be obsolete once its step has a verdict.
-        suspended = [reader for reader in readers if (cursor := view.cursor(reader)) and cursor.suspended]
+        suspended = [reader for reader in readers if self._is_suspended(reader)]
         active = [reader for reader in readers if reader not in suspended]
         fitting = {reader for reader in readers if self._has_room(key, reader, rooms)}
         served = [
@@ -226,22 +227,31 @@ class Excess:
         return is_stuck and self._may_overdraw(key.step, reader, rooms)
 
     def _may_overdraw(self, step: int, reader: int, rooms: _Rooms) -> bool:
-        """Whether only lags are in the step's way, and it would fit if those were no larger than itself.
+        """Whether the step would fit but for tiles that no number of skipped steps could free.
 
-        Only further steps can replace a lag, so skipping this one would keep a large lag here for good.
+        Only further steps replace a lag, so lags count as if they were as large as this step. What suspended
+        pipelines hold has a reservation of its own, as large as the room.
         """
-        view, needed_bytes, has_lags = self._view, 0, False
+        view, needed_bytes, suspended_bytes, has_lags = self._view, 0, 0, False
         waiting = {key: waiting.size_bytes for key, waiting in self._waiting.items() if key.step == step}
         for key, size_bytes in (self._held | waiting).items():
             if not (equals := rooms.equals_of(reader, rooms.readers_of(key))):
                 continue
             if key.step == step:
                 needed_bytes += size_bytes * (1 + max(view.pipelines[equal].depth for equal in equals))
-            elif all(_is_lag(view.cursor(equal), key.step) for equal in equals):
+            elif not (active := [equal for equal in equals if not self._is_suspended(equal)]):
+                suspended_bytes += size_bytes
+            elif all(_is_lag(view.cursor(equal), key.step) for equal in active):
                 has_lags = True
             else:
                 needed_bytes += size_bytes
-        return has_lags and needed_bytes <= rooms.size_for(reader)
+        room_bytes = rooms.size_for(reader)
+        needed_bytes += max(0, suspended_bytes - room_bytes)
+        return bool(has_lags or suspended_bytes) and needed_bytes <= room_bytes
+
+    def _is_suspended(self, pipeline: int) -> bool:
+        cursor = self._view.cursor(pipeline)
+        return cursor is not None and cursor.suspended
 
     def _may_get_room(self, step: int, readers: list[int], rooms: _Rooms) -> bool:
         """Whether a commit of an earlier step is still to come, and will bring a tile's turn or free room.
@@ -271,7 +281,7 @@ def _is_next(cursor: Cursor | None, step: int) -> bool:
 
 
 def _is_lag(cursor: Cursor | None, step: int) -> bool:
-    return cursor is not None and not cursor.suspended and step < cursor.watermark.step
+    return cursor is not None and step < cursor.watermark.step
 
 
 def _is_behind(cursor: Cursor, step: int) -> bool:
