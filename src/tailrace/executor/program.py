@@ -259,13 +259,15 @@ def load(
     partitions: Iterable[int],
     open_shared: Callable[[bytes], Any] | None = None,
     tables: Mapping[int, Payload] = {},
+    kept: dict[int, Opened] | None = None,
 ) -> Iterator[tuple[int, Record]]:
     """With `open_shared`, tasks get what it makes of the pickle of a function or a constant.
 
     `tables` has the contents of those tables that came apart from the program.
+    The copies in `kept` are not opened again, and new ones that hold a random generator are added to it.
     """
     program = msgpack.decode(packed, type=Program)
-    open_page = page_opener(program, open_shared, tables)
+    open_page = page_opener(program, open_shared, tables, kept)
     for number, own in groupby(partitions, lambda partition: partition // program.width):
         if number in program.pages:
             for partition, record in open_page(number).records(list(own)):
@@ -273,14 +275,22 @@ def load(
 
 
 def page_opener(
-    program: Program, open_shared: Callable[[bytes], Any] | None = None, tables: Mapping[int, Payload] = {}
+    program: Program,
+    open_shared: Callable[[bytes], Any] | None = None,
+    tables: Mapping[int, Payload] = {},
+    kept: dict[int, Opened] | None = None,
 ) -> Callable[[int], Page]:
     """Returns a function that opens a page by its number. What several pages share is opened once."""
 
     @cache
     def fetch(number: int) -> Any:
+        if kept and number in kept:
+            return kept[number]
         pickled = program.shared[number]
-        return open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
+        value = open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
+        if kept is not None and type(value) is Opened and value.watcher:
+            kept[number] = value
+        return value
 
     by_number = {number: Table(number, contents) for number, contents in {**program.tables, **tables}.items()}
     lookups = {_shared.__name__: fetch, _table.__name__: by_number.__getitem__}

@@ -141,6 +141,7 @@ class _Step:
 class Runner:
     def __init__(self, stopwatch: Stopwatch | None = None) -> None:
         self._stopwatch, self._reads = stopwatch, TaskReads()
+        self._keeper = generators.Keeper()
         self._emitted: Emitted = []
         self._tables: dict[int, Payload] = {}
         self._times: dict[int, float] = {}
@@ -175,7 +176,7 @@ class Runner:
             case Table(number):
                 self._tables[number] = payload
             case Load():
-                with generators.loading_after(message.has_earlier_steps, message.has_earlier_runs):
+                with self._keeper.loading(message):
                     self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
 
     def take(self) -> Emitted:
@@ -260,7 +261,9 @@ class Runner:
         own = [COORDINATOR] if load.is_caller else [n for n in partitions if primaries[n] == load.worker]
         tasks = {}
         try:
-            for partition, record in program.load(payload, own, tables=self._tables):
+            for partition, record in program.load(
+                payload, own, tables=self._tables, kept=self._keeper.opened
+            ):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:
@@ -306,7 +309,7 @@ class Runner:
         return self._steps[number]
 
     def _retain(self, first: int, lagged: list[int]) -> None:
-        self._retained = Retain(first, lagged)
+        self._retained, self._keeper.first_open_step = Retain(first, lagged), first
         oldest = min(lagged, default=first)
         for step in sorted(step for step in self._times if step < oldest)[:-EARLIER_TIMES]:
             del self._times[step]
@@ -476,6 +479,7 @@ class Runner:
         elif task.number in step.calls.returned:
             value = step.calls.returned.pop(task.number)
         elif task.kind in (CALL, ALWAYS):
+            self._keeper.step, self._keeper.partition = step.number, task.partition
             value = task.details[0](*task.details[1:], *inputs)
         else:
             value = self._exchange(step, task, inputs, absent)

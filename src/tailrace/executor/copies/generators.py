@@ -1,6 +1,6 @@
 """Keeps two copies of a random generator from passing the same numbers off as noise.
 
-One call of a job has the right to a generator's own numbers, for as long as its first copy lives. Any other
+One call of a job has the right to a generator's own numbers, while it stays on its executor. Any other
 copy that takes noise is seeded anew if the generator had no seed, and otherwise fails. A copy that only fills
 a table must keep its numbers, so that all agree on the table. See journal/bugs/4614-*.md.
 """
@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
+
+from tailrace.protocol.wire.tasks import Load
 
 KINDS = (
     random.Random,
@@ -30,7 +32,6 @@ REFUSAL = (
 )
 _ENTROPY_BITS = range(97, 129)
 """NumPy takes 128 bits from the system if it is given no seed. A seed of that size passes for none."""
-_PAST = ContextVar("past", default=(False, False))
 
 
 class Origin(NamedTuple):
@@ -64,24 +65,51 @@ class Claim:
         return self.holder is generator
 
 
-@contextmanager
-def loading_after(earlier_steps: bool, earlier_runs: bool) -> Iterator[None]:
-    """Says what other copies have computed before those that are loaded in this block."""
-    token = _PAST.set((earlier_steps, earlier_runs))
-    try:
-        yield
-    finally:
-        _PAST.reset(token)
+class Keeper:
+    """Takes an executor's copies that have used a right from one load of its program to the next."""
+
+    def __init__(self) -> None:
+        self.opened: dict[int, Any] = {}
+        """The loaded copies that hold generators, by their numbers in the program."""
+        self.load = Load(-1, -1, [], -1)
+        self.step = self.partition = 0
+        """Those of the task that is running."""
+        self.first_open_step = 0
+        """The steps before it are committed, and so will not run again."""
+
+    @contextmanager
+    def loading(self, load: Load) -> Iterator[None]:
+        """A copy is kept only if all steps so far have run here."""
+        self.load, goes_on = load, load.has_earlier_steps and not load.has_missed_epoch
+        self.opened = {
+            number: copy
+            for number, copy in self.opened.items()
+            if goes_on
+            and (partition := copy.watcher.partition) is not None
+            and load.primaries[partition] == load.worker
+        }
+        token = _KEEPER.set(self)
+        try:
+            yield
+        finally:
+            _KEEPER.reset(token)
+
+
+_KEEPER = ContextVar[Keeper | None]("keeper", default=None)
 
 
 class Watcher:
     """Watches the generators of one loaded copy."""
 
     def __init__(self, claims: Sequence[tuple[Any, Claim]]) -> None:
-        self._claims = dict(claims)
-        earlier_steps, earlier_runs = _PAST.get()
+        self._claims, self._keeper = dict(claims), _KEEPER.get() or Keeper()
+        self._load = load = self._keeper.load
+        self.partition: int | None = None
+        """Where it runs, once it has used a right."""
+        self._before: dict[int, dict[Any, bytes]] = {}
+        """By open step, in the order in which those drew: the states that the generators had before."""
         for claim in self._claims.values():  # A seed gives each run the same numbers, as it does a script.
-            claim.is_void |= earlier_steps or (earlier_runs and claim.may_reseed)
+            claim.is_void |= load.has_earlier_steps or (load.has_earlier_runs and claim.may_reseed)
 
     def spent_origins(self) -> list[Origin]:
         """Those whose own numbers have gone to another copy."""
@@ -92,13 +120,12 @@ class Watcher:
 
         A function that fills a memo then draws nothing, and one that sets a seed ends where it did before.
         """
+        self._rewind()
         before = {generator: _state_of(generator) for generator in self._claims}
-        result = call()
-        drawn = {
-            generator: after
-            for generator, claim in self._claims.items()
-            if (after := _state_of(generator)) != before[generator] and not claim.take(generator)
-        }
+        try:
+            result = call()
+        finally:
+            drawn = self._drawn_without_right(before)
         if not drawn:
             return result
         may_reseed = all(self._claims[generator].may_reseed for generator in drawn)
@@ -115,6 +142,30 @@ class Watcher:
             else:
                 _set_state(generator, pickle.loads(drawn[generator]))
         return result
+
+    def _drawn_without_right(self, before: dict[Any, bytes]) -> dict[Any, bytes]:
+        """Those generators, with their new states. The draws of the others are noted for `_rewind`."""
+        drawn = {}
+        for generator, claim in self._claims.items():
+            if (after := _state_of(generator)) == before[generator]:
+                continue
+            if claim.take(generator):
+                self.partition = self._keeper.partition
+                self._before.setdefault(self._keeper.step, {}).setdefault(generator, before[generator])
+            else:
+                drawn[generator] = after
+        return drawn
+
+    def _rewind(self) -> None:
+        """After a new load the open steps run again, so their draws are taken back."""
+        keeper = self._keeper
+        self._before = {
+            step: states for step, states in self._before.items() if step >= keeper.first_open_step
+        }
+        while self._before and self._load is not keeper.load:
+            for generator, state in self._before.popitem()[1].items():
+                _set_state(generator, pickle.loads(state))
+        self._load = keeper.load
 
 
 def _bits_of(generator: Any) -> Any:
@@ -148,6 +199,11 @@ def _set_state(generator: Any, state: Any) -> None:
     """A `RandomState` may also hold a normal deviate for its next call."""
     if isinstance(generator, np.random.RandomState):
         generator.set_state(state)
+    elif isinstance(generator, random.Random):
+        generator.setstate(state)
+    elif isinstance(generator, np.random.SeedSequence):  # Only its constructor sets that count.
+        arguments: dict[str, Any] = {**generator.state, "n_children_spawned": state}
+        np.random.SeedSequence.__init__(generator, **arguments)
     else:
         _bits_of(generator).state = state
 

@@ -44,6 +44,8 @@ class Load(Message):
     has_earlier_steps: bool = False
     """Whether the job has had steps in this run before this load, in any leg."""
     has_earlier_runs: bool = False
+    has_missed_epoch: bool = False
+    """Whether steps may have run in an epoch that this executor has not loaded."""
 
 
 class Begin(Message):

@@ -421,6 +421,7 @@ class TaskDriver:
                 self.is_caller,
                 analysis.spec.name,
                 *self._earlier_work(),
+                any(self._loaded_in < epoch < view.epoch for epoch, _ in self._pipeline.fences),
             )
             self._machine.send(self.link, load, program)
         for step, values in self._values.items():

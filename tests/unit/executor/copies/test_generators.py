@@ -1,12 +1,16 @@
 """No two copies of a random generator pass the same numbers off as noise."""
 
+import pickle
 import random
 
 import numpy as np
 import pytest
 
 import tailrace
+from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.wire import tasks
 from tests.unit.harness import Simulation
 
 
@@ -121,3 +125,31 @@ def test_blocks_cannot_spawn_the_same_generators(make):
 
     with pytest.raises(Exception, match="every copy would give the same numbers"):
         sim.values(sim["x"].map_blocks(noisy, dtype=float))
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
+@pytest.mark.parametrize("between", ["nothing", "a missed epoch", "another coordinator"])
+def test_a_seeds_numbers_go_on_in_a_new_epoch_unless_steps_ran_elsewhere(make, between):
+    rng, runner = make(1), Runner()
+    noisy = each_step(two_blocks()["x"].time, lambda _: rng.random())
+    packed = compile_job("job", {"noisy": noisy}, None).analyses[0].program.pack()
+
+    def in_epoch(epoch, steps, coordinator=0, **past):
+        runner.receive(tasks.Load(epoch, 0, [0, coordinator], -1, **past), packed)
+        runner.receive(tasks.Retain(steps.start, []))
+        emitted = []
+        for step in steps:
+            runner.receive(Timestamp(step, step))
+            runner.receive(tasks.Begin(step, []))
+            while runner.next_step() is not None:
+                emitted += runner.work()
+        return [
+            said.reason or pickle.loads(value) for said, value in emitted if isinstance(said, tasks.Outcome)
+        ]
+
+    expected = [rng.random() for _ in range(6)]
+    assert in_epoch(1, range(4)) == expected[:4]
+    if between == "another coordinator":
+        in_epoch(2, range(0), coordinator=1, has_earlier_steps=True)
+    later = in_epoch(3, range(2, 6), has_earlier_steps=True, has_missed_epoch=between == "a missed epoch")
+    assert later == expected[2:] if between == "nothing" else all("the same numbers" in x for x in later)
