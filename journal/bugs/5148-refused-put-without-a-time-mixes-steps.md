@@ -24,7 +24,7 @@ Its next put shows that the clock stands still, and aborts the run.
 ## Test
 
 `test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run` and the tests after it in `tests/cluster/bridge/test_refused_puts.py`.
-The tester's case demands the values of the later steps, which only a guess could give. It now gets step 0, and no wrong step.
+The tester's case demanded the values of the later steps, which only a guess could give. It got step 0, and no wrong step. The lead agreed, so the case now shows the gap that is left, as an expected failure.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The refused step is given up only in the next `put`, so `redistribute` still see
 
 ## Fix
 
-`redistribute` gives a refused step up, unless its arrays fit the new blocks and not the old ones. Such a put came too early, and can be tried again. If the next put has the time of the step that was given up, it raises, since it would otherwise be joined with the other ranks' next step.
+`redistribute` gives a refused step up, unless its arrays fit the new blocks and not the old ones. Such a put came too early, and could be tried again until [5235](5235-early-put-on-some-ranks-stops-all.md). If the next put has the time of the step that was given up, it raises, since it would otherwise be joined with the other ranks' next step.
 
 ## Test
 

@@ -232,7 +232,7 @@ class Bridge:
                 arrays, time, wait, checkpoint, () if shift is None else self._check_shift(shift)
             )
         except BaseException:
-            self._refusals.note(step, time, checkpoint, arrays)
+            self._refusals.note(step, time, checkpoint)
             raise
         finally:
             if is_collecting:
@@ -352,12 +352,11 @@ class Bridge:
         declared = checked_declaration(arrays, self.rank, self.size)
         check_copy_time(blocks := owned_blocks(declared), self.put_timeout)
         packed, statics = assembly.pack(blocks), Statics(blocks)
-        arguments = PutArguments(declared, self._machine.position)
         with self._step_lock, self._lock:
             if self._machine.closing:
                 raise ValueError("the bridge is closed")
-            self._refusals.leave_blocks(self._arguments, arguments)
-            self._arguments = arguments
+            self._refusals.leave_blocks()
+            self._arguments = PutArguments(declared, self._machine.position)
             self._machine.redistribute(blocks, packed, statics)
         self._loop.call_soon_threadsafe(self._shell.flush)
 

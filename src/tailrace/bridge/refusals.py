@@ -9,9 +9,6 @@ from collections.abc import Callable
 from math import isnan, nan
 from typing import Any, NoReturn
 
-import numpy as np
-
-from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.state_machine import Rank
 
 
@@ -22,8 +19,6 @@ class Refusals:
         self._machine, self._give_up_step, self._abort = machine, give_up_step, abort
         self._latest = (-1, nan, False)
         """The step, time and checkpoint of the latest put that raised."""
-        self._outline: Any = None
-        """The names, shapes and types of that put's arrays."""
         self._closed_time: float | None = None
         """The time of a step that a redistribution has given up, until a put has another."""
         self._good_time = nan
@@ -46,22 +41,15 @@ class Refusals:
                 self._lose_count()  # The put before this one was taken for another try, by its equal time.
         self._good_time = time
 
-    def note(self, step: int, time: Any, checkpoint: bool, arrays: Any = None) -> None:
-        latest = (step, _number(time), checkpoint)
-        if latest[1] == self._closed_time:
-            return
-        if arrays is not None or latest != self._latest:  # A put from C is noted again, without its arrays.
-            self._latest, self._outline = latest, _outline(arrays)
+    def note(self, step: int, time: Any, checkpoint: bool) -> None:
+        if _number(time) != self._closed_time:
+            self._latest = (step, _number(time), checkpoint)
 
-    def leave_blocks(self, old: PutArguments, new: PutArguments) -> None:
-        """Gives up a refused step, unless its put was meant for the new blocks and only came too early."""
-        step, time, checkpoint = self._latest
-        if not self.is_pending or isnan(time) or time <= self._good_time:
-            return
-        put = (self._outline, step, self._machine.promise.unwanted)
-        if old.fits(*put) or not new.fits(*put):
+    def leave_blocks(self) -> None:
+        """Gives up a refused step, since a rank whose put was not refused has that step behind it."""
+        _, time, checkpoint = self._latest
+        if self.is_pending and not (isnan(time) or time <= self._good_time):
             self._give_up_step(checkpoint)
-            new.give_up(step)
             self._good_time = self._closed_time = time
 
     def move_on(self, time: Any) -> bool:
@@ -98,15 +86,6 @@ class Refusals:
         )
         self._abort(self._doubt)
         raise ValueError(self._doubt)
-
-
-def _outline(given: Any) -> Any:
-    """A put's argument without the memory of its NumPy arrays."""
-    if isinstance(given, np.ndarray):
-        return np.broadcast_to(np.zeros((), given.dtype), given.shape)
-    if isinstance(given, dict):
-        return {name: _outline(values) for name, values in given.items()}
-    return [*map(_outline, given)] if isinstance(given, list | tuple) else given
 
 
 def _number(time: Any) -> float:

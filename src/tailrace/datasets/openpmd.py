@@ -16,6 +16,9 @@ from tailrace.datasets import openpmd_standard as standard
 from tailrace.datasets.openpmd_standard import OFFSET, POSITION
 from tailrace.protocol.arrays.shifts import column_name
 
+_UNLIKELY_INTEGER = 0x7B5A_6C3D_7E1F_6A75
+"""Integers are read over this. Where it remains, a second reading over zeros tells whether it is data."""
+
 
 class _Series:
     """Keeps one iteration open at a time, since each may be a file of its own."""
@@ -43,12 +46,13 @@ class _Series:
 
     def load(self, component: Any, dtype: np.dtype[Any], key: Any = ...) -> Any:
         """Some values of a component of the open iteration, in SI units. Those never written are NaN."""
-        # A variable-based series lists blocks that an iteration lacks, so floats are filled beforehand too.
-        values = np.full(component.shape, np.nan if component.dtype.kind in "fc" else 0, component.dtype)
-        if values.size:
-            component.load_chunk(values, [0] * values.ndim, values.shape)
-        self.series.flush()
-        is_unwritten = _unwritten(component)[key]
+        # A variable-based series lists blocks that an iteration lacks, and leaves those cells as they were.
+        is_float = component.dtype.kind in "fc"
+        mark = np.array(np.nan if is_float else _UNLIKELY_INTEGER).astype(component.dtype)
+        values, is_unwritten = self._read_over(mark, component), _unwritten(component)
+        if not is_float and (values == mark).any():
+            is_unwritten = is_unwritten | (values != self._read_over(0, component))
+        is_unwritten = is_unwritten[key]
         values = np.where(is_unwritten, 0, values[key]) if (has_gaps := is_unwritten.any()) else values[key]
         values = np.asarray(standard.in_si(values, component.unit_SI))
         if values.dtype != dtype and not _holds(dtype, values):
@@ -57,6 +61,13 @@ class _Series:
             raise ValueError("a part of it was never written, and an integer cannot be NaN")
         values = values.astype(dtype, copy=False)
         return np.where(is_unwritten, np.nan, values) if has_gaps else values
+
+    def _read_over(self, fill: Any, component: Any) -> Any:
+        values = np.full(component.shape, fill, component.dtype)
+        if values.size:
+            component.load_chunk(values, [0] * values.ndim, values.shape)
+        self.series.flush()
+        return values
 
 
 def _unwritten(component: Any) -> Any:

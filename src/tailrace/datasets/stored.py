@@ -2,7 +2,7 @@
 
 import base64
 import posixpath
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property
 from pathlib import PurePosixPath
@@ -137,8 +137,25 @@ class _Xarray(Described):
     @cached_property
     def attrs(self) -> Mapping[str, Any]:
         """xarray keeps a valid range through maths, though it holds only for the values that were stored."""
-        attrs, is_as_stored = self.array.attrs, "dtype" in self.array.encoding
-        return {key: attrs[key] for key in attrs if is_as_stored or not str(key).startswith("valid_")}
+        attrs = self.array.attrs
+        return {key: attrs[key] for key in attrs if not str(key).startswith("valid_") or self._is_as_stored}
+
+    @cached_property
+    def _is_as_stored(self) -> bool:
+        """Maths drops the encoding, unless it is in place. So the first values are looked for in the file."""
+        import xarray as xr
+
+        if "dtype" not in self.array.encoding:
+            return False
+        slabs = (np.unique(slab[np.isfinite(slab) & (slab != 0)]) for slab in _slabs(self.array))
+        # The file may be gone, or have the array under another name or in a group.
+        with (
+            suppress(OSError, KeyError, TypeError, ValueError),
+            xr.open_dataset(self.array.encoding["source"], decode_times=False) as file,
+        ):
+            unseen, original = next(filter(len, slabs), np.empty(0)), file[self.array.name]
+            return any(not len(unseen := np.setdiff1d(unseen, slab)) for slab in _slabs(original))
+        return True
 
     @cached_property
     def coords(self) -> Mapping[str, Stored]:
@@ -191,6 +208,11 @@ class _Xarray(Described):
 
     def decoded(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
         return _computed(self.array.variable[*key, ...].data)
+
+
+def _slabs(array: Any) -> Iterator[NDArray[Any]]:
+    """The values of one of xarray's arrays, for each index of its first axis."""
+    return (_computed(slab.data) for slab in (array.variable if array.ndim > 1 else [array.variable]))
 
 
 class _NetCDF(Described):

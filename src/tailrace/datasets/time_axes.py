@@ -23,7 +23,10 @@ _UNITS = {
     "common_years?": 365 * 86400.0,
 }
 """The seconds in each unit of time, by its spellings."""
-_NOT_OF_TIME = re.compile(r"(?i:deg|kelvin|celsius|rad)|\N{DEGREE SIGN}|([CFK]|[kM]?eV)$")
+_NOT_OF_TIME = re.compile(r"(?i:deg|kelvin|celsius|rad|[km]?ev$)|\N{DEGREE SIGN}|[CFKJm]$")
+_OF_TIME = re.compile(r"^.?s$|(?i:second|year|yr|time|tau|period|omega|code|norm)|^t_|/")
+"""The other units that make an array `t` the times. A code's own is often a quotient, such as `a/cs`."""
+_COUNTERS = re.compile(r"(?i:step|iter|cycle)")
 
 
 def find_time_dim(arrays: Collection[Stored]) -> str | None:
@@ -70,11 +73,16 @@ def find_times(
     if "time" in attached:
         return "time", attached["time"]
     # An axis' own coordinate has its times, unless it only counts the steps.
-    if own and (dim == "time" or _is_marked(own[1]) or not _is_count(own[1])):
+    if own and (dim == "time" or _is_marked(own[1]) or not _is_whole(own[1])):
         return own
     for arrays in attached, others:
-        if evident := {path: other for path, other in arrays.items() if are_times(path, other)}:
+        evident = {path: other for path, other in arrays.items() if path != dim and are_times(path, other)}
+        if own:
+            evident = _rivals_of(*own, evident)
+        if evident and not all(_has_strange_unit(*found) for found in evident.items()):
             return _only_one(evident, steps)
+    if own and (are_times(*own) or not _is_count(*own)):
+        return own
     possible = [
         path
         for path, other in (others | attached).items()
@@ -99,7 +107,30 @@ def _only_one(evident: Mapping[str, Stored], steps: int) -> tuple[str, Stored]:
     return path, first
 
 
-def _is_count(array: Stored) -> bool:
+def _rivals_of(dim: str, own: Stored, evident: Mapping[str, Stored]) -> dict[str, Stored]:
+    """What may have the times in place of an axis' own whole numbers. In doubt, those are among it."""
+    named = {path: other for path, other in evident.items() if posixpath.basename(path) in _TIME_ARRAYS}
+    if not _is_count(dim, own):
+        return {} if are_times(dim, own) else named
+    if evident and are_times(dim, own):
+        return {path: other for path, other in named.items() if dim in other.dims} or {dim: own, **evident}
+    return dict(evident)
+
+
+def _has_strange_unit(path: str, array: Stored) -> bool:
+    """Whether it is a `t` that only its name speaks for."""
+    unit = str(array.attrs.get("units", "s"))
+    is_known = unit in ("", "1") or _seconds_in(unit) or _OF_TIME.search(unit) or _is_marked(array)
+    return posixpath.basename(path) == "t" and not is_known
+
+
+def _is_count(dim: str, whole: Stored) -> bool:
+    """Floats such as 0, 10 and 20 are round times, unless the axis' name says otherwise."""
+    is_integer = getattr(whole, "stored_dtype", whole.dtype).kind in "iu"
+    return is_integer or bool(_COUNTERS.search(dim) or (np.diff(whole.load().ravel()) == 1).all())
+
+
+def _is_whole(array: Stored) -> bool:
     values, has_unit = array.load(), _seconds_in(str(array.attrs.get("units"))) is not None
     return not has_unit and values.dtype.kind in "iuf" and np.array_equal(values, np.round(values))
 

@@ -124,25 +124,28 @@ def test_wants_holds_for_either_step_after_a_refused_put(step, refused):
     assert refused.put({"u": np.ones(1)}, step).step == step
 
 
-def test_ranks_agree_on_a_redistribution_after_a_refused_put(cluster, client):
-    with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
+@pytest.mark.parametrize("lengths", [(2, 7, 2), (2, 3, 1)], ids=["of no blocks", "of the new blocks"])
+def test_ranks_agree_on_a_redistribution_after_a_refused_put(lengths, cluster, client):
+    with run(cluster, {"u": np.zeros((4, 6))}, {"u": (3,)}) as ranks:
         job = client.submit(lambda arrays: {"u": arrays["u"] + 0})
         assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in ranks.bridges)
-        ranks.bridges[0].put({"u": np.zeros(1)}, 0)
-        with pytest.raises(ValueError, match="shape"):
-            ranks.bridges[1].put({"u": np.zeros(7)}, 0)
-        for bridge in ranks.bridges:
-            bridge.redistribute({"u": tailrace.Block((2,), (1 - bridge.rank,), (1,), "f8")})
+        for bridge, length in zip(ranks.bridges, lengths, strict=True):
+            with suppress(ValueError):
+                bridge.put({"u": np.zeros(length)}, 0)
+        moved = [*zip(ranks.bridges, (0, 2, 5), (2, 3, 1), strict=True)]
+        for bridge, start, length in moved:
+            bridge.redistribute({"u": tailrace.Block((6,), (start,), (length,), "f8")})
         assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in ranks.bridges)
-        assert [bridge.put({"u": np.ones(1)}, 1).step for bridge in ranks.bridges] == [1, 1]
+        assert [bridge.put({"u": np.ones(length)}, 1).step for bridge, _, length in moved] == [1] * 3
     good = next(result for result in job.results("u", timeout=PATIENCE_S) if result.status == "ok")
     job.cancel()
-    assert (good.step, good.value.tolist()) == (1, [1, 1])
+    assert (good.step, good.value.tolist()) == (1, [1] * 6)
 
 
-def test_a_put_that_came_before_its_blocks_can_be_tried_again(refused):
+def test_a_put_that_came_before_its_blocks_is_given_up_too(refused):
     refused.redistribute(half(2))
-    assert refused.put({"u": np.ones(2)}, 1).step == 1
+    with pytest.raises(ValueError, match="given up"):
+        refused.put({"u": np.ones(2)}, 1)
 
 
 def test_a_step_that_a_redistribution_gave_up_does_not_become_the_next(refused):

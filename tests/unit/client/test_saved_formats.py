@@ -57,6 +57,20 @@ def write_netcdf(path, times=TIMES, dim="time", form="NETCDF4", **attributes):
         ("step", {"t": ("step", TIMES, {"units": "1/omega_p"})}, {}, TIMES),
         ("step", {"time": ("step", TIMES)}, {"step": np.arange(4.0)}, TIMES),
         ("timestep", {}, {"timestep": range(0, 8, 2)}, range(0, 8, 2)),
+        ("t", {"time": ("t", TIMES)}, {"t": range(4)}, TIMES),
+        ("Time", {"XTIME": ("Time", TIMES)}, {"Time": np.arange(4.0)}, TIMES),
+        (
+            "code_time",
+            {"written": ("code_time", pd.date_range("2026", periods=4))},
+            {"code_time": np.arange(0.0, 40, 10)},
+            range(0, 40, 10),
+        ),
+        (
+            "code_time",
+            {"cpu_time": ("code_time", TIMES)},
+            {"code_time": np.arange(0.0, 40, 10)},
+            range(0, 40, 10),
+        ),
     ],
     ids=[
         "coordinate t",
@@ -66,6 +80,10 @@ def write_netcdf(path, times=TIMES, dim="time", form="NETCDF4", **attributes):
         "own unit",
         "floats that count",
         "integers",
+        "a counter called t",
+        "a counter called Time",
+        "round times beside dates",
+        "round times beside a timer",
     ],
 )
 def test_the_times_are_those_that_the_file_declares(opener, dim, arrays, coords, times, tmp_path):
@@ -74,7 +92,10 @@ def test_the_times_are_those_that_the_file_declares(opener, dim, arrays, coords,
 
 
 @pytest.mark.parametrize("opener", NETCDF_OPENERS)
-@pytest.mark.parametrize(("name", "unit"), [("t", "K"), ("elapsed", "ms"), ("physical_time", "a/cs")])
+@pytest.mark.parametrize(
+    ("name", "unit"),
+    [("t", "K"), ("t", "J"), ("t", "KeV"), ("t", "erg"), ("elapsed", "ms"), ("physical_time", "a/cs")],
+)
 def test_a_series_that_may_or_may_not_be_the_times_is_named(opener, name, unit, tmp_path):
     saved = xr.Dataset({"phi": (("step", "x"), PHI), name: ("step", TIMES, {"units": unit})})
     saved.to_netcdf(tmp_path / "run.nc")
@@ -229,3 +250,14 @@ def test_a_valid_range_counts_in_any_type_but_not_for_what_is_computed_from_it(t
     with xr.set_options(keep_attrs=True):
         lower = xr.open_zarr(path, consolidated=False) - 273
     assert_array_equal(read(nullcontext, lower)[1], PHI - 273)
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_a_valid_range_does_not_count_for_values_that_were_changed_in_place(chunks, tmp_path):
+    saved = xr.Dataset({"phi": (("time", "x"), PHI.astype("f4"), {"valid_range": [1, 20.0]})})
+    saved.to_netcdf(path := tmp_path / "run.nc")
+    with xr.open_dataset(path, chunks=chunks) as file:
+        loaded = file.load() if chunks is None else file
+        assert_array_equal(read(nullcontext, loaded.isel(x=[0, 2]))[1], np.where(PHI, PHI, np.nan)[:, ::2])
+        loaded["phi"] *= 10
+        assert_array_equal(read(nullcontext, loaded)[1], 10 * PHI)

@@ -89,12 +89,28 @@ def test_the_librarys_default_labels_name_no_axis_of_a_mesh(shape, path):
         assert stored["rho"].dims == ("time", "dim_1", "dim_2", "dim_3")[: len(shape) + 1]
 
 
-def test_cells_that_one_step_of_a_variable_based_series_lacks_are_nan(tmp_path):
+def variable_based(tmp_path, *steps):
     series = openpmd_api.Series(str(path := tmp_path / "data.bp5"), openpmd_api.Access.create)
     series.iteration_encoding = openpmd_api.Iteration_Encoding.variable_based
-    for step, written in enumerate([2, 1, 2]):
+    for step, written in enumerate(steps):
         iteration = series.write_iterations()[step]
-        store(iteration.meshes["u"], np.ones(written), [2])
+        store(iteration.meshes["u"], written, [len(steps[0])])
         iteration.close()
     series.close()
+    return path
+
+
+def test_integers_that_one_step_of_a_variable_based_series_lacks_are_refused(tmp_path):
+    path = variable_based(tmp_path, *(np.ones(length, int) for length in (2, 1, 2)))
+    with pytest.raises(ValueError, match="never written"):
+        values_of(path, lambda arrays: arrays["u"])
+
+
+def test_no_value_of_a_byte_passes_for_unwritten(tmp_path):
+    path = variable_based(tmp_path, np.arange(256, dtype="u1"))
+    assert_array_equal(values_of(path, lambda arrays: arrays["u"]), [range(256)])
+
+
+def test_cells_that_one_step_of_a_variable_based_series_lacks_are_nan(tmp_path):
+    path = variable_based(tmp_path, *map(np.ones, (2, 1, 2)))
     assert_array_equal(values_of(path, lambda arrays: arrays["u"]), [[1, 1], [1, np.nan], [1, 1]])

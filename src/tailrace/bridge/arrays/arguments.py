@@ -83,13 +83,6 @@ class PutArguments:
                     raise ValueError(f"{array_name(name)!r} was declared, and is missing from step {step}")
         return checked
 
-    def fits(self, arrays: Any, step: int, unwanted: Collection[str]) -> bool:
-        try:
-            self.check(arrays, step, unwanted)
-        except Exception:  # An array of another library may raise anything when it is converted.
-            return False
-        return True
-
     def give_up(self, step: int) -> None:
         """The step will never be put. If it was to bring the static arrays, the next one must."""
         self._lent = {}
