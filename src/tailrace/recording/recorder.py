@@ -47,8 +47,8 @@ class Reading:
 
     next_step: int = 0
     """The results before this step are on disk."""
-    last_row: int | None = None
-    """The latest step whose row it has written or found. It shows whether the store has lost rows since."""
+    last_result: int | None = None
+    """The step whose result it last wrote or found. That shows whether the store has lost rows since."""
     idle_polls: int | None = None
     """How often it was found waiting for the same result. None unless it is waiting for the cluster."""
     on_progress: Callable[[], None] = lambda: None
@@ -187,7 +187,8 @@ class Recorder:
             self._followed.add((analysis, run))
             add(lock, [])
             recorded = self._archive(lock, analysis).steps
-            reading.last_row = last = recorded.last(run)
+            last = recorded.last(run)
+            reading.last_result = last if last is not None and recorded.has_result(run, last) else None
             if last is None:
                 return 0
             first = next(noted.first_step for noted in self.manifest.runs if noted.id == run)
@@ -199,7 +200,9 @@ class Recorder:
             if self._has_lost_rows(lock, analysis, run, reading):
                 return False
             add(lock, batch)
-            reading.last_row = self._archive(lock, analysis).steps.last(run)
+            recorded = self._open_archives(lock)[analysis].steps
+            written = (result.step for result in batch if recorded.has_result(run, result.step))
+            reading.last_result = max(written, default=reading.last_result)
             return True
 
         def follow() -> bool:
@@ -230,8 +233,8 @@ class Recorder:
         return self._persist(lambda lock: self._has_lost_rows(lock, analysis, run, reading))
 
     def _has_lost_rows(self, lock: storage.WriterLock, analysis: str, run: str, reading: Reading) -> bool:
-        step = reading.last_row
-        if has_lost := step is not None and not self._archive(lock, analysis).steps.has_row(run, step):
+        step = reading.last_result
+        if has_lost := step is not None and not self._archive(lock, analysis).steps.has_result(run, step):
             logger.warning("%s has lost rows of %r, which are read again.", self.directory, analysis)
             self._declared_in = ""
         return has_lost

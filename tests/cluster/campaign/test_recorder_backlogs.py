@@ -173,7 +173,10 @@ def analyses(arrays):
 """
 
 
-def test_rare_rows_and_captures_that_an_older_copy_lacks_are_fetched_again(cluster, keeping, tmp_path):
+@pytest.mark.parametrize("has_legs", [False, True])
+def test_rare_rows_and_captures_that_an_older_copy_lacks_are_fetched_again(
+    cluster, keeping, tmp_path, has_legs
+):
     kept = tmp_path / "kept"
     with keeping(RARE) as command:
         with bridge_at(cluster.address, 0) as bridge:
@@ -182,13 +185,18 @@ def test_rare_rows_and_captures_that_an_older_copy_lacks_are_fetched_again(clust
             shutil.copytree(kept, tmp_path / "large")
             put(bridge, range(2, 4))
             eventually(lambda: all(news in "".join(command.err) for news in ("after step 3", "is saved in")))
+            if has_legs:
+                bridge.redistribute({"u": tailrace.Block((2,), (0,), (2,), "float64")})
+            put(bridge, range(4, 6))
+            eventually(lambda: "after step 5" in "".join(command.err))
             command.process.send_signal(signal.SIGSTOP)  # It would make a new directory between these two.
             kept.rename(tmp_path / "old")
             kept.symlink_to("large")
             command.process.send_signal(signal.SIGCONT)
-            put(bridge, range(4, 6))
+            put(bridge, range(6, 8))
         assert command.wait() == 0
-    assert statuses(tmp_path, "rare") == {0: "ok", 3: "ok"}
+    assert statuses(tmp_path, "rare") == {0: "ok", 3: "ok", 6: "ok"}
+    assert statuses(tmp_path, "event") == dict.fromkeys(range(8), "ok")
     assert statuses(tmp_path, "early") == {0: "ok", 1: "ok", 2: "ok"}
     (capture,) = kept.glob("captures/event/step-2-*.zarr")
     assert tailrace.open_capture(capture).to_dataarray().values.ravel().tolist() == [2, 2]

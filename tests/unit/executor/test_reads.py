@@ -66,6 +66,11 @@ COMPARED = {
         "file gain"
     ],
     "os.utime('ahead', (2**32,) * 2); os.utime('.'); open('ahead')": ["file ahead"],
+    "[open(x) for x in Path('tables').iterdir() if x.suffix != '.swp']": [
+        *("entries tables/*.log", "entries tables/*.txt", "file tables/a.txt", "file tables/job.log"),
+        "listing tables/*",
+    ],
+    "watcher.__exit__(); threading.Event().wait(0.02); os.mkdir('7'); watcher.__enter__(); os.stat('7')": [],
     "os.getenvb(b'GAIN')": ["variable GAIN"],
     "open('home/.cache/rates/carbon')": ["file home/.cache/rates/carbon"],
     "open('home/.cache/numpy/index')": [],

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from enum import Enum
 from functools import cached_property
 from math import inf
-from operator import attrgetter, methodcaller
+from operator import attrgetter
 from types import CellType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple, NewType, TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary
@@ -21,7 +21,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 import cloudpickle
 from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _make_typevar
 
-from tailrace.executor.copies import caches, compiled, rebuilding, singletons
+from tailrace.executor.copies import caches, compiled, quantities, rebuilding, singletons
 from tailrace.executor.copies.ownership import (
     IMPORTED_ON_WORKERS,
     import_folder,
@@ -178,9 +178,8 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (item.func,), {"attrname": item.attrname}
         if kind is caches.CACHE:
             return caches.reduce(item, lambda entry: not self._why_not(entry))
-        if kind.__module__ == "pint" and kind.__name__ in ("Quantity", "Unit"):
-            # Its own pickle would leave the registry behind, and take the worker's default one.
-            return methodcaller(kind.__name__, *item.__reduce__()[1][1:]), (item._REGISTRY,)
+        if reduced := quantities.reduce(item):
+            return reduced
         if kind is TypeVar:
             return _make_typevar, _decompose_typevar(item)
         if kind is NewType:

@@ -108,7 +108,7 @@ class Picker:
         return observed
 
     def _add_listings(self, observed: Observed, kind: reads.Kind, listings: list[Event]) -> None:
-        observed.subjects |= {self._subject(kind, x) for event in listings for x in self._narrowed(event)}
+        observed.subjects |= {subject for event in listings for subject in self._narrowed(kind, event)}
         observed.incidental |= {self._subject(kind, event) for event in listings}
 
     def _add_presences(self, observed: Observed, by_kind: dict[Kind, dict[Path, Event]]) -> None:
@@ -158,17 +158,19 @@ class Picker:
             return Subject(kind, f"{IN_TEMPORARY}{path.relative_to(temporary)}")
         return Subject(kind, str(path))
 
-    def _narrowed(self, listing: Event) -> Iterator[Event]:
+    def _narrowed(self, kind: reads.Kind, listing: Event) -> Iterator[Subject]:
         """Code that lists all names, and opens only those with some endings, depends on those alone.
 
-        So a log that appears among its tables is no change.
+        So a log that appears among its tables is no change. Nor is a hidden file with another ending.
         """
         pattern = os.path.join(glob.escape(listing.context), listing.name)
         entries = [*map(Path, glob.glob(pattern, recursive=True))] if Path(pattern).name == "*" else []
         endings = {entry.suffix for entry in entries if entry in self._used}
         is_choosy = endings and any(entry.suffix not in endings for entry in entries)
-        for ending in endings if is_choosy else [""]:
-            yield listing._replace(name=listing.name + glob.escape(ending))
+        if not is_choosy:
+            yield self._subject("listing" if endings else kind, listing)
+        for ending in endings if is_choosy or kind == "entries" else ():
+            yield self._subject(kind, listing._replace(name=listing.name + glob.escape(ending)))
 
 
 def _field_uses(event: Event) -> list[_FieldUse]:

@@ -85,9 +85,10 @@ class Watcher:
         return {alike: self._folders[alike]}
 
     def _fingerprint(self, subject: Subject, is_written: bool) -> str:
-        if subject.kind == "presence" and is_written:
+        is_folder = subject.kind == "presence" and os.path.isdir(locate(subject.name))
+        if is_folder and is_written:
             return OUTPUT
-        changes_with_writes = subject.kind in ("file", *STAT_ATTRIBUTES)
+        changes_with_writes = is_folder or subject.kind in ("file", *STAT_ATTRIBUTES)
         try:
             is_new = changes_with_writes and self._began_ns < os.stat(locate(subject.name)).st_mtime_ns
         except OSError:
