@@ -101,6 +101,7 @@ class _State(Struct):
     gaps: tuple[tuple[int, int], ...] = ()
     stray: int | None = None
     failed: tuple[int, ...] | None = None
+    is_stray_settled: bool = False
 
 
 class _History(Struct):
@@ -168,6 +169,7 @@ def encode_history(history: History) -> bytes:
             gaps=state.coverage.gaps,
             stray=state.coverage.stray,
             failed=state.coverage.failed,
+            is_stray_settled=state.coverage.is_stray_settled,
         )
         for state in history.snapshots
     ]
@@ -185,10 +187,12 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     ]
     states = [
         Snapshot(
-            **_fields_of(state, "signature", "times", "folder", "gaps", "stray", "failed"),
+            **_fields_of(state, "signature", "times", "folder", *Coverage._fields),
             signature=_signature(state.signature),
             times=Times(*state.times),
-            coverage=Coverage(tuple(map(Gap._make, state.gaps)), state.stray, state.failed),
+            coverage=Coverage(
+                tuple(map(Gap._make, state.gaps)), state.stray, state.failed, state.is_stray_settled
+            ),
             held=False,
             folder=paths.text_of(path.parent / Path(state.folder).name),
         )

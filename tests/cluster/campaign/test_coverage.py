@@ -131,3 +131,14 @@ def test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them(c
     results_of(cluster, job, range(6), time=time)
     results = results_of(cluster, job, range(6, 8), time=time)
     assert [(result.value, result.since) for result in results] == [(6, 6), (6.5, 6)]
+
+
+def test_a_restart_revives_no_new_clock_that_has_gone_back_in_its_turn(cluster, client, tmp_path):
+    time = [5.0, 6.0, 3.0, 1.0, 2.0, 7.0].__getitem__
+    results_of(cluster, job := submit(client, tailrace.time_average), range(4), time=time)
+    job.save(tmp_path)
+    job.cancel()
+    (state,) = {state.folder for state in files.read_history(tmp_path).snapshots}
+    job = submit(client, tailrace.time_average, resume=tmp_path, adopt={"x": state})
+    first, second = results_of(cluster, job, range(4, 6), time=time)
+    assert (first.status, second.since) == ("failed", 0)

@@ -372,7 +372,7 @@ def test_a_sample_has_its_gaps_and_its_runs_ends(number, failed):
     history = files.read_history(SAMPLE.with_name(f"gaps-states-{number}"))
     assert [segment.has_known_end for segment in history.segments] == [True, True]
     latest = {state.analysis: state.coverage for state in history.snapshots}
-    assert latest == {"average": (((4, 5),), 7, failed)}
+    assert latest == {"average": (((4, 5),), 7, failed, False)}
 
 
 def test_an_earlier_checkpoint_of_format_1_has_the_same_first_step_as_the_later_one():

@@ -83,7 +83,8 @@ def _begun_before_restart(watermark: Watermark, past: RestoreSource | None) -> N
     """A new clock whose first step was the last that the origin saw. That step's state was not kept."""
     if watermark.state_version != RESUMED or not (past and past.origin) or past.coverage.stray is None:
         return None
-    return NewClock(nan, None) if past.coverage.stray > past.origin.state_version else None
+    is_open = past.coverage.stray > past.origin.state_version and not past.coverage.is_stray_settled
+    return NewClock(nan, None) if is_open else None
 
 
 def after_step_behind(
@@ -95,7 +96,7 @@ def after_step_behind(
         assert latest is not None
         failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again"
         new_clock = NewClock(time, step if keep and not states.clock_slots else None)
-        coverage = watermark.coverage._replace(stray=step)
+        coverage = watermark.coverage._replace(stray=step, is_stray_settled=False)
         return replace(watermark, new_clock=new_clock, coverage=coverage), failure
     if states.clock_slots:
         remark = joined_remarks(watermark.remark, AVERAGES_AFTER_NEW_CLOCK)
@@ -114,5 +115,5 @@ def after_refusal(watermark: Watermark, state_time: float) -> Watermark:
     did not save.
     """
     if watermark.new_clock:
-        return replace(watermark, new_clock=None)
+        return replace(watermark, new_clock=None, coverage=watermark.coverage._replace(is_stray_settled=True))
     return replace(watermark, times=Times(watermark.times.first, state_time))

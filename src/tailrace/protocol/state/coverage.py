@@ -33,6 +33,8 @@ class Coverage(NamedTuple):
 
     It is None if the state has format 5 or an earlier one, which do not say.
     """
+    is_stray_settled: bool = False
+    """Whether the step after the stray one went back still further, so that no new clock has begun there."""
 
     def with_failed(self, steps: Iterable[int]) -> "Coverage":
         if self.failed is None:
@@ -52,7 +54,8 @@ class Coverage(NamedTuple):
         """Forgets the steps that a restart at this one supersedes."""
         gaps = (Gap(gap.first, min(gap.last, step - 1)) for gap in self.gaps if gap.first < step)
         failed = self.failed and tuple(earlier for earlier in self.failed if earlier < step)
-        return Coverage(tuple(gaps), self.stray if (self.stray or 0) < step else None, failed)
+        stray = self.stray if (self.stray or 0) < step else None
+        return self._replace(gaps=tuple(gaps), stray=stray, failed=failed)
 
     def has_gap_from(self, step: int) -> bool:
         """Whether this step or a later one is left out."""

@@ -217,7 +217,7 @@ class Coordinator:
                 capture_index, reason = self._index_capture(ended)
         else:
             watermark = self._with_state_version(watermark, state_version, time)
-        if self._has_state:
+        if watermark.state_version is not None:
             watermark = _noting_failure(watermark, step)
         if self._past and state_version == step:
             watermark = _with_reads(watermark, self._past, ended.reads)
