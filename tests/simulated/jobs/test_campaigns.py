@@ -257,6 +257,28 @@ def test_a_recipe_that_no_worker_can_load_any_more_is_refused_for_the_run():
     assert not campaign.placement.benched
 
 
+class LackingOnceItHasWork:
+    """Stands in for `World.unfit`: a new job needs its module on one worker, and wherever that work moves."""
+
+    def __init__(self, campaign):
+        self._campaign, self._older = campaign, set(campaign.placement.pipelines())
+
+    def __contains__(self, worker_and_pipeline):
+        worker, pipeline = worker_and_pipeline
+        has_work = worker == "worker0" or min(self._campaign.placement.speeds) < 1
+        return has_work and pipeline not in self._older
+
+
+def test_a_replacement_is_refused_if_the_workers_that_take_its_work_over_cannot_load_it_either():
+    campaign = after_a_first_run(0)
+    world, (old,) = campaign.world, campaign.placement.campaigns
+    assert world.run(30, Run(world, "second", 4, 1.0).is_admitted)
+    world.unfit = LackingOnceItHasWork(campaign)
+    campaign.propose()
+    world.run(15)
+    assert [recipe.id for recipe in campaign.placement.campaigns if recipe.is_active] == [old.id]
+
+
 def chunked_values(campaign):
     """By step, the last `ok` result in any run."""
     readers = [

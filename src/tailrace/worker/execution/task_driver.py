@@ -92,7 +92,8 @@ class TaskDriver:
 
     @property
     def is_loading(self) -> bool:
-        return not (self.loaded or self._fails_steps)
+        """An earlier epoch's share proves nothing, since it may have had none of the analyst's code."""
+        return (self.is_unfit or self.is_untried) and not self._fails_steps
 
     @property
     def is_untried(self) -> bool:
