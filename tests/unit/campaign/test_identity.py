@@ -149,9 +149,10 @@ EDITS = {
         "exec(compile('def make(g): return lambda x, g=g: g', '/site-packages/a.py', 'exec'))\nf = make(#)",
         "",
     ),
-    "a choice among a library's lambdas": (
-        "exec(compile('F = [0, lambda x: 1,\\nlambda x: 2]', '/site-packages/a.py', 'exec'))\nf = F[#]",
-        "",
+    "a submodule that is handed on": (
+        "import beside\nbeside.inner, beside.G = beside, #\ndef g(m): return m.G\n"
+        "def f(x): return g(beside.inner)",
+        "G = 0",
     ),
     "a signature for Numba": (
         "import numba\ng = numba.njit('i#(i8)')(lambda n: n)\ndef f(x): return g(300)",
@@ -593,7 +594,7 @@ def with_an_import(x):
 
 def test_digests_are_the_same_under_every_version_of_python_and_numpy():
     found = [digests.Digests({}).of(value)[:8] for value in (np.abs, Settings(), with_an_import)]
-    assert found == ["4a2088c1", "fbd0e2cb", "7873d060"]
+    assert found == ["4a2088c1", "9ff2c31b", "7873d060"]
     assert earlier_releases.DigestsOfFormat4({}).of(Settings())[:8] == "d667cf4c"
 
 
@@ -715,3 +716,27 @@ def test_an_analysis_whose_first_step_has_yet_to_come_does_not_say_that_it_lacks
     for first, is_whole in (4, False), (5, True):
         late = compiled(lambda x, first=first: tailrace.time_average(x[first:])).analyses[0]
         assert restore_sources.restore_source_of(2, late, history, None, 5).is_whole == is_whole
+
+
+@pytest.mark.parametrize(("use", "counts"), [("gain(own)", True), ("own.LIMIT", False)])
+def test_all_of_a_module_counts_that_a_function_imports_and_hands_on(tmp_path, monkeypatch, use, counts):
+    (tmp_path / "lab_settings.py").write_text("GAIN = LIMIT = 1")
+    monkeypatch.syspath_prepend(tmp_path)
+    variables = {"gain": lambda module: module.GAIN}
+    exec(f"def f():\n    import lab_settings as own\n    return {use}", variables)
+    with mock.patch.dict(sys.modules):
+        before = digests.Digests({}).of(variables["f"])
+        sys.modules["lab_settings"].GAIN = 2
+        assert (digests.Digests({}).of(variables["f"]) != before) == counts
+
+
+def test_a_librarys_lambdas_are_told_apart_and_its_new_release_changes_nothing(tmp_path):
+    def digests_with(release, head):
+        (file := tmp_path / release / "site-packages/filters.py").parent.mkdir(parents=True)
+        file.write_text(f"{head}\nFILTERS = [lambda x: x + 1, lambda x: x - 1]")
+        library = runpy.run_path(str(file))
+        grid = dataclasses.make_dataclass("Grid", [("shape", library["Shape"])])
+        return [*map(digests.Digests({}).of, [*library["FILTERS"], grid])]
+
+    old = digests_with("old", "Shape = tuple[int, ...]")
+    assert old == digests_with("new", "# A comment.\nShape = tuple[object, ...]") and len(set(old)) == 3

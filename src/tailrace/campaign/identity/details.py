@@ -5,6 +5,7 @@ Most values have no such detail, and their digests are then the same as in forma
 
 import inspect
 import re
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import fields, is_dataclass
 from enum import Enum
@@ -14,6 +15,7 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.campaign.identity.sources import SourceFile
 from tailrace.executor.copies import jitted
 
 _CLASS_BUILDERS = {"abc", "builtins", "collections", "dataclasses", "enum", "functools", "typing"}
@@ -63,11 +65,13 @@ def of_data_array(array: Any) -> dict[str, Any]:
     }
 
 
-def of_library_function(function: FunctionType) -> dict[str, Any]:
-    """For one that a library has made at a call. Only their lines tell the lambdas of one maker apart."""
+def of_library_function(source: Callable[[str], SourceFile], function: FunctionType) -> dict[str, Any]:
+    """For one that a library has made at a call. Only their texts tell the lambdas of one maker apart."""
     is_tailraces = function.__globals__.get("__name__", "").startswith("tailrace.")
+    code, goes_by_name = function.__code__, is_tailraces or hasattr(function, "__wrapped__")
+    text = None if goes_by_name else source(code.co_filename).text_of(code)
     return {
-        "line": None if is_tailraces else function.__code__.co_firstlineno,
+        "text": text and text.digest,
         "defaults": function.__defaults__,
         "keyword defaults": function.__kwdefaults__,
         "attributes": {name: item for name, item in vars(function).items() if not name.startswith("__")},
@@ -77,9 +81,16 @@ def of_library_function(function: FunctionType) -> dict[str, Any]:
 def of_class(kind: type) -> dict[str, Any]:
     annotations = {}
     with suppress(NameError):  # From Python 3.14 on, they are worked out only now.
-        annotations = {name: _PLACES.sub("", repr(x)) for name, x in inspect.get_annotations(kind).items()}
+        annotations = {name: _of_annotation(x) for name, x in inspect.get_annotations(kind).items()}
     described = [field for field in fields(kind) if field.metadata] if is_dataclass(kind) else []
     return {"annotations": annotations, "metadata": {field.name: field.metadata for field in described}}
+
+
+def _of_annotation(annotation: Any) -> str:
+    """A generic type is left out, since a library spells its aliases differently in each release."""
+    if isinstance(annotation, type | str):
+        return getattr(annotation, "__name__", str(annotation))
+    return _PLACES.sub("", repr(getattr(annotation, "__metadata__", "")))
 
 
 def behind_special_method(method: Any) -> Any:

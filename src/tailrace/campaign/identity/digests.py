@@ -19,18 +19,18 @@ from enum import Enum
 from functools import cache, cached_property, partial
 from importlib import import_module
 from importlib.util import find_spec
-from itertools import pairwise
 from numbers import Number
 from operator import attrgetter
 from pathlib import PurePath
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, TypeAlias
 
 import dask.array as da
 import numpy as np
 from dask.delayed import Delayed
 
-from tailrace.campaign.identity import details
+from tailrace.campaign.identity import details, module_uses
+from tailrace.campaign.identity.module_uses import ModuleUse
 from tailrace.campaign.identity.sources import SourceFile, Text
 from tailrace.executor.copies import caches, compiled, jitted
 from tailrace.executor.copies.ownership import is_compiled, is_library
@@ -58,15 +58,6 @@ _RANDOM_ID = re.compile(r"[0-9a-f]{8}-?[0-9a-f]{4}-?[14][0-9a-f]{3}-?[89ab][0-9a
 
 Texts: TypeAlias = dict[CodeType | str, Text]
 """What source texts tell: by code for a function, and by name for a module."""
-
-
-class _Used(NamedTuple):
-    """A module, and the names that a function may look up in it."""
-
-    module: ModuleType
-    names: frozenset[str]
-    handed_on: frozenset[str] | None = None
-    """Set if it does nothing else with the module: those of the names whose values it may do more with."""
 
 
 def digest(*parts: object) -> str:
@@ -111,7 +102,7 @@ class Digests:
     def of(self, value: Any) -> str:
         if type(value) in _LITERALS:
             return repr(self._without_place(value) if type(value) is str else value)
-        key = value if isinstance(value, _Used) else id(value)
+        key = value if isinstance(value, ModuleUse) else id(value)
         if key not in self._known:
             self._known[key] = (value, "itself")  # A recursive function meets this.
             self._depth_in_datasets += (is_dataset := _package(type(value)) == "xarray")
@@ -221,14 +212,14 @@ class Digests:
                 self.classes.append(value)
                 return *_parts_of_class(value), *self._details(_details_of_class, value)
             case ModuleType():
-                return self._parts_of_module(value, [name for name in vars(value) if name[0] != "_"])
-            case _Used(module, names, handed_on):
-                return self._parts_of_module(module, names, handed_on if self.has_details else None)
+                return self._parts_of_module(ModuleUse(value, module_uses.public_names(value)))
+            case ModuleUse():
+                return self._parts_of_module(value)
         return self._parts_of_object(value)
 
     def _parts_of_compiled(self, value: Any) -> Iterable[Any] | None:
         """A module of f2py, or one of its routines, counts by its name and by its Fortran variables."""
-        module, name = value.module if isinstance(value, _Used) else value, ""
+        module, name = value.module if isinstance(value, ModuleUse) else value, ""
         if compiled.is_fortran(value) and (place := compiled.fortran_name(value)):
             module, name = place
         variables = compiled.fortran_variables(module) if is_compiled(module) else {}
@@ -242,7 +233,7 @@ class Digests:
         if is_library(code.co_filename):
             # A library's decorator takes the name of what it wraps, which may be an analyst's function.
             parts = "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
-            return *parts, *self._details(details.of_library_function, function)
+            return *parts, *self._details(partial(details.of_library_function, self._file), function)
         codes = list(nested_code(code))
         instructions = [instruction for inner in codes for instruction in dis.get_instructions(inner)]
         read = sorted(
@@ -256,23 +247,13 @@ class Digests:
         variables |= _imported(function, instructions) | self._searched(function)
         names = frozenset(name for inner in codes for name in inner.co_names)
         self.modules |= _import_names(function, instructions)
-        # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
-        handed_on = _handed_on(instructions, "LOAD_GLOBAL", "LOAD_DEREF")
-        inside = _handed_on(
-            instructions, "LOAD_ATTR", "LOAD_NAME", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
-        )
-        is_plain = not any(name.startswith("__") for name in names)  # `__dict__` leads to every variable.
-        plain = {
-            name: inside for name in variables if is_plain and name.isidentifier() and name not in inside
-        }
-        used = {
-            name: value if name in handed_on else _within(value, names, plain.get(name))
-            for name, value in variables.items()
-        }
+        used = module_uses.narrowed(variables, names, instructions, self.has_details)
         text, used = self._text_of(code), self._counted(code, used)
         for inner in codes[1:]:  # The function may make and return these, when its file is out of reach.
             self._look_up(inner)
-        self._variables += [item for item in used.items() if not isinstance(item[1], FunctionType | _Used)]
+        self._variables += [
+            item for item in used.items() if not isinstance(item[1], FunctionType | ModuleUse)
+        ]
         return "function", text, function.__defaults__, function.__kwdefaults__, used, vars(function)
 
     def _searched(self, function: FunctionType) -> dict[str, Any]:
@@ -310,23 +291,18 @@ class Digests:
             self.texts[code] = text
         return self.texts.get(code)
 
-    def _parts_of_module(
-        self, module: ModuleType, names: Iterable[str], handed_on: frozenset[str] | None = None
-    ) -> Iterable[Any]:
-        """`handed_on` is as in `_Used`. Without it, all of the module's text counts too."""
+    def _parts_of_module(self, use: ModuleUse) -> Iterable[Any]:
+        module, names = use.module, use.names
         self.modules.add(module.__name__)
         if _is_installed(module):
             return "library", module.__name__
-        name, file, names = module.__name__, vars(module).get("__file__"), frozenset(names)
+        name, file = module.__name__, vars(module).get("__file__")
         # A module that was imported here has its text here. A copy of the analyst's came with its text.
         if file and sys.modules.get(name) is module and (text := self._file(file).text()):
             self.texts[name] = text
         names |= {"__getattr__"} if self.has_details else set()  # It gives the names that the module lacks.
-        values = {
-            name: _within(vars(module)[name], names, None if name in (handed_on or ()) else handed_on)
-            for name in sorted(names & vars(module).keys())
-        }
-        has_text = handed_on is None and name in self.texts
+        values = {name: use.within(name, vars(module)[name]) for name in sorted(names & vars(module).keys())}
+        has_text = use.has_text and name in self.texts
         return "module", self._digest_of(self.texts[name]) if has_text else None, values
 
     def _parts_of_object(self, value: Any) -> Iterable[Any]:
@@ -509,19 +485,6 @@ def _public_name(item: Any, name: str = "") -> str:
     """It leaves out the private modules, and all of Tailrace's, so that code may move among those."""
     module = "tailrace" if _package(item) == "tailrace" else str(getattr(item, "__module__", ""))
     return f"{module.partition('._')[0]}.{name or item.__qualname__}"
-
-
-def _handed_on(instructions: list[dis.Instruction], *loads: str) -> frozenset[str]:
-    """The names that one of these instructions loads, other than to look an attribute up."""
-    return frozenset(
-        instruction.argval
-        for instruction, following in pairwise(i for i in instructions if i.opname != "EXTENDED_ARG")
-        if instruction.opname in loads and following.opname not in ("LOAD_ATTR", "LOAD_METHOD")
-    )
-
-
-def _within(value: Any, names: frozenset[str], handed_on: frozenset[str] | None) -> Any:
-    return _Used(value, names, handed_on) if isinstance(value, ModuleType) else value
 
 
 def _import_names(function: FunctionType, instructions: list[dis.Instruction]) -> set[str]:

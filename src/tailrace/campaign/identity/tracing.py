@@ -2,13 +2,13 @@
 
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
-from types import ModuleType
 from typing import Any, NamedTuple
 
 from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.campaign.identity.inputs import Inputs
+from tailrace.campaign.identity.module_uses import ModuleUse
 from tailrace.campaign.identity.shadows import Shadows
 from tailrace.campaign.recipe_modules import OpenRecipe
 from tailrace.campaign.submitted import RecipeCopy
@@ -41,10 +41,9 @@ class CapturedValues(Digests):
     def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
         return attributes
 
-    def _parts_of_module(
-        self, module: ModuleType, names: Iterable[str], handed_on: frozenset[str] | None = None
-    ) -> Iterable[Any]:
-        return super()._parts_of_module(module, [name for name in vars(module) if not name.startswith("__")])
+    def _parts_of_module(self, use: ModuleUse) -> Iterable[Any]:
+        names = frozenset(name for name in vars(use.module) if not name.startswith("__"))
+        return super()._parts_of_module(ModuleUse(use.module, names))
 
 
 class Tracer:
