@@ -1,11 +1,15 @@
 """What must hold inside the state machines after every event, whatever the faults."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+
+import numpy as np
 
 from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.control import memory
+from tailrace.protocol.wire.documents import sent_bytes
 from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.flow import invariants as flow_invariants
+from tailrace.scheduler.phases import Running
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
 from tests.checker.judge import Violation
@@ -23,7 +27,7 @@ class Invariants:
         """By rank: the steps that it had pending, or had voted for, when it left a run."""
         self.awake = defaultdict(set)
         """By pipeline: the steps that were decided while it was not suspended."""
-        self._schedule = self._audited = None
+        self._schedule = self._audited = self._compared_at = None
         self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
@@ -167,6 +171,31 @@ class Invariants:
             if not (cursor.suspended or cursor.is_draining):
                 self.awake[pipeline] |= decided
 
+    def _compare_books_with_stores(self, scheduler):
+        """No store may hold more of a rank's leased elements than the books say, under any scheduler."""
+        placement, admission = scheduler.placement, scheduler.registry.admission
+        if not isinstance(scheduler.phase, Running) or placement.running() != placement.fed():
+            return
+        run_state = admission.run_state
+        booked = sum(admission.ledger.backlog(run_state), np.zeros(len(placement.primaries)))
+        leases = {
+            (pipeline.id, step)
+            for job in placement.fed()
+            for pipeline in job.pipelines
+            for step in run_state.steps_of(pipeline.id)
+            if step < run_state.end_of(pipeline)
+        }
+        for store in (node.machine for node in self._cluster.live_workers()):
+            held = Counter()
+            for key, item in store._replicas.items.items() if store.view.epoch == placement.epoch else ():
+                if not key.particle_tile and any((reader, key.step) in leases for reader in key.readers):
+                    parts = (part for part in item.copy.parts if not part.summary)
+                    layouts = store.view.run.layouts
+                    held[key.partition] += sum(sent_bytes(part, layouts[part.array].dtype) for part in parts)
+            for rank, size_bytes in held.items():
+                what = f"a store holds {size_bytes} bytes of rank {rank}, and the books say {booked[rank]}"
+                self._require(size_bytes <= booked[rank], "bounded", None, what)
+
     def _check_scheduler(self, scheduler):
         run_state = scheduler.registry.admission.run_state
         schedule = run_state.schedule
@@ -189,6 +218,9 @@ class Invariants:
             return
         self._note_decisions(run_state)
         ledger = scheduler.registry.admission.ledger
+        if self._compared_at != (compared_at := (scheduler.placement.version, int(self._cluster.world.now))):
+            self._compared_at = compared_at
+            self._compare_books_with_stores(scheduler)
         if self._audited != (audited := (run_state, scheduler.placement.version, {*ledger.waiting})):
             self._audited = audited
             for violation in ledger.violations(run_state):

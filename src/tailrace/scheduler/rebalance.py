@@ -249,16 +249,18 @@ class Balance:
     def _affordable(self, placement: Placement, speeds: dict[int, float]) -> _Change:
         """Returns as much of the changes as the other workers have memory for.
 
-        A worker that cannot keep up is the fault that memory is reserved for. Any other move must leave that
-        reserve alone.
+        A worker that hangs is the fault that memory is reserved for. Any other move must leave that reserve
+        alone, since a slow worker costs only skips.
         """
         if not (speeds and self._registry.run) or max(_with_speeds(placement, speeds).speeds) == NO_SPEED:
             return _Change({})
         before = self._registry.preview(placement)[1]
+        timings = (timing for stage in self._timings.stages.values() for timing in stage.slowest)
+        is_any_hung = any(timing.is_hung and speeds.get(timing.worker) == NO_SPEED for timing in timings)
         for share in (1, 0.5, 0.25):
             milder = {w: max(to, share * to + (1 - share) * placement.speeds[w]) for w, to in speeds.items()}
             moved, budget = self._registry.preview(_with_speeds(placement, milder))
-            keeps_reserve = self.is_behind or budget.is_covered >= before.is_covered
+            keeps_reserve = is_any_hung or budget.is_covered >= before.is_covered
             if budget.runs and budget.fits >= before.fits and keeps_reserve:
                 # A worker with no speed also gives up the pipelines that it coordinates.
                 return _Change(milder, moved.primaries != placement.primaries or NO_SPEED in milder.values())

@@ -59,13 +59,18 @@ def test_a_higher_job_gets_its_steps_beside_the_lag_of_an_earlier_one(monkeypatc
     assert len(used(higher)) == len(higher.reading.results) > 80
 
 
-def test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for(monkeypatch):
+@pytest.mark.parametrize("trouble", ["none", "the job is forgotten", "no run state follows"])
+def test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for(monkeypatch, trouble):
     """The hung job holds the whole pieces that it shared with a job since cancelled."""
+    if trouble == "the job is forgotten":  # A closed stream or a peek is forgotten at once.
+        monkeypatch.setattr("tailrace.scheduler.jobs.registry.RETAINED_JOBS", 0)
     monkeypatch.setattr(memory, "DATA_SHARE", 0.9)
     story = Story(analysis="total")
     story.submit(200, "sliver")
     story.world.hung.add(200)
     story.world.run(3)
+    if trouble == "no run state follows":
+        monkeypatch.setattr(story.scheduler.registry.admission, "publish", lambda now: None)
     story.cancel(100)
     story.simulation.halted = set(range(4))
     story.world.run(3)
@@ -81,10 +86,3 @@ def test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for(monkey
         story.cluster.restart_scheduler()
         assert story.world.run(20, story.cluster.is_repaired)
         assert booked_bytes() >= held_bytes > 96
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4412")
-def test_a_new_scheduler_prices_a_backlog_that_was_cut_for_a_forgotten_job(monkeypatch):
-    """The cancelled job is forgotten at once, as a closed stream or a peek is."""
-    monkeypatch.setattr("tailrace.scheduler.jobs.registry.RETAINED_JOBS", 0)
-    test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for(monkeypatch)

@@ -117,10 +117,7 @@ def test_a_slow_worker_is_relieved_once_and_gets_its_ranks_back(run, part, rate,
     assert not run.finish()
 
 
-@pytest.mark.parametrize(
-    "room_steps",
-    [20, pytest.param(11, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3523"))],
-)
+@pytest.mark.parametrize("room_steps", [20, 11])
 def test_relieving_a_slow_worker_keeps_the_cover_for_a_loss(room_steps):
     rows = 1000
     room_bytes = room_steps * 8 * rows * RANKS / WORKERS

@@ -340,7 +340,6 @@ def test_more_workers_are_advised_only_if_enough_of_them_would_make_room(analysi
     assert (not plan([analysis], limits=[1000 * MB] * 200).shortfall) == do_workers_help
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4413")
 def test_the_least_limit_has_room_for_the_exchanged_values_of_all_steps_that_run_at_once():
     exchanged = Amounts.of(dict.fromkeys(range(RANKS), 4 * MB))
     analyses = [

@@ -127,6 +127,14 @@ Pieces: TypeAlias = tuple[tuple[int, int], ...]
 """The sizes of one step's pieces in the order of the ranks, each with how many ranks in a row have it."""
 
 
+class EarlierCut(NamedTuple):
+    """Some steps that ranks have cut into tiles for other jobs than the present ones."""
+
+    steps: list[int]
+    tiles: list[tuple[tuple[int, ...], Pieces]]
+    """Each tile's readers that are left, and its sizes. All the pipelines that it was cut for are named."""
+
+
 class Backlog(NamedTuple):
     """The sizes of what a pipeline holds once its ranks have left."""
 
@@ -487,6 +495,8 @@ class Placement(Struct, frozen=True):
     """The addresses of the scheduler and of its stand-ins. Only the one that leads listens."""
     ahead_of: int = 0
     """If it has begun ahead of the leadership log: the latest epoch that the log then had."""
+    earlier_cuts: list[EarlierCut] = []
+    """By these a new scheduler prices the steps that are held."""
 
     @property
     def version(self) -> tuple[int, int]:

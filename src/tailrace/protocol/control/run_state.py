@@ -205,8 +205,6 @@ class RunState(Message):
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
     unreserved_bytes: int = FOREVER
     """What the tightest worker has beside its reservations and results. Values may be sent to any worker."""
-    cut_for: dict[int, tuple[int, ...]] = {}
-    """By step: the jobs for which ranks cut it into tiles, if those have changed. It is for a successor."""
     spread_before: int = 0
     """No rank will be moved to find room for the particles of a step before this one."""
     steered_at: dict[str, int] = {}

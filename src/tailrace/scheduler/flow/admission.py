@@ -206,11 +206,7 @@ class Admission:
             self._run_state = self._dependencies.follow(before, self.run_state)
         schedule = self.run_state.schedule
         preparing = self.newcomers.is_preparing(self.run_state, running, now)
-        self._run_state = replace(
-            self.run_state,
-            schedule=replace(schedule, preparing=preparing),
-            cut_for=self.ledger.jobs_by_step(),
-        )
+        self._run_state = replace(self.run_state, schedule=replace(schedule, preparing=preparing))
         due = self._batcher.release(
             self.run_state, running, now, self._pace.steps_per_s(now), is_full=is_full
         )

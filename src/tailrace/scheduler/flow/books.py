@@ -15,7 +15,7 @@ import numpy as np
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Pieces, Pipeline
-from tailrace.scheduler.placement.demand import STEPS_BESIDE_A_HANG, Bytes, Demand, Need, lags_of
+from tailrace.scheduler.placement.demand import STEPS_BESIDE_A_HANG, Bytes, Need, Tiling, lags_of
 from tailrace.scheduler.placement.loads import AFTER_LOSS, NOW, Load
 from tailrace.scheduler.placement.memory_plan import Reservations
 
@@ -49,7 +49,7 @@ class Holding(NamedTuple):
 class Account:
     """The pipelines of one job name. Halted ones keep what they hold, and the others get the rest."""
 
-    def __init__(self, holders: Sequence[Holder], plan: Reservations, cut_for: Mapping[int, Demand]) -> None:
+    def __init__(self, holders: Sequence[Holder], plan: Reservations, cut_for: Mapping[int, Tiling]) -> None:
         self._plan, self._cut_for = plan, cut_for
         halted = [holder for holder in holders if holder.is_halted]
         active = {holder.pipeline.id: holder for holder in holders if not holder.is_halted}
@@ -117,7 +117,7 @@ class Account:
 
 class Books:
     def __init__(
-        self, holders: Iterable[Holder], plan: Reservations, cut_for: Mapping[int, Demand], waiting: Set[int]
+        self, holders: Iterable[Holder], plan: Reservations, cut_for: Mapping[int, Tiling], waiting: Set[int]
     ) -> None:
         """`cut_for` has the steps that ranks cut for other jobs than these. `waiting` is as in `Ledger`."""
         self._plan, self._cut_for, self._waiting = plan, cut_for, waiting
@@ -272,3 +272,9 @@ def beyond(holdings: Iterable[Holding], room: Load) -> list[Holding]:
 def by_rank(pieces: Pieces) -> Bytes:
     sizes, counts = zip(*pieces, strict=True)
     return np.repeat(np.array(sizes, np.float64), counts)
+
+
+def as_pieces(sizes: Bytes) -> Pieces:
+    starts = np.flatnonzero(np.diff(sizes, prepend=-1))
+    counts = np.diff(starts, append=len(sizes))
+    return tuple(zip(sizes[starts].astype(int).tolist(), counts.tolist(), strict=True))

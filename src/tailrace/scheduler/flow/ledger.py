@@ -5,16 +5,16 @@ A job's reservation (`placement/memory_plan.py`) is never lent. The rest floats,
 of it is lent meanwhile. What pipelines hold is read from the run state, so a successor has the same books.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Collection, Iterable, Iterator, Sequence, Set
 from dataclasses import replace
 
 import numpy as np
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import JobEntry, Pieces
+from tailrace.protocol.control.placement import EarlierCut, JobEntry, Pieces
 from tailrace.protocol.control.run_state import RunState
-from tailrace.scheduler.flow.books import STATES, Books, Holder, by_rank
-from tailrace.scheduler.placement.demand import Bytes, Demand
+from tailrace.scheduler.flow.books import STATES, Books, Holder, as_pieces, by_rank
+from tailrace.scheduler.placement.demand import Bytes, Demand, Tiling
 from tailrace.scheduler.placement.memory_plan import Reservations
 
 
@@ -24,8 +24,8 @@ class Ledger:
         """The jobs whose reservations are not free yet. They get no step, and no static array."""
         self._plan: Reservations | None = None
         self._jobs: dict[int, JobEntry] = {}
-        self._cut_for: dict[int, Demand] = {}
-        """By step: the demand for which ranks cut it into tiles, where that is an earlier one."""
+        self._cut_for: dict[int, Tiling] = {}
+        """By step: how ranks cut it into tiles, where that was for earlier jobs."""
         self._has_balanced = False
         self._halted_with: dict[int, Holder] = {}
         """These two are what `violations` remembers of its last call."""
@@ -34,24 +34,42 @@ class Ledger:
         """Notes the jobs of earlier runs, whose `backlog` counts before this run has a plan."""
         self._jobs = {job.id: job for job in draining}
 
-    def jobs_by_step(self) -> dict[int, tuple[int, ...]]:
-        """As `RunState.cut_for`."""
-        jobs = {demand: tuple(demand.by_job()) for demand in set(self._cut_for.values())}
-        return {step: jobs[demand] for step, demand in self._cut_for.items()}
+    def earlier_cuts(self) -> list[EarlierCut]:
+        """For the placement. It leaves out those that the present jobs' tiles would price alike."""
+        if self._plan is None:
+            return []
+        cuts, present = [], self._plan.demand
+        for earlier in dict.fromkeys(self._cut_for.values()):
+            left = earlier.pipelines & present.pipelines
+            then, now = (
+                {readers: as_pieces(sizes) for readers, sizes in tiling.seen_by(left).items()}
+                for tiling in (earlier, present)
+            )
+            if then != now:
+                steps = sorted(step for step, tiling in self._cut_for.items() if tiling is earlier)
+                cuts.append(EarlierCut(steps, list(then.items())))
+        return cuts
 
-    def recall(self, cut_for: Mapping[int, Demand]) -> None:
-        """Notes the demands for which steps were cut under an earlier scheduler."""
-        self._cut_for = dict(cut_for)
+    def recall(self, cuts: Iterable[EarlierCut], ranks: int) -> None:
+        """Notes how steps were cut under an earlier scheduler."""
+        for steps, tiles in cuts:
+            sizes = {readers: by_rank(pieces) for readers, pieces in tiles}
+            self._cut_for |= dict.fromkeys(steps, Tiling(frozenset[int]().union(*sizes), sizes, ranks))
 
     def adopt(
         self, plan: Reservations, jobs: Sequence[JobEntry], newcomers: Set[int], run_state: RunState
     ) -> None:
         """Takes a new plan for these running jobs. The `newcomers` need room that they never had."""
         if self._plan:
-            held = (step for pipeline in self._plan.demand.pipelines for step in run_state.steps_of(pipeline))
-            cut_for = {step: self._cut_for.get(step, self._plan.demand) for step in held}
+            holders: dict[int, list[int]] = {}
+            for pipeline in self._plan.demand.pipelines:
+                for step in run_state.steps_of(pipeline):
+                    holders.setdefault(step, []).append(pipeline)
             self._cut_for = {
-                step: old for step, old in cut_for.items() if old.pipelines != plan.demand.pipelines
+                step: old
+                for step, pipelines in holders.items()
+                for old in [self._demand_of(step, pipelines)]
+                if not (isinstance(old, Demand) and old.pipelines == plan.demand.pipelines)
             }
         self.waiting = {job for job in newcomers if job in self.waiting or job not in self._jobs}
         self._plan, self._jobs, self._has_balanced = plan, {job.id: job for job in jobs}, False
@@ -109,10 +127,7 @@ class Ledger:
         steps = {step for pipeline in pipelines for step in run_state.steps_of(pipeline)}
         demands = {self._demand_of(step, pipelines) for step in steps or [0]}
         demands |= {self._cut_for[step] for step in steps & self._cut_for.keys()}
-        sizes = np.max([demand.pinned_by(pipelines) for demand in demands], axis=0)
-        starts = np.flatnonzero(np.diff(sizes, prepend=-1))
-        counts = np.diff(starts, append=len(sizes))
-        return tuple(zip(sizes[starts].astype(int).tolist(), counts.tolist(), strict=True))
+        return as_pieces(np.max([demand.pinned_by(pipelines) for demand in demands], axis=0))
 
     def violations(self, run_state: RunState) -> Iterator[str]:
         """The invariants that are broken, in words. The simulator asks after every event."""
@@ -149,7 +164,7 @@ class Ledger:
             if is_entitled and not self.books(run_state).lend(FOREVER, window.pipelines):
                 yield f"job {claims[0].job_name!r} cannot have a step that it has reserved"
 
-    def _demand_of(self, step: int, pipelines: Collection[int]) -> Demand:
+    def _demand_of(self, step: int, pipelines: Collection[int]) -> Tiling:
         """The demand that prices a step for these pipelines. One that they joined later is cut again."""
         assert self._plan
         earlier = self._cut_for.get(step)

@@ -98,17 +98,7 @@ class JobRegistry:
         self.admission = Admission(run_state)
         if self.run:  # The next placement has to know what the ledger holds.
             self._enter(placement, self._plan(placement))
-            demands = {jobs: self._demand_of(jobs) for jobs in set(run_state.cut_for.values())}
-            self.admission.ledger.recall({step: demands[jobs] for step, jobs in run_state.cut_for.items()})
-
-    def _demand_of(self, job_ids: Iterable[int]) -> Demand:
-        """That of some jobs of this run, which may be over. Those that are forgotten are left out."""
-        assert self.run
-        claims: list[Claim] = []
-        for job in filter(None, map(self.jobs.get, job_ids)):
-            spec = self.specs.get(job.id) or documents.unpack(self.documents[job.outline], JobSpec)
-            claims += _claims_of(job, spec)
-        return Demand(self.run, claims, self._latest_demand)
+            self.admission.ledger.recall(placement.earlier_cuts, self.run.size)
 
     def take_over(self, restored: "JobRegistry") -> None:
         self.run, self.table, self.specs = restored.run, restored.table, restored.specs
@@ -285,7 +275,7 @@ class JobRegistry:
             return None
         placement = self._with_jobs(before, range(len(before.members)), budget)
         self.admission.amend(placement, self._enter(placement, budget))
-        return placement
+        return replace(placement, earlier_cuts=self.admission.ledger.earlier_cuts())
 
     def _budget_in_place(self, placement: Placement) -> memory_plan.Budget | None:
         """The budget of the present jobs if ranks and copies stay where they are. None if they should not."""
@@ -358,7 +348,7 @@ class JobRegistry:
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         placement = self._with_jobs(placement, assignment.new_places(before, members), budget)
         self.admission.install(placement, self._enter(placement, budget) if self.run else budget)
-        return placement
+        return replace(placement, earlier_cuts=self.admission.ledger.earlier_cuts())
 
     def _is_overfull(self, budget: memory_plan.Budget) -> bool:
         """Whether some worker would pass its limit, even if the jobs got one step at a time."""

@@ -48,7 +48,30 @@ class Need(NamedTuple):
     pipelines: list[int]
 
 
-class Demand:
+class Tiling:
+    """How the ranks cut a step for some pipelines."""
+
+    def __init__(self, pipelines: frozenset[int], sizes: Mapping[Readers, Bytes], ranks: int) -> None:
+        self.pipelines, self._ranks = pipelines, ranks
+        self._tiles = sizes
+        """By its readers: the size of a tile on each rank."""
+        self.tiles_of = lru_cache(1024)(partial(_tiles_of, list(sizes)))
+
+    def pinned_by(self, pipelines: Collection[int]) -> Bytes:
+        """The tiles of a step that stay alive while only these pipelines lease it."""
+        pinned = map(self._tiles.__getitem__, self.tiles_of(frozenset(pipelines)))
+        return sum(pinned, np.zeros(self._ranks))
+
+    def seen_by(self, pipelines: frozenset[int]) -> dict[Readers, Bytes]:
+        """The sizes of these pipelines' tiles, leaving out all other readers. One tile names them all."""
+        sizes = {tuple(sorted(pipelines)): np.zeros(self._ranks)}
+        for readers in self.tiles_of(pipelines):
+            left = tuple(sorted(pipelines.intersection(readers)))
+            sizes[left] = sizes.get(left, 0) + self._tiles[readers]
+        return sizes
+
+
+class Demand(Tiling):
     def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
         """An `earlier` demand in the same run saves working out again which ranks are alike."""
         self.run, self.claims = run, claims
@@ -99,12 +122,11 @@ class Demand:
             if not (read.summary or run.layouts[read.array].static)
         )
         """Those, and the ones that get elements in place of summaries only where that suits the ranks."""
-        self._tiles = {
+        tile_sizes = {
             readers: by_rank(effort.tiles.get(readers, ()) for effort in efforts)
             for readers in {readers for effort in efforts for readers in effort.tiles}
         }
-        """By its readers: the size of a tile on each rank."""
-        self.tiles_of = lru_cache(1024)(partial(_tiles_of, list(self._tiles)))
+        super().__init__(self.pipelines, tile_sizes, run.size)
         self._tile_totals = {readers: float(sizes.sum()) for readers, sizes in self._tiles.items()}
         self.whole = self.pinned_by(self.pipelines)
         """By rank, `piece` plus the separate copies that some pipelines get."""
@@ -166,11 +188,6 @@ class Demand:
             return False
         state_bytes = sum(claim.spec.state_bytes.total for claim in claims)
         return bool(self.static[job].sum() + state_bytes <= LIGHT_STATE_BYTES)
-
-    def pinned_by(self, pipelines: Collection[int]) -> Bytes:
-        """The tiles of a step that stay alive while only these pipelines lease it."""
-        pinned = map(self._tiles.__getitem__, self.tiles_of(frozenset(pipelines)))
-        return sum(pinned, np.zeros(self.run.size))
 
     def total_bytes(self, needs: Iterable[Need]) -> float:
         """One copy of these steps, from all ranks together."""

@@ -31,6 +31,7 @@ from tailrace.scheduler.placement.demand import (
     Demand,
     Need,
     Readers,
+    Tiling,
     coordinated_bytes,
     document_bytes,
     lags_of,
@@ -44,6 +45,8 @@ RUN_AHEAD_SHARE = 1 / 32
 Each such step makes a new version of the state, so only analyses with a small state run several steps at
 once.
 """
+UNPLANNED_VALUE_BYTES = 1 << 20
+"""An analysis may always run ahead by steps whose values take no more than this together."""
 MAX_LAG = 512
 PRINTED_BYTES = 100_000
 """Refusals print sizes in multiples of this."""
@@ -56,7 +59,7 @@ class Reservations:
         self.placement, self.loads, self.demand = placement, spread(placement, demand.piece), demand
         loads = self.loads
         self.nothing = loads.everywhere(0)
-        self._prices: dict[tuple[Demand, tuple[Readers, ...]], Load] = {}
+        self._prices: dict[tuple[Tiling, tuple[Readers, ...]], Load] = {}
         self._partition_loads: dict[tuple[Amounts, int], Load] = {}
         """Both remember what takes a pass over all ranks."""
         self.steps = {name: loads.of_ranks(sizes) for name, sizes in demand.kept_by_recipes.items()}
@@ -110,8 +113,15 @@ class Reservations:
         )
         """Nothing is lent beyond this, since no plan knows all of an analysis' temporary values."""
         self.reserved: Load = sum([*self.steps.values(), *self.fixed.values()], self.nothing)
+        # One step's values are planned for. Those of further steps must fit in what nothing else may take.
+        for_data = np.maximum(self.reserved, self.lendable) + self.results
+        spare = (loads.common - for_data - self.tasks - self.overhead) // max(1, len(demand.claims))
+        for claim in demand.claims:
+            values = self._waiting(claim.spec) + self._in_transit(claim.spec)
+            further = (np.maximum(spare, UNPLANNED_VALUE_BYTES) // np.maximum(1, values))[:, loads.working]
+            self.at_once[claim.pipeline] = min(self.at_once[claim.pipeline], 1 + int(further.min()))
 
-    def price(self, pipelines: Collection[int], demand: Demand | None = None) -> Load:
+    def price(self, pipelines: Collection[int], demand: Tiling | None = None) -> Load:
         """What one step takes while these pipelines hold it. It may have been cut for an earlier `demand`."""
         demand = demand or self.demand
         if (key := (demand, demand.tiles_of(frozenset(pipelines)))) not in self._prices:
