@@ -15,7 +15,7 @@ Whatever the compiler can know has a line in the plan. Only an analyst's own cod
 | The own code of a job above the lowest priority | It keeps the executors' whole share ([4408](bugs/4408-lower-job-gets-the-top-one-killed.md)). |
 
 `graph/compile/footprint.py` makes the estimates. A task's workspace is one copy of its value or its largest input, unless its template says otherwise.
-A kernel that works in tiles reserves no copy of its input. Its few MB of temporaries are left to the margin, and so is the unpacked copy of a `packed()` piece.
+A kernel that works in tiles reserves no copy of its input. Its few MB of temporaries are left to the margin.
 
 ## What the estimates missed
 
@@ -33,7 +33,8 @@ We ran 80 expressions through the runner under `tracemalloc`, and compared each 
 NumPy transforms float32 through whole copies in complex128. Reserving twelve pieces would have asked for about 2 GB for a spectrum of 48 MB.
 So functions of whole lines now run on slabs of 131,072 elements (`executor/kernels/slabs.py`). A slab was a quarter of a piece in this table, and is a ninetieth of a piece of 48 MB.
 
-`np.nanargmax` (2.3 pieces for 1) and a weighted histogram with uneven bins (2.3 for 2) still exceed their estimates, and rely on the margin.
+A tester's wider screen found estimates that the margin did not cover: [5201](bugs/5201-variance-fails-at-the-planned-limit.md) and the two bugs after it.
+A weighted histogram with uneven bins (2.3 pieces for 2) still exceeds its estimate. So do Dask's own transforms and SVD inside `map` (5 for 2.5, and 7 for 1.5), which count as the analyst's code.
 
 ## How the limits rise
 
@@ -69,4 +70,4 @@ It now counts with its saved size. That is a little more for a POD, whose limit 
 
 ## What is left
 
-An analysis with small values runs several steps at once, and the plan counts the values of one. Values from peers need no loan. The states that open saves hold are in no plan.
+The states that open saves hold are in no plan.

@@ -1,6 +1,6 @@
 # 3523: On the least memory, relieving a slow worker gives up the cover for a loss
 
-State: open. Harm: promise. Found by `tests.promises.hanging --carry`, with the seed 710017.
+State: fixed. Harm: promise. Found by `tests.promises.hanging --carry`, with the seed 710017.
 
 ## How it showed
 
@@ -10,9 +10,16 @@ Two of four runs of that seed failed so, and they were the two that relieved a w
 
 ## Cause
 
-It was not traced. Ranks seem to be moved off a slow worker as long as the reservations fit on the present workers, whether or not they would fit after a loss.
+`Balance._affordable` spent the memory that is reserved for a loss, on purpose, once any worker could not keep up.
+
+## Fix
+
+Only a worker that hangs may spend it, since that is the fault which it is for. A slow worker costs only skips, and the workers' memory comes before those.
 
 ## Test
 
-`test_relieving_a_slow_worker_keeps_the_cover_for_a_loss` in `tests/simulated/placement/test_capacity.py`, as an expected failure. It passes with more memory.
-It showed with four and six workers, but not with three and one job. `Balance._affordable` spends the reserve on purpose once a worker cannot keep up.
+`test_relieving_a_slow_worker_keeps_the_cover_for_a_loss` in `tests/simulated/placement/test_capacity.py`. It fails without the fix.
+
+## Cost
+
+Near the least limit a slow worker keeps more of its ranks, so more steps are skipped.

@@ -1,6 +1,6 @@
 # 3585: Analyses that move whole fields can take a worker past its least limit
 
-State: partly fixed. Harm: promise. Found by the suite.
+State: fixed. Harm: promise. Found by the suite.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 4412: A takeover forgets a backlog
 
-State: partly fixed. Harm: stops. Found by the tester `stress`, a model.
+State: fixed. Harm: stops. Found by the tester `stress`, a model.
 
 ## How it showed
 
@@ -12,21 +12,20 @@ Only the scheduler that saw the cancel knew for which jobs the held steps had be
 
 ## Fix
 
-The run state names those jobs, by step. A successor works their demand out again from the outlines that finished jobs keep. The case's new job is now refused after the takeover too.
+The placement has the sizes of the tiles that were cut for earlier jobs, wherever those differ from the present ones (`EarlierCut`). They travel in the very amendment that changes the jobs, and need nothing of a job that is gone.
 
-## What is left
-
-A job that is forgotten has no outline, and is left out of the price. That goes for closed streams, peeks, and all but the last 32 finished jobs.
-A scheduler that dies between a cancel and its next run state also leaves no note. Sizes in the placement, as draining jobs have them, would cover both. There was no time to build that.
-The simulator has no general invariant that compares the books with the stores.
+Reading the ledger showed a relative. A step that was promised to one job, and cut again when a second joined, went back to its first price once that one was cancelled. It now keeps the price of its latest cut. That has no test of its own.
 
 ## Test
 
-`test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for` in `tests/simulated/jobs/test_shared_memory.py` makes that comparison after two takeovers. Without the fix the books have 400 of 1,080 bytes.
-
-`test_a_new_scheduler_prices_a_backlog_that_was_cut_for_a_forgotten_job`, in the same file, is expected to fail, with the same figures. It keeps no finished job, which stands in for a closed stream or a peek. It passes if one is kept.
-A scheduler that dies right after the cancel has no test.
+`test_a_new_scheduler_prices_a_backlog_by_the_jobs_that_it_was_cut_for` in `tests/simulated/jobs/test_shared_memory.py`. Its cases with a forgotten job, and with no run state after the cancel, fail with the first fix alone.
+The simulator now compares the books with every store's tiles, rank by rank, at each change of the placement and once a second, unless a job drains.
 
 ## Cost
 
-The run state is larger while steps from before a change of the jobs are held. A takeover then works out one more demand for each such change. Neither was measured.
+The placement is larger until its next change, by a list of sizes for each such tile. That was not measured.
+
+## What did not work
+
+The first fix named the jobs in the run state, and a successor worked their demand out again from their outlines. A closed stream, a peek or an old job has none.
+A scheduler that died between a cancel and its next run state left no note either.

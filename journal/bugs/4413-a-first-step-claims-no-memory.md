@@ -1,6 +1,6 @@
 # 4413: A first step claims no memory
 
-State: partly fixed. Harm: stops. Found by the suite, as bug 3585. A model that wrote none of the code measured the causes.
+State: fixed. Harm: stops. Found by the suite, as bug 3585. A model that wrote none of the code measured the causes.
 
 ## How it showed
 
@@ -18,9 +18,7 @@ A first step claims memory for the values that the compiler knows it to hold. A 
 A claim is twice the peak again, without the margin of bug 3585.
 The plan now also counts the stand-in, the executors' copied pages and the values that travel. See [intermediate values](../intermediate-values.md).
 
-## What is left
-
-Values from peers need no loan, and the plan counts those of only one step for each job.
+Values from peers need no loan, and the plan counts those of one step for each job. So an analysis now runs further steps at once only as far as their values fit in memory that is neither reserved nor lendable.
 
 ## Test
 
@@ -38,8 +36,8 @@ It now surveys in a thread, sees a new process at once, and fails on a gap of 5 
 
 The load average was 50 or more. The last series was stopped at 74 to free the cores. At the higher limit the test probably no longer depends on the claim, which only the unit tests then guard.
 
-`test_the_least_limit_has_room_for_the_exchanged_values_of_all_steps_that_run_at_once` in `tests/unit/scheduler/test_budget.py` is expected to fail. At a least limit of 1,455 MB the plan lets three steps run at once, with which a worker could need 1,569 MB. It passes if it counts one step.
-That is a worst case worked out from the plan. No test shows a real worker past its limit for this reason, or that values from peers need no loan.
+`test_the_least_limit_has_room_for_the_exchanged_values_of_all_steps_that_run_at_once` in `tests/unit/scheduler/test_budget.py` fails without that bound. At a least limit of 1,455 MB the plan let three steps run at once, with which a worker could need 1,569 MB.
+That is a worst case worked out from the plan. No test shows a real worker past its limit for this reason.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 Adding up proportional set sizes takes tens of milliseconds, in which a value can move from one process to the
 next and be counted twice or not at all. So those sizes only say how much each process shares, which changes
 slowly. A sample reads the kernel's page counters, forwards and then backwards, and counts the lesser of each
-process' two readings. It is dropped if that took over a millisecond, and a long gap fails the test.
+process' two readings. It is dropped if that took over a millisecond, and gaps fail the test.
 """
 
 import json
@@ -14,18 +14,25 @@ import sys
 import threading
 import time
 from contextlib import contextmanager, suppress
+from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SAMPLE_S, LONGEST_SAMPLE_S, SURVEY_S = 0.002, 0.001, 0.3
-LONGEST_GAP_S = 5.0
+GAP_S, LONGEST_GAP_S, MOST_SHARE_OF_GAPS = 0.05, 1.0, 0.2
+"""A time of over `GAP_S` without a sample is a gap. A worker's gaps may make up that share of the time."""
 
 
 @contextmanager
 def sampling(cluster):
     """Afterwards, what it yields has `peak_bytes`. The sampler is a process, so it waits for no GIL."""
-    command = [sys.executable, "-P", __file__, *(str(worker.pids[0]) for worker in cluster.workers)]
+    command = [
+        sys.executable,
+        "-P",
+        __file__,
+        *(str(pid) for worker in cluster.workers for pid in worker.pids[:1]),
+    ]
     found = SimpleNamespace()
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sampler:
         sampler.stdout.readline()
@@ -33,9 +40,9 @@ def sampling(cluster):
             yield found
         finally:
             output, _ = sampler.communicate()
-    found.peak_bytes, gap_s = json.loads(output)
-    assert found.peak_bytes and gap_s < LONGEST_GAP_S, f"a worker had no sample for {gap_s:.1f} s"
-    print(f"The longest gap between samples was {gap_s:.3f} s.")
+    found.peak_bytes, gap_s, share = json.loads(output)
+    print(gaps := f"Gaps between samples took {share:.1%} of the time, and the longest {gap_s:.3f} s.")
+    assert found.peak_bytes and gap_s < LONGEST_GAP_S and share < MOST_SHARE_OF_GAPS, gaps
 
 
 class Worker:
@@ -47,7 +54,13 @@ class Worker:
                     self._arena = path
         while not self._shared_bytes:
             self.survey()
-        self.sampled_at, self.gap_s = time.monotonic(), 0.0
+        self._began = self._sampled_at = self._tried_at = time.monotonic()
+        self._gaps_s, self.parts_mb = [], []
+
+    def findings(self):
+        """Its peak, its longest gap, and the share of its life that was gaps."""
+        gaps_s = [*self._gaps_s, self._tried_at - self._sampled_at]
+        return self.peak_bytes, max(gaps_s), sum(gaps_s) / max(1.0, self._tried_at - self._began)
 
     def survey(self):
         """Notes by how much each process' anonymous memory exceeds its part of that and of mapped files."""
@@ -61,23 +74,27 @@ class Worker:
             self._shared_bytes = shared_bytes
 
     def sample(self):
+        if not _anonymous_bytes(self._store):  # The test has killed it.
+            return
         shared_bytes = self._shared_bytes
         # The fork server makes executors in its main thread. Until a survey they share all that it has.
         for pid in list(shared_bytes):
             for child in set(_children(pid, pid)).difference(shared_bytes):
                 shared_bytes[child] = _anonymous_bytes(pid)
         pids, began = list(shared_bytes), time.monotonic()
-        self.gap_s = max(self.gap_s, began - self.sampled_at)
+        self._tried_at = began
         with suppress(OSError):
             forwards = [*map(_anonymous_bytes, pids)]
             arena_bytes = 512 * self._arena.stat().st_blocks
             backwards = [*map(_anonymous_bytes, reversed(pids))]
             if time.monotonic() - began < LONGEST_SAMPLE_S:
                 sizes = zip(pids, map(min, forwards, reversed(backwards)), strict=True)
-                own_bytes = sum(
-                    max(0, size_bytes - shared_bytes[pid]) for pid, size_bytes in sizes if size_bytes
-                )
-                self.peak_bytes, self.sampled_at = max(self.peak_bytes, arena_bytes + own_bytes), began
+                own_bytes = {pid: max(0, size - shared_bytes[pid]) for pid, size in sorted(sizes) if size}
+                if began - self._sampled_at > GAP_S:
+                    self._gaps_s.append(began - self._sampled_at)
+                self._sampled_at, parts = began, [arena_bytes, *own_bytes.values()]
+                if sum(parts) > self.peak_bytes:
+                    self.peak_bytes, self.parts_mb = sum(parts), [part // 10**6 for part in parts]
 
     def _pids(self):
         """Going through all of a busy machine's processes, as `psutil` does, would leave gaps of seconds."""
@@ -95,10 +112,16 @@ def _children(pid, thread):
     return []
 
 
+@cache
+def _counters(pid):
+    """The file stays open, since opening it takes most of a sample's time."""
+    return os.open(f"/proc/{pid}/statm", os.O_RDONLY)
+
+
 def _anonymous_bytes(pid):
     """It is 0 for a process that has ended."""
-    with suppress(OSError), Path(f"/proc/{pid}/statm").open("rb", buffering=0) as counters:
-        _, resident, shared, *_ = map(int, counters.read(128).split())
+    with suppress(OSError):
+        _, resident, shared, *_ = map(int, os.pread(_counters(pid), 128, 0).split())
         return PAGE_BYTES * (resident - shared)
     return 0
 
@@ -117,7 +140,9 @@ def main():
     while not select.select([sys.stdin], [], [], SAMPLE_S)[0]:
         for worker in workers:
             worker.sample()
-    print(json.dumps([max(worker.peak_bytes for worker in workers), max(worker.gap_s for worker in workers)]))
+    parts_mb = max(workers, key=lambda worker: worker.peak_bytes).parts_mb
+    print(f"At the peak, the pieces and then each process took {parts_mb} MB.", file=sys.stderr)
+    print(json.dumps([*map(max, zip(*(worker.findings() for worker in workers), strict=True))]))
 
 
 if __name__ == "__main__":

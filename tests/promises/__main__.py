@@ -34,6 +34,7 @@ CHECKS = {
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
     "tight-memory": f"{TIGHT} --least-memory",
     "tight-memory-spread": f"{TIGHT} --least-memory --machines abcde",
+    "planned-limit": "planned_limit {out} --seed {seed}",
     "lists": f"{SOAK} --seconds 1 --chunk-bytes 200000 --heavy 4 --only listed edge",
     "many-workers": f"{LIGHT} --seconds 1 --ranks 12 --period 1 --machines aabbccddeeffgghhij",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",

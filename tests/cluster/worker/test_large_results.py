@@ -119,7 +119,7 @@ def test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refu
     with pytest.raises(tailrace.JobRefused, match="would need a memory limit") as refusal:
         peak_bytes(300_000_000)
     least_bytes = int(1e6 * float(re.search(r"limit of ([\d.]+) MB", str(refusal.value))[1]))
-    assert peak_bytes(least_bytes) <= least_bytes
+    assert peak_bytes(least_bytes) <= least_bytes < 920_000_000
 
 
 LENGTH = 1_000_000

@@ -30,6 +30,14 @@ ANALYSES = {
     "einsum": lambda u: np.einsum("tijk,tijl->tkl", u, u),
     "matmul": lambda u: u @ np.ones((64, 64)),
     "repeat": lambda u: np.repeat(u, 3, axis=3),
+    "variance of a short axis": lambda u: u.reshape(-1, 2, 4096, 128).var(axis=1),
+    "variance in time": lambda u: u.window(2).std(axis=1),
+    "argmax of a short axis": lambda u: np.argmax(u.reshape(-1, 2, 4096, 128), axis=1),
+    "nanargmax": lambda u: np.nanargmax(u, axis=1),
+    "groupby": lambda u: u.groupby(np.arange(128 * 128 * 64, dtype="u1").reshape(u.shape[1:])).mean(),
+    "packed derivative": lambda u: abs(tailrace.derivative(u.packed())),
+    "complex matmul": lambda u: u @ np.full((64, 8), 1j),
+    "gradient of integers": lambda u: np.gradient((100 * u).astype("i2"), np.arange(128) ** 1.5, axis=2),
     "apply": lambda u: u.apply(np.max, shape=(), dtype="f4"),
 }
 
@@ -50,7 +58,7 @@ def test_a_step_allocates_no_more_than_is_reserved_for_it(name):
 
     with mock.patch.object(harness._Run, "finish", traced):
         assert sim.values(spec, workers=1)
-    assert peaks[0] <= spec.scratch_bytes.total + spec.working_bytes + TILE_BYTES
+    assert max(peaks) <= spec.scratch_bytes.total + spec.working_bytes + TILE_BYTES
 
 
 @pytest.mark.parametrize("order", "CF")

@@ -22,10 +22,7 @@ class AmpleLedger:
 
     waiting = crowded_out = frozenset()
 
-    def jobs_by_step(self):
-        return {}
-
-    def books(self, run_state):
+    def books(self, run_state, hung):
         return self
 
     def lend(self, step, pipelines, extra_steps=0):

@@ -12,7 +12,15 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import Read, Steps
-from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
+from tailrace.protocol.control.placement import (
+    Backlog,
+    Draining,
+    JobEntry,
+    Member,
+    Pipeline,
+    Placement,
+    Watermark,
+)
 from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
 from tailrace.protocol.wire import tiles
 from tailrace.protocol.wire.documents import Run
@@ -250,3 +258,18 @@ def test_a_planted_bug_breaks_an_invariant(monkeypatch, words, bugs):
     with pytest.raises(AssertionError, match=words):
         for seed in range(200):
             Model(seed).play()
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_equals_go_on_without_a_job_whose_earlier_leg_holds_its_room_only_if_that_hangs(hangs):
+    model = Model(0)
+    model.admit([reading(reads={0: [Read("x", ((0, 1, 1), (0, PIECE_BYTES, 1)))]})], priority=0)
+    model.start_jobs()
+    (job,) = model.jobs.values()
+    pieces = ((model.limit_bytes, RANKS),)
+    draining = replace(job.pipelines[0], id=1, phase=Draining(1, 0, backlog=Backlog(pieces, pieces, pieces)))
+    model.jobs[1] = replace(job, id=1, run="earlier", pipelines=[draining])
+    model.cursors[1] = Cursor(0, Watermark(), [0], is_draining=True)
+    model.regroup()
+    books = model.ledger.books(model.run_state, {1}) if hangs else model.ledger.books(model.run_state)
+    assert (job.id in books.crowded_out) == hangs

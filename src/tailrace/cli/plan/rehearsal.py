@@ -1,5 +1,6 @@
 """Submits recipes to the workers' own compiler and the scheduler's own registry, with no network between."""
 
+import resource
 import sys
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
@@ -59,6 +60,8 @@ class CompiledRecipe(NamedTuple):
     recipe: bytes
     compiled: Compiled
     job: bytes
+    compiling_bytes: int = 0
+    """By how much the process that compiled it has grown at most."""
 
 
 class Rehearsal(NamedTuple):
@@ -88,11 +91,11 @@ def compile_recipes(
         ending.callback(helper.kill)
         return ours
 
-    def outcome(request: Propose, helper: Connection) -> tuple[Compiled, bytes]:
+    def outcome(request: Propose, helper: Connection) -> tuple[Compiled, bytes, int]:
         try:
-            return cast(tuple[Compiled, bytes], helper.recv())
+            return cast(tuple[Compiled, bytes, int], helper.recv())
         except EOFError:
-            return Compiled(request.campaign, run.id, error="compiling the recipe ended its process"), b""
+            return Compiled(request.campaign, run.id, error="compiling the recipe ended its process"), b"", 0
 
     while batch := [*zip(requests, recipes, strict=True)][len(compiled) :][:MOST_HELPERS]:
         with ExitStack() as ending:
@@ -104,11 +107,15 @@ def compile_recipes(
 
 def _help(order: Compile, known: Mapping[str, bytes], parent: Connection) -> None:
     sys.setrecursionlimit(RECURSION_LIMIT)
-    task = HelperTask()
+    task, before_bytes = HelperTask(), _peak_bytes()
     *_, (message, payload) = task.receive(order, b"")
     while isinstance(message, Fetch):
         *_, (message, payload) = task.receive(Fetched(message.name), known[message.name])
-    parent.send((message, payload))
+    parent.send((message, payload, _peak_bytes() - before_bytes))
+
+
+def _peak_bytes() -> int:
+    return 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
 
 
 def rehearse(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster) -> Rehearsal:
@@ -117,7 +124,7 @@ def rehearse(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster) -> R
     campaigns = Campaigns(registry)
     registry.open(run)
     placement = registry.place(Placement(), 1, (cluster.members(), []), {}, set())
-    for request, recipe, compiled, job in recipes:
+    for request, recipe, compiled, job, _ in recipes:
         if not (reason := campaigns.propose(request, recipe, placement)):
             campaigns.note_compiled(compiled, job, placement.members[0].id, placement.epoch)
             campaigns.serve(placement, ticks=0)

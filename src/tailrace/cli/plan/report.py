@@ -14,7 +14,7 @@ from tailrace.campaign import submitted
 from tailrace.campaign.files import why_damaged
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipes, rehearse
-from tailrace.cli.plan.sizing import least_limit
+from tailrace.cli.plan.sizing import least_limit, with_room_to_compile
 from tailrace.cli.recipe_file import check_guarded, load_recipes
 from tailrace.cli.text import say
 from tailrace.client.recipes.job import state_names
@@ -149,6 +149,7 @@ def _plan_for(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster, per
     by_rank = np.pad(sent := traffic.bytes_by_rank(), (0, run.size - len(sent)))
     now, after_loss = loads.of_ranks(by_rank, copies=1).max(axis=1).tolist()
     limit_bytes = least_limit(cluster, placement, demand, [len(recipe.recipe) for recipe in recipes])
+    limit_bytes = with_room_to_compile(limit_bytes, max(recipe.compiling_bytes for recipe in recipes))
     plan.needs = Needs(int(by_rank.sum()), int(by_rank.max()), now, after_loss, loads.loss, limit_bytes)
     plan.steps_of_room = budget.credits if cluster.memory_limit_bytes and not plan.refusal else None
     return plan

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tailrace.campaign.recipes import kept_versions
 from tailrace.cli.plan.rehearsal import AMPLE_BYTES, Cluster
+from tailrace.protocol.control import memory
 from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.jobs import validation
 from tailrace.scheduler.placement import memory_plan, quotas
@@ -21,6 +22,8 @@ from tailrace.scheduler.placement.demand import Bytes, Demand
 
 LIMITS = [*(digits * 10**power for power in range(6, 13) for digits in range(100, 1000)), AMPLE_BYTES]
 """Every size of three significant digits from 100 MB on, which is less than any worker needs."""
+USUAL_COMPILING_BYTES = 64 << 20
+"""Any compilation grows by up to this much, mostly in pages of libraries that the worker has already."""
 
 
 def least_limit(cluster: Cluster, placement: Placement, demand: Demand, recipe_sizes: Sequence[int]) -> int:
@@ -50,6 +53,13 @@ def least_limit(cluster: Cluster, placement: Placement, demand: Demand, recipe_s
     while (lower := least_with(versions_at(LIMITS[place - 1]))) < place:
         place = lower
     return LIMITS[place]
+
+
+def with_room_to_compile(limit_bytes: int, compiling_bytes: int) -> int:
+    """One worker compiles each recipe, perhaps while it holds all the data that it may."""
+    shares = memory.divide(limit_bytes)
+    lacking_bytes = compiling_bytes - USUAL_COMPILING_BYTES - (shares.common_bytes - shares.data_bytes)
+    return LIMITS[bisect_left(LIMITS, limit_bytes + compiling_bytes)] if lacking_bytes > 0 else limit_bytes
 
 
 def _fit(placement: Placement, stages: Sequence[Demand], versions: Sequence[int]) -> bool:

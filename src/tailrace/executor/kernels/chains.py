@@ -93,11 +93,16 @@ class Chain:
         total, squares = walk.empty(DOUBLE, axes), walk.empty(DOUBLE, axes)
         total[...] = squares[...] = 0
         self._deviations._run((origin, *arrays), walk, _CODES[np.add], total, squares)
-        partial, shift = np.empty((3, *origin.shape)), total / count
-        with np.errstate(invalid="ignore"):
-            partial[0], partial[1], partial[2] = count, origin + shift, np.maximum(squares - total * shift, 0)
         # Finite values whose squares overflow have an infinite variance, and not a NaN.
-        np.copyto(partial[2, ...], np.inf, where=np.isinf(squares) & np.isfinite(total))
+        shift, overflows = total / count, np.isinf(squares) & np.isfinite(total)
+        with np.errstate(invalid="ignore"):  # It works in place, since each array may be as large as a piece.
+            origin += shift
+            squares -= np.multiply(total, shift, out=total)
+            np.maximum(squares, 0, out=squares)
+        np.copyto(squares, np.inf, where=overflows)
+        del total, shift, overflows
+        partial = np.empty((3, *origin.shape))
+        partial[0], partial[1], partial[2] = count, origin, squares
         return partial
 
     def _rough_mean(self, arrays: tuple[Array, ...], walk: "_Walk", axes: Sequence[int]) -> Array:

@@ -81,19 +81,26 @@ class Kernel:
         kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
         strides = max(registers[: len(chunks)], key=np.size).strides
         parts = tiles(shape, TILE_ELEMENTS, strides, reducer.axes * isinstance(reducer, Variance))
-        groups: dict[tuple[int, ...], tuple[Index, list[Array]]] = {}
-        for tile, values in self._each(registers, parts):
-            _, partials = groups.setdefault(tuple([tile[axis].start for axis in kept]), (tile, []))
-            partials.append(partial := start(values))
-            if len(partials) * partial.size > MERGE_ELEMENTS:
-                partials[:] = [reducer.merge(*partials)]
-        if len(groups) == 1:
+        groups: dict[tuple[int, ...], list[Index]] = {}
+        for tile in parts:
+            groups.setdefault(tuple([tile[axis].start for axis in kept]), []).append(tile)
+
+        def merged(group: list[Index]) -> Array:
+            partials = []
+            for _, values in self._each(registers.copy(), group):
+                partials.append(partial := start(values))
+                if len(partials) * partial.size > MERGE_ELEMENTS:
+                    partials = [reducer.merge(*partials)]
             return reducer.merge(*partials)
+
+        first = merged(next(iter(groups.values())))
+        if len(groups) == 1:
+            return first
         lengths = [length if axis in kept else 1 for axis, length in enumerate(shape)]
-        result = np.empty((*partial.shape[: -len(shape)], *lengths), partial.dtype)
-        for tile, partials in groups.values():
-            place: tuple[Any, ...] = (..., *_within(tile, lengths))
-            result[place] = reducer.merge(*partials)
+        result = np.empty((*first.shape[: -len(shape)], *lengths), first.dtype)
+        for number, group in enumerate(groups.values()):
+            place: tuple[Any, ...] = (..., *_within(group[0], lengths))
+            result[place] = merged(group) if number else first
         return result
 
     @cached_property

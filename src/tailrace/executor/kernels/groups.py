@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 
 MOST_GROUPS = 1 << 22
 """Each chunk's partial result has an entry for every group."""
@@ -26,13 +27,16 @@ class ByLabel:
         if highest >= (most := self.groups or MOST_GROUPS):
             raise ValueError(f"groupby met the label {highest}, and takes only those below {most}")
         leading = values.shape[: values.ndim - labels.ndim]
-        # Negative labels all go to one more entry, which is cheaper than leaving their elements out.
-        places = np.maximum(labels.astype(np.intp, copy=False), -1).ravel()
         totals = self._empty((prod(leading), (self.groups or max(0, highest + 1)) + 1))
         # `at` takes its fast loop only for NumPy's own instance of a dtype, and not for an unpickled one.
         own_dtype = np.dtype(self.dtype.type)
-        for row, line in zip(totals.view(own_dtype), values.reshape(len(totals), -1), strict=True):
-            self.ufunc.at(row, places, line.astype(own_dtype, copy=False).view(own_dtype))
+        for tile in tiles(labels.shape, TILE_ELEMENTS):
+            # Negative labels all go to one more entry, which is cheaper than leaving their elements out.
+            places = np.maximum(labels[tile].astype(np.intp, copy=False), -1).ravel()
+            within: tuple[Any, ...] = (..., *tile)
+            lines = values[within].reshape(len(totals), -1)
+            for row, line in zip(totals.view(own_dtype), lines, strict=True):
+                self.ufunc.at(row, places, line.astype(own_dtype, copy=False).view(own_dtype))
         return totals[:, :-1].reshape(*leading, totals.shape[1] - 1)
 
     def merge(self, *partials: Array) -> Array:

@@ -3,12 +3,15 @@
 A partial result is one array that keeps the reduced axes with length 1, as its last axes.
 """
 
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import reduce
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 
 Array: TypeAlias = NDArray[Any]
 
@@ -62,6 +65,12 @@ class Variance:
         return partial
 
     def merge(self, *partials: Array) -> Array:
+        return _by_tiles(self._merged, partials) if len(partials) > 1 else partials[0]
+
+    def finish(self, *partials: Array) -> Array:
+        return _by_tiles(self._finished, partials)
+
+    def _merged(self, *partials: Array) -> Array:
         if len(partials) == 1:
             return partials[0]
         counts, means, squares = np.stack(partials, axis=1)
@@ -69,9 +78,23 @@ class Variance:
         mean = means[0] + (counts * (means - means[0])).sum(0) / count
         return np.stack([count, mean, (squares + counts * _square(means - mean)).sum(0)])
 
-    def finish(self, *partials: Array) -> Array:
-        count, _, squares = self.merge(*partials).real
+    def _finished(self, *partials: Array) -> Array:
+        count, _, squares = self._merged(*partials).real
         return np.asarray(squares / np.maximum(count - self.ddof, 0))
+
+
+def _by_tiles(function: Callable[..., Array], partials: Sequence[Array]) -> Array:
+    """Applies a function of a variance's partial results, whose temporaries are several times their size."""
+    shape = partials[0].shape[1:]
+    if len(parts := tiles(shape, max(1, TILE_ELEMENTS // (3 * len(partials))))) < 2:
+        return function(*partials)
+    for tile in parts:
+        values = function(*[partial[:, *tile] for partial in partials])
+        if tile is parts[0]:
+            whole = np.empty((*values.shape[: -len(shape)], *shape), values.dtype)
+        place: tuple[Any, ...] = (..., *tile)
+        whole[place] = values
+    return whole
 
 
 def _square(values: Array) -> Array:

@@ -6,13 +6,14 @@ import numpy as np
 
 from tailrace.executor import remote_calls
 from tailrace.executor.kernels import elementwise
-from tailrace.executor.program import CALL, RECALL
+from tailrace.executor.program import CALL, PIECE, RECALL
 from tailrace.graph.templates.groups import Tasks
 from tailrace.graph.templates.homes import ANYWHERE
 from tailrace.graph.templates.tasks import Graph
 from tailrace.graph.templates.template import Template
 from tailrace.graph.templates.uses import Uses
 from tailrace.protocol.arrays.integers import Integers, number_rows
+from tailrace.protocol.arrays.summaries import PACKED
 from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR
 
@@ -37,14 +38,17 @@ def footprint_of(graph: Graph, is_needed: Integers, uses: Uses) -> Footprint:
     The rest are used at once, so an executor holds those of only one chunk at a time.
     """
     (sources, users, origins, places), exchanges = uses, _count_exchanges(graph)
-    owners = np.arange(len(graph))
+    owners, is_allocated = np.arange(len(graph)), graph.homes.kinds[: len(graph)] == CALL
     for template in graph.templates:
         if template.calls(elementwise.pick):  # Its value lies in the memory of its input.
             owners[template.rows] = owners[template.inputs.tasks]
+        elif template.kind == PIECE:  # A piece is read in place, unless it has to be unpacked.
+            _, _, _, narrowed, *_ = template.details
+            is_allocated[template.rows] = narrowed == PACKED
     remote = ((origins != places) & (origins != ANYWHERE)).nonzero()[0]
     early = ((origins == places) & (exchanges[sources] < exchanges[users])).nonzero()[0]
-    early = early[graph.homes.kinds[owners[sources[early]]] == CALL]
-    is_fleeting = is_needed & (graph.homes.kinds[: len(graph)] == CALL) & (owners == np.arange(len(graph)))
+    early = early[is_allocated[owners[sources[early]]]]
+    is_fleeting = is_needed & is_allocated & (owners == np.arange(len(graph)))
     is_fleeting[owners[sources[early]]] = False
     waiting = np.concatenate([sources[remote], owners[sources[early]]])
     return Footprint(

@@ -118,12 +118,14 @@ class PlaceOfExtreme(AlongCells):
         edges = with_axis([(0, length) for length in x.shape], self._axis, x.edges[self._axis])
         parts, counts, _ = regions.whole_along([self._axis], x.shape).cut_at(edges)
         details = (search.start, parts.starts()[self._axis])
-        found = Groups(
-            graph.add(CALL, details, [compute(graph, x, parts, lag)], nbytes.repeat(counts)), counts
-        )
-        return graph.add(
-            CALL, (search.finish,), [graph.narrow(search.merge, found, nbytes)], self.nbytes(regions)
-        )
+        # NumPy copies the chunk to search another axis than the last. Skipping NaN takes a mask and a copy.
+        chunks, sizes = compute(graph, x, parts, lag), nbytes.repeat(counts)
+        copied_bytes = parts.sizes() * (x.dtype.itemsize + search.skips_nan * (1 + x.dtype.itemsize))
+        started = graph.add(CALL, details, [chunks], sizes, workspace_bytes=copied_bytes + sizes)
+        found = graph.narrow(search.merge, Groups(started, counts), nbytes)
+        # The candidates are joined, sorted, and searched once more.
+        copied_bytes = 3 * found.sizes * nbytes
+        return graph.add(CALL, (search.finish,), [found], self.nbytes(regions), workspace_bytes=copied_bytes)
 
 
 class Reshaped(Passing):
@@ -205,7 +207,9 @@ class Gradient(Shifting):
     def __init__(self, argument: Expression, spacing: Expression, axis: int, edge_order: Any) -> None:
         super().__init__([argument, spacing])
         self._argument, self._spacing, self._axis, self._order = argument, spacing, axis, edge_order
-        line = np.ones(argument.shape[axis], argument.dtype)
+        line = np.ones(
+            argument.shape[axis] if spacing.shape else min(3, argument.shape[axis]), argument.dtype
+        )
         trial = np.arange(spacing.shape[0]) if spacing.shape else 1.0
         self.edges, self.dtype = argument.edges, np.gradient(line, trial, edge_order=edge_order).dtype
         self.origin, self.places, self.blocks = argument.origin, argument.places, argument.blocks
@@ -232,7 +236,10 @@ class Gradient(Shifting):
             parts = wider.cut_at(self.edges)
             chunks = Groups(compute(graph, self._argument, parts.regions, lag), parts.counts)
         inputs: list[Tasks | Groups] = [whole(graph, self._spacing, lag), chunks]
-        return graph.add(CALL, (along.map(self._stencil),), inputs, self.nbytes(regions))
+        nbytes, details = self.nbytes(regions), (along.map(self._stencil),)
+        # Integers are left to NumPy, which converts them and makes each term whole.
+        workspace_bytes = None if self._argument.dtype.kind in "fc" else 4 * nbytes
+        return graph.add(CALL, details, inputs, nbytes, workspace_bytes=workspace_bytes)
 
     def _with_halo(self, along: range) -> range:
         length = self.edges[self._axis][-1]

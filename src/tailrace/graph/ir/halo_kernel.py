@@ -6,7 +6,7 @@ box, each input lies within one chunk and is read in place. Only small boxes, su
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, reduce
 from itertools import accumulate, islice, pairwise, product
 from math import prod
 from typing import Any, Literal, TypeAlias
@@ -112,8 +112,9 @@ class HaloKernel:
 
         def answer(place: _Box) -> Array:
             boxes = _cut(place, [seam for seam in seams if seam[0] in reduced])
-            answers = [self.function(*[x.within(box) for x in inputs]) for box in boxes]
-            return self.reducer.merge(*answers) if self.reducer else answers[0]
+            answers = (self.function(*[x.within(box) for x in inputs]) for box in boxes)
+            # They are merged one by one, since a window has a partial result for each of its steps.
+            return reduce(self.reducer.merge, answers) if self.reducer else next(answers)
 
         # The axes that stay are cut first, so that each element of the result comes from one place.
         places = _cut(whole, [seam for seam in seams if seam[0] not in reduced])

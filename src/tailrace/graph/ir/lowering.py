@@ -34,6 +34,8 @@ class KernelCall:
         self._views, self._details, self._copies = views, (function,), copies
         axes = [{n: (axis, view.ranges[axis].step < 0) for n, axis in view.varying} for view in views]
         self._patched = HaloKernel(function, axes, len(views[0].shape), reducer).run
+        self._patched_values = 2 if reducer else 1
+        """How many further values a task holds at once, if an input comes in several chunks."""
 
     def tasks(self, graph: Graph, regions: Regions, lag: int, nbytes: Integers) -> Tasks:
         parts = [view.in_field(regions).cut_at(view.field.chunk_edges) for view in self._views]
@@ -47,9 +49,8 @@ class KernelCall:
         for rows, details in (~is_patched, self._details), (is_patched, (self._patched, counts)):
             if rows.any():
                 own = inputs.take(rows)
-                workspace_bytes = nbytes[rows] + self._copies * own.reduce(
-                    np.add, graph.homes.nbytes[own.tasks]
-                )
+                input_bytes = own.reduce(np.add, graph.homes.nbytes[own.tasks])
+                workspace_bytes = self._patched_values * nbytes[rows] + self._copies * input_bytes
                 tasks[rows] = graph.add(
                     CALL, templates.take(details, rows), [own], nbytes[rows], workspace_bytes=workspace_bytes
                 )

@@ -335,7 +335,7 @@ class Admission:
         ]
 
     def _new_round(self) -> Round:
-        return Round(self.run_state, self._running, self.ledger.books(self.run_state))
+        return Round(self.run_state, self._running, self.ledger.books(self.run_state, self.hung))
 
     def _record(self, offering: Round) -> None:
         for offer in offering.offers:

@@ -34,6 +34,7 @@ class Holder:
     """Those that are on offer to it or that it has yet to commit, oldest first."""
     is_halted: bool
     """Whether it is suspended, drains, or waits for the state of one that drains."""
+    is_hung: bool
 
 
 class Holding(NamedTuple):
@@ -127,7 +128,16 @@ class Books:
 
     @cached_property
     def crowded_out(self) -> Set[int]:
-        """The healthy pipelines whose own job's hung analyses hold their room. Their equals need not wait."""
+        """The healthy pipelines whose own job's hung analyses hold their room. Their equals need not wait.
+
+        A job that merely drains will have its room back soon, so its equals skip the same steps as it does.
+        """
+        with_hung = {holder.job.name for holder in self.holders.values() if holder.is_hung}
+        return {pipeline for pipeline in self._short if self.holders[pipeline].job.name in with_hung}
+
+    @cached_property
+    def _short(self) -> Set[int]:
+        """The pipelines whose own job's halted ones hold their room."""
         with_halted = {holder.job.name for holder in self.holders.values() if holder.is_halted}
         short = {name for name in with_halted if self.account(name).is_short}
         if not short or self.is_balanced():
@@ -237,7 +247,7 @@ class Books:
         held = self.together(holding for account in self.accounts().values() for holding in account.holdings)
         if ((self._fixed() + held > plan.capacity) & (step > 0))[NOW].any():
             return False
-        borrowed = self._borrowed_by(takers, before.crowded_out)
+        borrowed = self._borrowed_by(takers, before._short)
         # A loan cannot be called in, so each further step must leave as much free as is borrowed already.
         # That is for new jobs to reserve, or for a higher priority to borrow if there is one.
         bulky = (holder for n, holder in self.holders.items() if n not in plan.demand.summarised)
@@ -247,13 +257,13 @@ class Books:
         taken = plan.reserved + self._loans()
         is_over = taken > plan.lendable
         is_over |= taken + borrowed - step > (plan.lendable if is_lower else plan.capacity)
-        return not (is_over & (borrowed > before._borrowed_by(takers, before.crowded_out)))[AFTER_LOSS].any()
+        return not (is_over & (borrowed > before._borrowed_by(takers, before._short)))[AFTER_LOSS].any()
 
-    def _borrowed_by(self, takers: Sequence[Holder], crowded_out: Set[int]) -> Load:
+    def _borrowed_by(self, takers: Sequence[Holder], short: Set[int]) -> Load:
         loans: list[Holding] = []
         for name, is_halted in {(holder.job.name, holder.is_halted) for holder in takers}:
             loans += self.account(name).halted_loans if is_halted else self.account(name).active_loans
-        for name in {holder.job.name for holder in takers if holder.pipeline.id in crowded_out}:
+        for name in {holder.job.name for holder in takers if holder.pipeline.id in short}:
             loans += beyond(self.account(name).holdings, self.account(name).room)
         return self.together(loans)
 

@@ -86,9 +86,13 @@ class Ledger:
             if self._books(self._holders(run_state, hung), self.waiting - {job}).is_balanced():
                 self.waiting.remove(job)
 
-    def books(self, run_state: RunState) -> Books:
-        """The books for one round of offers."""
-        return self._books(self._holders(run_state), self.waiting)
+    def books(self, run_state: RunState, hung: Set[int] = frozenset()) -> Books:
+        """The books for one round of offers. A hung pipeline is offered steps until it is suspended."""
+        holders = [
+            replace(holder, is_hung=True) if holder.pipeline.id in hung else holder
+            for holder in self._holders(run_state)
+        ]
+        return self._books(holders, self.waiting)
 
     def blockers(self, job: int, run_state: RunState, hung: Set[int]) -> list[str] | None:
         """None if a waiting job will get its reservation. Else the jobs whose hung analyses prevent it."""
@@ -185,11 +189,8 @@ class Ledger:
                 committed = cursor.watermark.step if cursor else 0
                 lagged = [STATES] * bool(pipeline.draining) + [step for step in steps if step < committed]
                 awaited = run_state.cursors.get(pipeline.past.awaits) if pipeline.past else None
-                is_halted = (
-                    (cursor and cursor.suspended) or pipeline.draining or (awaited and awaited.is_draining)
-                )
+                is_hung = bool(cursor and cursor.suspended) or pipeline.id in hung
+                is_halted = is_hung or bool(pipeline.draining or (awaited and awaited.is_draining))
                 open_steps = [step for step in steps if step >= committed]
-                holders.append(
-                    Holder(job, pipeline, lagged, open_steps, bool(is_halted) or pipeline.id in hung)
-                )
+                holders.append(Holder(job, pipeline, lagged, open_steps, is_halted, is_hung))
         return holders
