@@ -94,7 +94,9 @@ class Worker:
                     self._gaps_s.append(began - self._sampled_at)
                 self._sampled_at, parts = began, [arena_bytes, *own_bytes.values()]
                 if sum(parts) > self.peak_bytes:
-                    self.peak_bytes, self.parts_mb = sum(parts), [part // 10**6 for part in parts]
+                    names = ["pieces", *map(_name, own_bytes)]
+                    self.peak_bytes = sum(parts)
+                    self.parts_mb = [(name, part // 10**6) for name, part in zip(names, parts, strict=True)]
 
     def _pids(self):
         """Going through all of a busy machine's processes, as `psutil` does, would leave gaps of seconds."""
@@ -110,6 +112,12 @@ def _children(pid, thread):
     with suppress(OSError):
         return [*map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split())]
     return []
+
+
+def _name(pid):
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/comm").read_text().strip()
+    return "ended"
 
 
 @cache
@@ -141,7 +149,7 @@ def main():
         for worker in workers:
             worker.sample()
     parts_mb = max(workers, key=lambda worker: worker.peak_bytes).parts_mb
-    print(f"At the peak, the pieces and then each process took {parts_mb} MB.", file=sys.stderr)
+    print(f"These were the peak's parts, in MB: {parts_mb}", file=sys.stderr)
     print(json.dumps([*map(max, zip(*(worker.findings() for worker in workers), strict=True))]))
 
 

@@ -70,7 +70,7 @@ def tell(directory: Path, network: Network, chance: random.Random, carries: bool
     spare_bytes, gate = chance.choice(SPARE_BYTES), directory / "gate"
     does_hung_lag = chance.random() < 0.5 or carries
     submit = partial(submit_both, gate, carries, does_hung_lag)
-    limit_bytes = least_limit(MACHINES, FIELD, submit) + spare_bytes
+    limit_bytes = least_limit(MACHINES, FIELD, submit, 810_000_000 if carries else 600_000_000) + spare_bytes
     print(f"{time.time():.3f} {directory.name}: {limit_bytes=}, {does_hung_lag=}")
     with (
         Site(directory, MACHINES, network, memory_limit_bytes=limit_bytes) as site,

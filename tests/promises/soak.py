@@ -70,7 +70,7 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", default=[], help="the lasting job's analyses")
     parser.add_argument("--memory-limit", type=int, help="each worker's, in bytes")
     parser.add_argument(
-        "--least-memory", action="store_true", help="the limit that a refusal of --only names"
+        "--least-memory", type=int, metavar="MB", help="the limit that a refusal of --only names, up to this"
     )
     parser.add_argument("--machines", default=MACHINES, help="a letter for each worker's machine")
     options, for_the_judge = parser.parse_known_args()
@@ -83,7 +83,7 @@ def main() -> None:
         run.client.submit({name: analyses_of(run.phi)[name] for name in options.only})
 
     if options.least_memory:
-        options.memory_limit = least_limit(options.machines, field, submit)
+        options.memory_limit = least_limit(options.machines, field, submit, 10**6 * options.least_memory)
     with ExitStack() as stack:
         network = stack.enter_context(Network()) if NETWORKED & {*options.faults} else None
         site = stack.enter_context(

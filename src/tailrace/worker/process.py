@@ -219,8 +219,17 @@ class _StoreShell(Shell[Store]):
 
     @property
     def _arena_room_bytes(self) -> int:
-        """Idle buffers are given back above this, so that they never take memory that executors are using."""
-        return min(self._shares.data_bytes, self._shares.common_bytes - self._executor_bytes)
+        """Idle buffers are given back above this, so that they take no memory that another process needs."""
+        # Executors can fill their share between two measurements.
+        task_bytes = max(self._executor_bytes, min(self._shares.task_bytes, memory.AMPLE_MARGIN_BYTES))
+        other_bytes = task_bytes + self._unmeasured_bytes + memory.HELPER_BYTES
+        return min(self._shares.data_bytes, self._shares.common_bytes - other_bytes)
+
+    @property
+    def _unmeasured_bytes(self) -> int:
+        """What a stand-in takes, and the pages that executors have copied."""
+        stand_in_bytes = memory.STAND_IN_BYTES * self.machine.stand_in.is_able
+        return stand_in_bytes + len(self._executors) * memory.EXECUTOR_COPIED_BYTES
 
     @property
     def _idle_room_bytes(self) -> int:
@@ -618,5 +627,4 @@ class _StoreShell(Shell[Store]):
         with suppress(OSError):  # Measuring takes a file.
             self._private_bytes = _private_bytes()
         store_bytes = max(0, self._private_bytes - self._started_bytes) + self._arena.resident_bytes
-        store_bytes += memory.STAND_IN_BYTES * self.machine.stand_in.is_able
-        return memory.BASE_BYTES + store_bytes + len(self._executors) * memory.EXECUTOR_COPIED_BYTES
+        return memory.BASE_BYTES + store_bytes + self._unmeasured_bytes

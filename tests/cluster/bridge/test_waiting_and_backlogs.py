@@ -52,7 +52,7 @@ def test_a_rank_does_not_wait_for_a_step_that_another_has_skipped(cluster, clien
 
 @pytest.mark.parametrize("is_summarised", [False, True])
 def test_a_static_array_waits_for_the_room_that_a_backlog_of_its_own_run_takes(tmp_path, is_summarised):
-    limit_bytes, gate = 357_000_000, tmp_path / "gate"  # The two jobs' reservations need 356 MB.
+    limit_bytes, gate = 401_000_000, tmp_path / "gate"  # The two jobs' reservations need 400 MB.
     arrays = {"x": np.ones(3_000_000), "mesh": np.ones(14_000_000)}
     blocks = {
         name: tailrace.Block(array.shape, [0], array.shape, "float64", static=name == "mesh")

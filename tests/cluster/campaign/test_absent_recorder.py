@@ -59,11 +59,11 @@ def test_captures_that_displace_each_other_before_they_are_whole_are_all_saved(c
 
 @pytest.mark.slow
 def test_an_unsaved_capture_keeps_its_room_and_the_next_run_starts_once_it_is_saved(tmp_path):
-    """The next run's job needs a limit of 595 MB beside the unsaved capture, and 435 MB without it."""
+    """The next run's job fits in this limit, but not beside the unsaved capture."""
     capture = "tailrace.capture(u[:, :1] * np.ones(1_000_000), when=u[:, 0] == 15, before=15)"
     recipe = LARGE.replace("u[:, :1] * np.ones(250_000)", capture)
     with (
-        tailrace.LocalCluster(1, memory_limit="520MB") as cluster,
+        tailrace.LocalCluster(1, memory_limit="564MB") as cluster,
         tailrace.Client(cluster.address) as client,
     ):
         with recorder(cluster, tmp_path, recipe) as first:

@@ -37,7 +37,7 @@ def test_a_recipe_goes_on_after_a_loss_and_into_its_next_run_and_the_status_says
         for bridge in bridges:
             bridge.close()
     needed_mb = float(re.search(r"memory limit of ([\d.]+) MB", str(refusal.value))[1])
-    assert needed_mb < 360, "the plan has grown"
+    assert needed_mb < 405, "the plan has grown"
 
     with (
         tailrace.LocalCluster(WORKERS, f"{needed_mb + 1:.0f}MB") as cluster,

@@ -50,7 +50,7 @@ def assert_runs_within_its_plan(folder, expression, shape, legs, workers, most_m
 
 def test_a_spectrum_of_large_pieces(tmp_path):
     spectrum = "(abs(np.fft.fft2(u)) ** 2).mean(axis=1)"
-    assert_runs_within_its_plan(tmp_path, spectrum, (366, 256, 256), [((2, 1), 2)], workers=2, most_mb=580)
+    assert_runs_within_its_plan(tmp_path, spectrum, (366, 256, 256), [((2, 1), 2)], workers=2, most_mb=625)
 
 
 def test_concurrent_calls_on_a_joined_step(tmp_path):

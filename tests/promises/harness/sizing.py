@@ -15,8 +15,13 @@ from tests.system import eventually
 TOO_LITTLE_BYTES = 250_000_000
 
 
-def least_limit(machines: Sequence[str], field: Field, submit: Callable[[Company], object]) -> int:
-    """Starts a cluster with the limit that the last one's refusal has named, until none refuses."""
+def least_limit(
+    machines: Sequence[str], field: Field, submit: Callable[[Company], object], most_bytes: int
+) -> int:
+    """Starts a cluster with the limit that the last one's refusal has named, until none refuses.
+
+    It fails beyond `most_bytes`, so that a plan which grows is noticed.
+    """
     limit_bytes = TOO_LITTLE_BYTES
     while True:
         with (
@@ -34,4 +39,5 @@ def least_limit(machines: Sequence[str], field: Field, submit: Callable[[Company
             else:
                 assert limit_bytes > TOO_LITTLE_BYTES, "no refusal has named a limit"
                 print(f"the least limit is {limit_bytes:,} bytes")
+                assert limit_bytes <= most_bytes, "the plan has grown"
                 return limit_bytes

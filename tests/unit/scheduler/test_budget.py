@@ -214,7 +214,8 @@ def test_a_job_that_only_just_fits_goes_on_without_cover_after_a_loss(workers, c
     least = limits[bisect_left(limits, True, key=lambda n: not plan(analyses, [n] * workers).shortfall)]
     before, after = plan(analyses, [least] * workers), plan(analyses, [least] * (workers - 1))
     assert (before.is_covered, after.fits) == (True, True)
-    assert after.is_covered == (workers <= 3)  # Each of the last two workers holds everything.
+    # Each of the last two workers holds everything, but its executors have only half of the state.
+    assert after.is_covered == (workers <= 3 - ("state_bytes" in changes))
 
 
 def test_a_job_reserves_what_its_other_analyses_need_beside_the_largest_if_that_hangs():

@@ -1,13 +1,15 @@
 """How a worker's memory limit is divided. The scheduler plans by it, and the worker enforces it."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 BASE_BYTES = 100 << 20
 """The interpreters and libraries of the store and of the process that executors are forked from."""
 STAND_IN_BYTES = 32 << 20
 """What an idle stand-in scheduler adds. Any worker may have to keep one."""
+HELPER_BYTES = 40 << 20
+"""What a process takes that compiles a small job. At a redistribution it runs beside a full store."""
 EXECUTOR_BASE_BYTES = 6 << 20
 """What an executor copies of that process before it has run anything."""
 EXECUTOR_COPIED_BYTES = 4 << 20
@@ -68,6 +70,12 @@ def particle_room(limit_bytes: int | None, priorities_above: int = 0) -> int:
     It halves with each higher priority that reads particles, so that any number of them fit.
     """
     return int(PARTICLE_SHARE * divide(limit_bytes).data_bytes) >> priorities_above
+
+
+def may_compile(limits: Sequence[int]) -> list[bool]:
+    """For each worker's limit: whether it is large enough beside the others to be given recipes."""
+    most_bytes = max(limits)
+    return [2 * limit >= most_bytes for limit in limits]
 
 
 def checkpoint_room(limits: Iterable[int]) -> int:

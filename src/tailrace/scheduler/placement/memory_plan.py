@@ -101,8 +101,10 @@ class Reservations:
         found = declared | {n: max(size, declared.get(n, 0)) for n, size in demand.result_bytes.items()}
         copied_bytes = sum(claim.spec.executors for claim in demand.claims) * memory.EXECUTOR_COPIED_BYTES
         self.results = loads.everywhere(results_beyond(loads.results, declared.values(), loads.most_share))
-        self.overhead = transit + copied_bytes + weights.stand_in_bytes(placement.members)
-        """What lies in no share: passing copies of values and states, copied pages, and a stand-in."""
+        compiles = np.array(memory.may_compile(loads.limits))
+        processes = memory.HELPER_BYTES * compiles + weights.stand_in_bytes(placement.members)
+        self.overhead = transit + copied_bytes + processes
+        """What lies in no share: passing copies of values and states, copied pages, and two processes."""
         for_tasks = np.minimum(self.tasks, loads.tasks) + self.overhead
         kept = np.maximum(for_tasks, loads.tasks)
         for_tasks = kept if _keeps_task_share(demand.claims) else for_tasks

@@ -4,6 +4,7 @@ One begins at once. In case its machine hangs, workers on other machines follow 
 takes the first job that it is offered.
 """
 
+from itertools import compress
 from typing import NamedTuple
 
 from tailrace.protocol.control import memory
@@ -30,11 +31,10 @@ def duties(view: View) -> list[Duty]:
     awaiting = [campaign for campaign in placement.campaigns if campaign.awaits(placement.run)]
     if not (awaiting and view.serving):
         return []
-    limits = {member.id: member.memory_limit_bytes or 0 for member in placement.members}
-    most_bytes = max(limits.values())
-    roomy = [member for member in placement.members if 2 * limits[member.id] >= most_bytes]
+    limits = [member.memory_limit_bytes or 0 for member in placement.members]
+    roomy = list(compress(placement.members, memory.may_compile(limits)))
     return [
-        Duty(campaign, memory.checkpoint_room(limits.values()), round(turn * HUNG_S / TICK_S))
+        Duty(campaign, memory.checkpoint_room(limits), round(turn * HUNG_S / TICK_S))
         for campaign in awaiting
         for turn, worker in enumerate(_compilers(campaign, roomy))
         if worker == placement.members[view.me].id
