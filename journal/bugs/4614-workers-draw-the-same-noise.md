@@ -19,7 +19,7 @@ That left two analyses with the same numbers, and a copy that started again when
 
 - The right belongs to a call, not to an analysis. Two analyses of one noisy array see the same noise, as in Python.
 - Pipelines cannot hear of each other's draws, so the compiler picks one. It prefers one whose code names a method of the generator, since a shared object of settings may hold a generator that only one analysis uses. A bad pick gives a refusal, never a wrong value.
-- A worker tells its executor whether the job has had earlier steps, legs or runs. After earlier steps or legs no new copy has the right. The first one keeps it ([5421](5421-particle-job-ends-a-higher-jobs-generator.md)).
+- A worker tells its executor whether the job has had earlier steps, legs or runs. After earlier steps or legs no new copy gets the generator's own numbers. The first one keeps them ([5421](5421-particle-job-ends-a-higher-jobs-generator.md)).
 - A NumPy generator without a seed promises only fresh noise. So such a copy is seeded anew between the two calls, and keeps that seed only if the second call draws. A table from the first call is still the same everywhere. This also holds for later runs, and for later jobs of one process.
 - A `SeedSequence` is watched too, so spawning counts as drawing.
 
@@ -32,13 +32,13 @@ That left two analyses with the same numbers, and a copy that started again when
 A program that holds a generator is pickled twice, and its tasks are listed once. A block's function that seeds a copied generator anew for each step runs twice. Neither was timed.
 Two `apply` calls that each draw the same table lazily now fail, and must draw it before the call. So does one drawing task of a `map` whose other functions run on several blocks.
 
-An `apply` that takes noise from a seeded generator now fails for the rest of its run after a redistribution or a move to another process. Before, it repeated its noise.
+After a move, an `apply` that takes noise from a seeded generator gets an independent stream, and not the rest of the seed's sequence.
 Python's `random.Random` does not say whether it had a seed, so it counts as seeded. A seed of 97 to 128 bits, or a state that was assigned to an unseeded generator, passes for none: its other copies get fresh noise and no refusal.
 A function that counts its own calls sees the one extra call in a copy without the right.
 
 ## What did not work
 
-Going on with an independent stream after a move would keep a seeded analysis alive, but its values would not be Python's. Carrying the generator's state from step to step would be exact, but would make each such `apply` a scan, with a saved state. Neither was built.
+At first such an `apply` failed after a move, since its values could not be Python's own. That lost accepted steps ([5462](5462-seeded-scan-fails-after-a-fault.md)). Carrying the generator's state from step to step would be exact, but would make each such `apply` a scan, with a saved state. It was not built.
 
 The first fixer rejected these without a trial. Reseeding each copy before its first call would break a projection that is drawn lazily, and a 128-bit seed cannot be told from fresh entropy.
 Calling an `apply` twice to tell a memo from noise would spoil a function that remembers its steps.

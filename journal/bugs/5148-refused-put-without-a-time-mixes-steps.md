@@ -19,7 +19,7 @@ The rank then aborts the run with the reason, and all its later puts raise. The 
 Three relatives were wrong in the same way, by reading: a C rank that always passes 0, a refused step that repeats the time before it, and a rollback just after a refused step.
 
 Still open: a rank with a constant clock whose very first put is refused, and which goes on. Its second put looks like the second try that the manual documents, so that one step is mixed.
-Its next put shows that the clock stands still, and aborts the run.
+Its next put shows that the clock stands still, and aborts the run. [5424](5424-refused-put-at-a-repeated-time-mixes-steps.md) is a relative that no later put shows.
 
 ## Test
 

@@ -50,10 +50,7 @@ def test_noise_is_not_repeated_after_a_move(move, seed, cluster, client):
             bridge.redistribute(ARRAYS)
         after = play(bridge, results)
     assert [result.value[0] for result in before] == list(rng.random(3))
-    if seed is None:
-        assert len({result.value[0] for result in before + after}) == 6
-    else:
-        assert all(result.status == "failed" and "the same numbers" in result.reason for result in after)
+    assert len({result.value[0] for result in before + after}) == 6
 
 
 @pytest.mark.parametrize("is_submitted_again", [False, True])

@@ -1,6 +1,6 @@
 """Keeps two copies of a random generator from passing the same numbers off as noise.
 
-One call of a job has the right to a generator's own numbers, while it stays on its executor. Any other
+One call of a job has the right to a generator's numbers. If it moves, it goes on with a new stream. Any other
 copy that takes noise is seeded anew if the generator had no seed, and otherwise fails. A copy that only fills
 a table must keep its numbers, so that all agree on the table. See journal/bugs/4614-*.md.
 """
@@ -25,8 +25,8 @@ KINDS = (
     np.random.SeedSequence,
 )
 REFUSAL = (
-    "this function draws from a random generator that was copied for several blocks, workers or calls, or "
-    "copied again when the analysis moved, and every copy would give the same numbers. For noise, call "
+    "this function draws from a random generator that was copied for several blocks, workers or calls, and "
+    "every copy would give the same numbers. For noise, call "
     "np.random.default_rng() inside the function, with a seed from the step's time if it must be repeatable. "
     "For fixed numbers, draw them before the call"
 )
@@ -108,8 +108,12 @@ class Watcher:
         """Where it runs, once it has used a right."""
         self._before: dict[int, dict[Any, bytes]] = {}
         """By open step, in the order in which those drew: the states that the generators had before."""
-        for claim in self._claims.values():  # A seed gives each run the same numbers, as it does a script.
-            claim.is_void |= load.has_earlier_steps or (load.has_earlier_runs and claim.may_reseed)
+        self._begun_elsewhere = {
+            generator
+            for generator, claim in claims
+            if load.has_earlier_steps or (load.has_earlier_runs and claim.may_reseed)
+        }
+        """An earlier copy may have used their first numbers. A seed is meant to serve each run anew."""
 
     def spent_origins(self) -> list[Origin]:
         """Those whose own numbers have gone to another copy."""
@@ -128,9 +132,12 @@ class Watcher:
             drawn = self._drawn_without_right(before)
         if not drawn:
             return result
-        may_reseed = all(self._claims[generator].may_reseed for generator in drawn)
+        may_reseed = all(
+            self._claims[found].may_reseed or self._claims[found].holder is found for found in drawn
+        )
         for generator in drawn if may_reseed else ():
-            _reseed(generator)
+            seed = None if self._claims[generator].may_reseed else [self._keeper.step, *drawn[generator]]
+            _reseed(generator, np.random.SeedSequence(seed))
         restarted = {generator: _state_of(generator) for generator in drawn}
         result = call()
         noisy = [found for found in drawn if _state_of(found) not in (drawn[found], restarted[found])]
@@ -149,7 +156,7 @@ class Watcher:
         for generator, claim in self._claims.items():
             if (after := _state_of(generator)) == before[generator]:
                 continue
-            if claim.take(generator):
+            if claim.take(generator) and generator not in self._begun_elsewhere:
                 self.partition = self._keeper.partition
                 self._before.setdefault(self._keeper.step, {}).setdefault(generator, before[generator])
             else:
@@ -208,5 +215,10 @@ def _set_state(generator: Any, state: Any) -> None:
         _bits_of(generator).state = state
 
 
-def _reseed(generator: Any) -> None:
-    _set_state(generator, type(_bits_of(generator))().state)
+def _reseed(generator: Any, seeds: np.random.SeedSequence) -> None:
+    if isinstance(generator, random.Random):
+        generator.seed(seeds.generate_state(4).tobytes())
+    elif isinstance(generator, np.random.SeedSequence):  # It goes on from some far child.
+        _set_state(generator, int(seeds.generate_state(1)[0]) // 2)
+    else:
+        _set_state(generator, type(_bits_of(generator))(seeds).state)

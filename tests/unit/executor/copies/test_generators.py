@@ -129,7 +129,7 @@ def test_blocks_cannot_spawn_the_same_generators(make):
 
 @pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
 @pytest.mark.parametrize("between", ["nothing", "a missed epoch", "another coordinator"])
-def test_a_seeds_numbers_go_on_in_a_new_epoch_unless_steps_ran_elsewhere(make, between):
+def test_a_seeds_numbers_go_on_in_a_new_epoch_or_else_a_new_stream_does(make, between):
     rng, runner = make(1), Runner()
     noisy = each_step(two_blocks()["x"].time, lambda _: rng.random())
     packed = compile_job("job", {"noisy": noisy}, None).analyses[0].program.pack()
@@ -152,4 +152,8 @@ def test_a_seeds_numbers_go_on_in_a_new_epoch_unless_steps_ran_elsewhere(make, b
     if between == "another coordinator":
         in_epoch(2, range(0), coordinator=1, has_earlier_steps=True)
     later = in_epoch(3, range(2, 6), has_earlier_steps=True, has_missed_epoch=between == "a missed epoch")
-    assert later == expected[2:] if between == "nothing" else all("the same numbers" in x for x in later)
+    if between == "nothing":
+        assert later == expected[2:]
+    else:
+        assert len({*map(float, later), *expected}) == 10
+        assert later == in_epoch(4, range(2, 6), has_earlier_steps=True)
