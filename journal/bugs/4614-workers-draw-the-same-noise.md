@@ -10,12 +10,12 @@ A helper's unseeded `rng = default_rng()` gives two ranks' blocks the very same 
 
 ## Fix
 
-Only one copy of a generator may give noise in a program (`executor/copies/generators.py`). A copy notes the generators that it holds, the compiler notes where each copy runs,
+Only one copy of a generator may give noise in a program (`executor/copies/noise/generators.py`). A copy notes the generators that it holds, the compiler notes where each copy runs,
 and the executor compares their states around each call. If two calls in one partition both draw, the second fails its step with the way out.
 If a copy runs in several partitions or callers, a call that draws is made once more. A function that has filled a memo then draws nothing, and is right on every block. One that draws again fails.
 The copy's pickle is unchanged, since generators are named by their places in its memo.
 
-That left two analyses with the same numbers, and a copy that started again whenever its program was loaded again. A second fixer made the right job-wide (`executor/copies/rights.py`):
+That left two analyses with the same numbers, and a copy that started again whenever its program was loaded again. A second fixer made the right job-wide (`executor/copies/noise/rights.py`):
 
 - The right belongs to a call, not to an analysis. Two analyses of one noisy array see the same noise, as in Python.
 - Pipelines cannot hear of each other's draws, so the compiler picks one. It prefers one whose code names a method of the generator, since a shared object of settings may hold a generator that only one analysis uses. A bad pick gives a refusal, never a wrong value.

@@ -15,7 +15,7 @@ Since the fix of 4614, a generator's own numbers end when its analysis is loaded
 
 ## Fix
 
-An executor keeps a copy that has used a generator's right from one load to the next (`Keeper` in `executor/copies/generators.py`). It does so if the call's partition stays with it, and if it has missed no epoch in which the pipeline resumed.
+An executor keeps a copy that has used a generator's right from one load to the next (`Keeper` in `executor/copies/noise/generators.py`). It does so if the call's partition stays with it, and if it has missed no epoch in which the pipeline resumed.
 Steps that were not committed run again in the new epoch, so the generator is first set back to its state before them.
 
 ## Test

@@ -10,7 +10,7 @@ The manual and the entry of 4614 admit this cost, but 4614 is called fixed, and 
 
 ## Cause
 
-By reading: `Watcher` voids every claim after earlier steps (`executor/copies/generators.py`), and a seeded generator may not be seeded anew. A stream that is derived from the seed and the first step after the move would repeat nothing, and keep the analysis alive.
+By reading: `Watcher` voids every claim after earlier steps (`executor/copies/noise/generators.py`), and a seeded generator may not be seeded anew. A stream that is derived from the seed and the first step after the move would repeat nothing, and keep the analysis alive.
 
 ## Fix
 

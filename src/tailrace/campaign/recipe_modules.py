@@ -7,7 +7,7 @@ from itertools import pairwise
 from types import FunctionType, ModuleType
 from typing import Any
 
-from tailrace.executor.copies import rights
+from tailrace.executor.copies.noise import rights
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.ownership import import_on_workers
 from tailrace.executor.copies.taking import Copy

@@ -25,9 +25,9 @@ from msgspec import msgpack
 from zstandard import ZstdCompressor, decompress
 
 from tailrace.executor import bytecode, own_modules, remote_calls, templates
-from tailrace.executor.copies.generators import Claim
+from tailrace.executor.copies.noise.generators import Claim
+from tailrace.executor.copies.noise.rights import REPEATED, Rights
 from tailrace.executor.copies.opened import Opened
-from tailrace.executor.copies.rights import REPEATED, Rights
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
 from tailrace.executor.kernels import elementwise

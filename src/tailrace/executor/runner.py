@@ -16,7 +16,7 @@ from typing import Any, Literal, Protocol, TypeAlias
 import numpy as np
 
 from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
-from tailrace.executor.copies import generators
+from tailrace.executor.copies.noise import generators
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,

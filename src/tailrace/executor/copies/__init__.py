@@ -11,8 +11,7 @@ rebuilding       the functions that such a pickle calls as it loads
 compiled         the names of compiled functions, and the variables of Fortran modules
 jitted           Numba's functions and classes
 singletons       the names of installed packages' sentinels and generators
-generators       random generators, whose copies must not repeat each other's noise
-rights           which calls of a job may have a generator's own numbers
+noise            random generators, whose copies must not repeat each other's noise
 installed_code   what a copy's functions may run and read in installed packages
 writes           the names of what code changes
 settings         the values that are only read there, which a worker compares with its own

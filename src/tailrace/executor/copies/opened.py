@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
 
-from tailrace.executor.copies import caches, compiled, generators, library_options, rebuilding
+from tailrace.executor.copies import caches, compiled, library_options, rebuilding
+from tailrace.executor.copies.noise import generators
 from tailrace.executor.copies.ownership import import_folder
 from tailrace.executor.copies.settings import Setting, compare
 from tailrace.executor.copies.tables import Table

@@ -12,9 +12,10 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
-from tailrace.executor.copies import compiled, generators, jitted, library_options, singletons, views
+from tailrace.executor.copies import compiled, jitted, library_options, singletons, views
 from tailrace.executor.copies.installed_code import Reach
 from tailrace.executor.copies.names import names_in
+from tailrace.executor.copies.noise import generators
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.pickler import Holder, importable_from
 from tailrace.executor.copies.settings import settings_behind

@@ -9,7 +9,7 @@ from threading import Lock
 import numpy as np
 
 from tailrace.executor import nested, outcomes, program
-from tailrace.executor.copies.rights import Rights
+from tailrace.executor.copies.noise.rights import Rights
 from tailrace.executor.kernels import ranges
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, STEPS, TIMESTAMP
 from tailrace.graph.api import fallbacks

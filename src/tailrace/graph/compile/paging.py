@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import outcomes, program, templates
-from tailrace.executor.copies.rights import Rights
+from tailrace.executor.copies.noise.rights import Rights
 from tailrace.executor.program import CALL, PIECE
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE

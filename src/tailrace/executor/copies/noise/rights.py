@@ -3,7 +3,7 @@
 from collections.abc import Hashable, Iterable, Mapping
 from weakref import WeakSet
 
-from tailrace.executor.copies.generators import Claim, Origin
+from tailrace.executor.copies.noise.generators import Claim, Origin
 from tailrace.executor.copies.taking import Copy
 
 REPEATED = "repeated"
