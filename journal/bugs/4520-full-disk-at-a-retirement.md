@@ -16,7 +16,7 @@ A planned change first tries a write of one byte, and waits while that fails. Th
 
 ## Test
 
-`tests/simulated/recovery/test_half_faults.py`
+`test_a_change_of_workers_waits_for_room_in_the_log_and_results_go_on` in `tests/simulated/recovery/test_half_faults.py`. All four of its cases fail if a planned change seals without the trial write.
 
 ## Cost
 

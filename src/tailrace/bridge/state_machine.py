@@ -322,7 +322,8 @@ class Rank(Machine):
             answer = self.lookup.hear(link, message)
             if isinstance(answer, m.Wait):
                 self.waiting = answer
-                self.join = replace(self.join, is_contested=self.join.is_contested or answer.is_contest)
+                if answer.contests(self.join):
+                    self.join = replace(self.join, is_contested=True)
             elif answer:
                 self._join_run(answer)
         elif self.session and self.session.links.owns(link):
@@ -435,7 +436,7 @@ class Rank(Machine):
         match message:
             case Schedule() if links.is_primary(link):
                 session.hear(message, self.handoff.collected)
-                if self.join.earlier_cohort is not None and message.admitted:
+                if self.join.earlier_cohort is not None and (message.admitted or message.aborted):
                     self.join = replace(self.join, earlier_cohort=None)
             case m.Got():
                 self.outbox.confirm(message.keys)
@@ -453,6 +454,8 @@ class Rank(Machine):
             case m.Replicated() if links.is_primary(link):
                 self.outbox.replicated(message.keys)
             case m.Route(epoch, None, replaced) if epoch >= links.epoch:
+                if message.is_dismissal:
+                    self.join = replace(self.join, earlier_cohort=None)
                 self._start_over(replaced)
             case m.Route(epoch, list(holders)):
                 links.routed(link, epoch, holders)

@@ -312,12 +312,10 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, tasks.Allocate) and link in self._executors:
             self.spawn(self._answer_allocate(self.connections[link], self._executors[link], message))
             return
-        if isinstance(message, Join) and not self._may_wait_here(message):
-            connection = self.connections[link]
-            connection.send(Wait("a worker with a file to spare: raise `ulimit -n` there", is_crowded=True))
-            connection.drain()
-            connection.fail("the worker has too few files left")
-            return
+        if isinstance(message, Join) and not (self._is_running(message) or self.door.has_room_to_wait()):
+            self._send_away(last := self.machine.lobby.last_in_line(link, message, self._is_running))
+            if last == link:
+                return
         if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
         elif isinstance(message, Wait) and message.reason != self._obstacle:
@@ -355,9 +353,18 @@ class _StoreShell(Shell[Store]):
             self._intake.expect(sizes := view.piece_sizes())
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
 
-    def _may_wait_here(self, join: Join) -> bool:
-        is_present = join.cohort and legs.is_same_run(join.cohort, self.machine.view.placement.run)
-        return is_present or self.door.has_room_to_wait()
+    def _is_running(self, join: Join) -> bool:
+        """Whether the rank belongs to the present run, even if it has yet to hear of that."""
+        run = self.machine.view.run
+        return run is not None and (
+            legs.is_same_run(join.cohort, run.id) or run.has_rank(join.rank, join.instance)
+        )
+
+    def _send_away(self, link: Link) -> None:
+        connection = self.connections[link]
+        connection.send(Wait("a worker with a file to spare: raise `ulimit -n` there", is_crowded=True))
+        connection.drain()
+        connection.fail("the worker has too few files left")
 
     async def _answer_allocate(self, to: Connection, executor: Executor, request: tasks.Allocate) -> None:
         to.send(await self._deposits.allocate(executor, request))

@@ -85,7 +85,7 @@ class Store(Machine):
         self._documents: dict[str, Payload] = {}
         self._specs: dict[int, JobSpec] = {}
         self._scheduler_link = SchedulerLink(self)
-        self._lobby = Lobby(self, self._scheduler_link)
+        self.lobby = Lobby(self, self._scheduler_link)
         self._downloads = Downloads(self, self._scheduler_link, self._from_scheduler, self._find_download)
         self._encoded_placement: Payload = b""
         """The message that brought its placement, which the next `Difference` builds on."""
@@ -172,8 +172,8 @@ class Store(Machine):
             self._ranks.receive(link, message, payload, type(message) is m.Complaint and self._stale)
         elif link in self._reachability.probes:
             self._reachability.answered(link)
-        elif link in self._lobby.links:
-            self._lobby.receive(link, message)
+        elif link in self.lobby.links:
+            self.lobby.receive(link, message)
         elif self.pipelines.owns(link):
             self.pipelines.from_executor(link, message, payload)
         elif link in self._surveys.links and isinstance(message, m.WorkerStats):
@@ -190,7 +190,7 @@ class Store(Machine):
             self._from_stranger(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        self._needs_review |= link not in self._lobby.links  # Each rank closes one as its run begins.
+        self._needs_review |= link not in self.lobby.links  # Each rank closes one as its run begins.
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()
@@ -198,8 +198,8 @@ class Store(Machine):
             self._scheduler_link.reach_link_closed()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
-        elif link in self._lobby.links:
-            self._lobby.closed(link)
+        elif link in self.lobby.links:
+            self.lobby.closed(link)
         elif self.pipelines.owns(link):
             self.pipelines.closed(link)
         elif link in self._peers.workers:
@@ -236,7 +236,7 @@ class Store(Machine):
         self.stand_in.watch_cluster(
             is_stale=self._stale,
             has_scheduler=self._scheduler_link.is_answered,
-            has_ranks=self._lobby.has_ranks or self._reachability.hears_ranks,
+            has_ranks=self.lobby.has_ranks or self._reachability.hears_ranks,
         )
         self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks)
         controls = self._control_links.attached.keys() & heard
@@ -263,7 +263,7 @@ class Store(Machine):
         self._flushed = (self.view.epoch, now)
         if self._scheduler_link.link is None and not self.refusal:
             self._scheduler_link.dial_if_due(self._registration())
-        self._lobby.report()
+        self.lobby.report()
         self._takes.answer(self.view)
         if self._needs_review or (self._stirred and not self._is_steady):
             self._review()
@@ -326,11 +326,12 @@ class Store(Machine):
             case m.Echo():
                 self._scheduler_link.tell(message)
             case m.LobbyAnswers():
-                self._lobby.hand_out(message)
+                self.lobby.hand_out(message)
             case m.Ping():
                 self._control_links.ping()
             case m.Beat():
                 self._scheduler_link.note_postponed_seal()
+                self.departure.postpone()
             case m.Wait(fatal=True):
                 self.refusal = message.reason
             case m.Wait():  # It applies again on a new link.
@@ -440,7 +441,7 @@ class Store(Machine):
             case m.CouldLead():
                 self.stand_in.hear_beat(link, message)
             case m.Join():
-                self._lobby.receive(link, message)
+                self.lobby.receive(link, message)
             case m.Attach():
                 self._ranks.attach(link, message)
             case m.Pull():
@@ -528,7 +529,7 @@ class Store(Machine):
         self._peers.install(view)
         is_root = view.me == placement.root and placement.schedulers
         self._scheduler_link.dial_reach_link(placement.schedulers[0] if is_root else None)
-        self.departure.install()
+        self.departure.install(placement)
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))
         self._results.install(view)

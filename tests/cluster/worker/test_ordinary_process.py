@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -283,6 +284,19 @@ def test_a_worker_without_a_free_file_enforces_a_deadline_with_no_error(capfd):
         ranks.put(1)
         eventually(lambda: any(map(has_ended, executors)), "the executor to be ended")
         assert "Traceback" not in capfd.readouterr().err
+
+
+def test_simulations_that_start_together_do_not_keep_each_other_from_becoming_whole(monkeypatch):
+    size = 32
+    loops.raise_file_limit()
+    with tailrace.LocalCluster(workers=1) as cluster, ExitStack() as stack:
+        client = stack.enter_context(tailrace.Client(cluster.address))
+        psutil.Process(cluster.workers[0].pids[0]).rlimit(resource.RLIMIT_NOFILE, (256, 256))
+        for rank, name in product(range(size), "abcdefgh"):
+            monkeypatch.setenv("TAILRACE_SIMULATION", name)
+            arrays = {"v": tailrace.Block((size,), (rank,), (1,), "f8")}
+            stack.callback(tailrace.Bridge(cluster.address, rank=rank, size=size, arrays=arrays).close, 0)
+        assert client.array("v", timeout=PATIENCE_S).shape[1:] == (size,)
 
 
 def test_a_long_error_is_cut_and_still_names_its_line(cluster):

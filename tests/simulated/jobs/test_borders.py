@@ -144,7 +144,7 @@ def stall_as_the_next_leg_opens(story):
     run, world = story.run, story.world
     run.redistribute([0, 6, LENGTH], ranks=[1])
     world.run(2)
-    (lobby,) = (node for node in story.cluster.live_workers() if node.machine._lobby.links)
+    (lobby,) = (node for node in story.cluster.live_workers() if node.machine.lobby.links)
     run.nodes[1].paused, leg = True, story.placement.run
     run.redistribute([0, 6, LENGTH], ranks=[0])
     assert world.run(30, lambda: story.placement.run != leg)

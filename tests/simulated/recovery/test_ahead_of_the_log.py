@@ -5,6 +5,7 @@ import pytest
 from tailrace.errors import ClusterError
 from tailrace.scheduler.leadership import log
 from tests.simulated.campaign import Edition
+from tests.simulated.recovery.test_joining import are_connected, launch, settled
 from tests.simulated.redistribution import MovingRun, Redistributions
 from tests.simulated.scenario import Cluster
 from tests.simulated.story import Story
@@ -59,6 +60,33 @@ def test_a_worker_that_waits_to_join_or_retire_holds_up_no_leg(fault, change):
     set_fault(world, fault, False)
     assert world.run(10, lambda: len(story.placement.members) == workers + change)
     close_and_check(story, run)
+
+
+def test_a_joiner_that_lowers_the_default_limits_on_its_machine_holds_up_no_leg():
+    story, run = begun(0)
+    story.cluster.add_worker(None, "shared")
+    story.world.run(10)
+    story.world.folder.is_full = True
+    story.cluster.add_worker(None, "shared")
+    story.world.run(3)
+    take_legs(story, run, 2)
+    close_and_check(story, run)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_retiring_worker_waits_for_the_log_between_runs_unless_all_others_retire_too(fault):
+    world, cluster = settled(workers=3)
+    set_fault(world, fault, True)
+    cluster.retire(cluster.workers[2])
+    for name in "first", "second":
+        world.run(30)
+        ranks = launch(cluster, name=name)
+        assert world.run(10, are_connected(ranks))
+        for node in ranks:
+            world.kill(node)
+    for node in cluster.workers[:2]:
+        cluster.retire(node)
+    assert world.run(30, lambda: not cluster.live_workers())
 
 
 @pytest.mark.parametrize("seed", range(4))

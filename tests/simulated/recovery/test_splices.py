@@ -9,7 +9,7 @@ from tailrace.protocol.control.endings import CONTESTED
 from tailrace.protocol.wire.places import Claimant, Place
 from tests.simulated.scenario import UNIX_TIME, Cluster
 from tests.simulated.users import Simulation
-from tests.simulated.world import World
+from tests.simulated.world import World, both_ways
 
 
 class ByHand:
@@ -31,7 +31,8 @@ class ByHand:
 
     def join(self, *nodes, age_s=1.0):
         for node in nodes:
-            node.machine.join = replace(node.machine.join, place=Place(claimant=Claimant(node.name, age_s)))
+            claimant = Claimant(node.name, UNIX_TIME + self.world.now - age_s)
+            node.machine.join = replace(node.machine.join, place=Place(claimant=claimant))
             self.world.resume(node)
         self.world.run(5)
 
@@ -79,6 +80,43 @@ def test_a_late_rank_whose_process_is_older_than_the_first_step_aborts_the_run()
     story.join(story.second.nodes[0], age_s=22)
     assert story.are_refused(story.nodes[:3])
     assert story.cluster.scheduler.machine.registry.admission.run_state.schedule.aborted == CONTESTED
+
+
+def test_a_rank_that_is_slow_to_reach_the_cluster_does_not_pass_for_a_later_one():
+    story = ByHand()
+    story.world.cuts |= (cuts := both_ways(story.second.nodes, story.cluster.workers))
+    story.join(*story.nodes)
+    story.first.start()
+    story.world.run(20)
+    story.world.heal(cuts)
+    assert story.are_refused(story.nodes)
+
+
+def test_a_refusal_does_not_spread_to_a_simulation_of_another_size():
+    story = ByHand()
+    story.join(*(doubled := story.nodes[::2]))
+    story.join(*Simulation(story.world, 3, 0.2, name="third").nodes)
+    for node in doubled:
+        story.world.kill(node)
+    assert story.world.run(10, lambda: story.run)
+
+
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_a_rank_that_outlives_a_run_without_a_job_joins_no_rank_of_the_restart(is_given_up):
+    story = ByHand()
+    story.join(*story.first.nodes)
+    survivor, doomed = story.first.nodes
+    story.first.start()
+    story.world.run(3)
+    story.world.cuts |= (cuts := both_ways([survivor] * is_given_up, story.cluster.workers))
+    story.world.kill(doomed)
+    story.world.run(60)
+    story.world.heal(cuts)
+    story.world.run(20)
+    story.join(story.second.nodes[1])
+    assert story.run is None
+    story.join(story.second.nodes[0])
+    assert story.run.instances == ["second0", "second1"]
 
 
 def test_a_simulation_that_starts_after_the_first_step_of_another_waits_for_its_turn():

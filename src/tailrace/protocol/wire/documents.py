@@ -78,6 +78,9 @@ class Run(Struct, frozen=True):
         """The part of rank 0's name that it keeps from run to run."""
         return self.instances[0][:16]
 
+    def has_rank(self, rank: int, instance: str) -> bool:
+        return rank < self.size and self.instances[rank] == instance
+
 
 class Form(NamedTuple):
     """All of a `Read` but its box. Only the boxes of one form can be joined or taken from each other."""

@@ -16,8 +16,8 @@ class Claimant(NamedTuple):
 
     process: str
     """A name that no other process has."""
-    age_s: float
-    """For how long it had existed when it made its bridge."""
+    started: float
+    """In Unix time."""
 
 
 class Unvouched(NamedTuple):

@@ -76,9 +76,8 @@ class Log:
         """
         if self.pending and self.is_stalled and self.pending.epoch <= self.latest.epoch + EPOCHS_AHEAD:
             before, after = self.head.roster, self.pending.roster
-            if after.members == before.members and (
-                after.standbys == before.standbys or after.run != before.run
-            ):
+            are_same = [member.id for member in after.members] == [member.id for member in before.members]
+            if are_same and (after.standbys == before.standbys or after.run != before.run):
                 self._assumed = self.pending
 
     def read_soon(self) -> None:

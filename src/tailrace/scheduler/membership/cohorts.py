@@ -1,7 +1,7 @@
 """Which of the waiting ranks belong together, and whether they make a run."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from itertools import filterfalse, islice, starmap
 from operator import attrgetter
@@ -13,7 +13,7 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import SIMULATION_VARIABLE, Join, Wait
-from tailrace.protocol.wire.places import Unvouched
+from tailrace.protocol.wire.places import Claimant, Unvouched
 
 _MUST_AGREE = {
     "size": "their number",
@@ -21,7 +21,6 @@ _MUST_AGREE = {
     "leg_end": "the step before which they call redistribute",
 }
 """Attributes of a `Join`, each with the words for it."""
-CONTEST = Wait(endings.CONTESTED, fatal=True)
 Listings: TypeAlias = dict[tuple[str, int | None], Join]
 """By simulation and first process: a join that lists the processes of that communicator."""
 
@@ -98,8 +97,8 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     """
     instances: dict[int, str] = {}
     has_repeats = len(roll.ranks) < len(roll.questions)
-    if roll.contested or (has_repeats and _has_interchangeable_ranks(joins)):
-        return CONTEST
+    if (roll.contested or has_repeats) and (contested := list(_contested(joins))):
+        return contest(contested)
     for join in joins if has_repeats else ():
         if instances.setdefault(join.rank, join.instance) != join.instance:
             return Wait(
@@ -129,14 +128,19 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     return ordered
 
 
-def _has_interchangeable_ranks(joins: list[Join]) -> bool:
-    """Whether two processes could take the same place in a run, and nothing vouches for either."""
-    processes: dict[tuple[int, int, int], str] = {}
-    return any(
-        processes.setdefault((join.rank, join.size, join.first_step), claimant.process) != claimant.process
-        for join in joins
-        if (claimant := join.place.claimant)
-    )
+def contest(joins: Iterable[Join]) -> Wait:
+    """The refusal of these ranks, and of all that could form a run with one of them."""
+    kinds = frozenset((join.size, join.first_step) for join in joins)
+    return Wait(endings.CONTESTED, fatal=True, contested=kinds)
+
+
+def _contested(joins: list[Join]) -> Iterator[Join]:
+    """The ranks that are refused already, and the unvouched ones that could take another's place."""
+    claimants: dict[tuple[int, int, int], Claimant] = {}
+    for join in joins:
+        own, place = join.place.claimant, (join.rank, join.size, join.first_step)
+        if join.is_contested or (own and claimants.setdefault(place, own).process != own.process):
+            yield join
 
 
 def _unvouched(ordered: list[Join]) -> Unvouched | None:

@@ -135,9 +135,9 @@ class Rendezvous:
         is_whole = cohort and isinstance(cohort.verdict, Run) and not cohort.verdict.unvouched
         return cohort.joins if cohort and not is_whole else []
 
-    def contest(self, launch: str) -> None:
-        """Refuses the launch's `strays`. Their lobbies and they themselves then remember that."""
-        self._cohorts[Origin("", launch, None)].verdict = cohorts.CONTEST
+    def contest(self, launch: str, rivals: Iterable[m.Join]) -> None:
+        """Refuses the launch's `strays` that are like these. They and their lobbies remember that."""
+        self._cohorts[Origin("", launch, None)].verdict = cohorts.contest(rivals)
 
     def machines(self) -> set[str]:
         """Those of the waiting ranks that are in reach."""
@@ -294,4 +294,4 @@ def _undo_false_starts(
 
 
 def is_rank_of(run: Run, join: m.Join) -> bool:
-    return join.rank < len(run.instances) and run.instances[join.rank] == join.instance
+    return run.has_rank(join.rank, join.instance)

@@ -6,8 +6,6 @@ after the run's first step, it cannot have been computing with the run's ranks, 
 Otherwise nobody knows whose it is. The run is then aborted, and its ranks and their rivals are refused.
 """
 
-from math import inf
-
 from tailrace.protocol.control import endings
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Join
@@ -20,8 +18,6 @@ class Splices:
         self._rendezvous = rendezvous
         self._unstarted_at = 0.0
         """The latest Unix time at which this scheduler has seen a run that had yet to put a step."""
-        self._born_at: dict[str, float] = {}
-        """By the instance of each waiting rank: a Unix time at which its process already existed."""
 
     def watch(self, run: Run | None, admission: Admission, unix_time: float) -> None:
         if run is None or run.unvouched is None or (progress := admission.progress) is None:
@@ -29,20 +25,21 @@ class Splices:
         schedule, ranks = admission.run_state.schedule, progress.ranks
         if schedule.reached == run.first_step and not (run.earlier_legs or schedule.aborted):
             self._unstarted_at = unix_time
-        self._born_at = {
-            join.instance: self._born_at.get(join.instance, unix_time - claimant.age_s)
+        rivals = [
+            join
             for join in self._rendezvous.strays(run.unvouched.launch)
             if (claimant := join.place.claimant)
+            and claimant.started <= max(run.started, self._unstarted_at)
             and _would_fit(join, run)
             and claimant.process != run.unvouched.processes[join.rank]
-        }
-        if min(self._born_at.values(), default=inf) > max(run.started, self._unstarted_at):
+        ]
+        if not rivals:
             return
         if progress.present and ranks.putting and not (ranks.left or ranks.disconnected):
             admission.abort(endings.CONTESTED)
         elif schedule.aborted == endings.CONTESTED and ranks.left and not ranks.gone:
             # Only the answer of the run's ranks shows that the others are not the restart of a dead run.
-            self._rendezvous.contest(run.unvouched.launch)
+            self._rendezvous.contest(run.unvouched.launch, rivals)
 
 
 def _would_fit(join: Join, run: Run) -> bool:

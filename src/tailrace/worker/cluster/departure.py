@@ -40,9 +40,16 @@ class Departure:
         """Whether a placement has come since the worker asked to leave."""
         self._waited_ticks = 0
         """For how long in all its handover has stood still, since a peer last said that it stays."""
+        self._is_postponed = False
 
-    def install(self) -> None:
-        self.is_released, self._is_placed = False, self.is_wanted
+    def install(self, placement: Placement) -> None:
+        """An epoch ahead of the log has had to keep this worker, and so is no answer to its request."""
+        self._is_postponed = self.is_wanted and bool(placement.ahead_of)
+        self.is_released, self._is_placed = False, self.is_wanted and not self._is_postponed
+
+    def postpone(self) -> None:
+        """The log cannot take an epoch without this worker, so leaving would stop the peers that stay."""
+        self._is_postponed = True
 
     def watch(self, view: View, *, is_sending: bool, has_results: bool) -> None:
         """Once a handover of results is overdue, asks the workers whether they stay, a few in each tick."""
@@ -50,7 +57,7 @@ class Departure:
             return
         self._waited_ticks += 1
         overdue_ticks = self._waited_ticks - TIMEOUTS.failover
-        if has_results and 0 <= overdue_ticks < TIMEOUTS.failover:
+        if (has_results or self._is_postponed) and 0 <= overdue_ticks < TIMEOUTS.failover:
             for worker in view.workers[overdue_ticks :: TIMEOUTS.failover]:
                 self.probes.add(link := self._machine.dial(worker.address))
                 self._machine.send(link, Probe())

@@ -4,11 +4,18 @@ The worker decides nothing. It holds their links, so that the scheduler needs no
 and departures in batches, and hands out the answers. The scheduler knows each rank by its link's number.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
+
+
+def _precedence(join: m.Join) -> tuple[bool, int, str, int, str]:
+    """Smaller simulations come first, so that one which can never fit keeps out no other."""
+    return join.is_contested, join.size, join.simulation, join.place.first or 0, join.cohort
 
 
 class Lobby:
@@ -29,6 +36,16 @@ class Lobby:
     def has_ranks(self) -> bool:
         """Whether any rank waits here whose machine answers."""
         return len(self.links) > len(self._unanswered)
+
+    def last_in_line(self, newcomer: Link, join: m.Join, is_running: Callable[[m.Join], bool]) -> Link:
+        """The link to send away if there is no room for the newcomer's. It may be that one.
+
+        All workers put the simulations in the same order, so that at least one of those becomes whole.
+        """
+        waiting = {newcomer: join} | {
+            link: other for link, other in self._joins.items() if not is_running(other)
+        }
+        return max(waiting, key=lambda link: _precedence(waiting[link]))
 
     def receive(self, link: Link, message: Message) -> None:
         if isinstance(message, m.Join):
@@ -51,8 +68,8 @@ class Lobby:
                 self._machine.send(link, answer)
                 if isinstance(answer, m.Directions):
                     self._joins.pop(link, None)
-                elif answer.is_contest and link in self._joins and not self._joins[link].is_contested:
-                    self.receive(link, replace(self._joins[link], is_contested=True))
+                elif (join := self._joins.get(link)) and answer.contests(join) and not join.is_contested:
+                    self.receive(link, replace(join, is_contested=True))
 
     def report(self) -> None:
         """Tells the scheduler what has changed: once in a tick, and whenever it has asked."""

@@ -389,7 +389,7 @@ class Ranks:
 
     def _dismiss(self, session: RankSession) -> None:
         session.gone, self.has_changed = session.end_marker is None, True
-        self._tell(session, m.Route(self._view.epoch, None))
+        self._tell(session, m.Route(self._view.epoch, None, is_dismissal=True))
 
     def _route(self, link: Link) -> None:
         if self._control_links.route(link):

@@ -6,7 +6,6 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays.assembly import Packed
-from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import Link, Message
 from tailrace.protocol.wire.messages.bounds import (
     MAX_RANKS,
@@ -51,9 +50,9 @@ class Join(Message):
     may_repeat: bool = False
     """Whether `first_step` may be that of the checkpoint which the simulation has restarted from."""
     earlier_cohort: str | None = None
-    """Its cohort before, until an admitted step shows that all ranks have heard of the latest run."""
+    """Its cohort before, until an admitted step or an abort shows that the latest run was no false start."""
     is_contested: bool = False
-    """Whether it has been told `endings.CONTESTED`. That still holds once the other claimants have gone."""
+    """Whether it has been refused for good. That still holds once the other claimants have gone."""
 
 
 class Directions(Message):
@@ -75,10 +74,11 @@ class Wait(Message):
     """Whether the cause is a mistake, such as clashing declarations, so that waiting will not help."""
     is_crowded: bool = False
     """Whether it comes from a worker that has no file for the rank's link, and now hangs up."""
+    contested: frozenset[tuple[int, int]] = frozenset()
+    """The size and first step of the simulations whose unnamed ranks are refused for good."""
 
-    @property
-    def is_contest(self) -> bool:
-        return self.reason == endings.CONTESTED
+    def contests(self, join: Join) -> bool:
+        return join.place.claimant is not None and (join.size, join.first_step) in self.contested
 
     @property
     def awaited(self) -> str:

@@ -53,6 +53,8 @@ class Route(Message):
     """Another run has taken the place of the rank's own."""
     schedulers: list[str] = []
     """As in `Placement`."""
+    is_dismissal: bool = False
+    """Whether the worker knows the rank's run, and that has ended or gone on without the rank."""
 
 
 class Assignment(Message):
