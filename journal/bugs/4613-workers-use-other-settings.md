@@ -31,7 +31,9 @@ The tests of installed packages in `tests/unit/executor/copies/test_modules.py`.
 
 A value that differs in each process, such as the time of the import, is refused too if the code reads it. `import_on_workers(package)` accepts the workers' values.
 
-The first copy of the function with 18 libraries took 4.5 s, and the next 0.26 s (one run, on a busy machine). A state that an earlier release computed with the default precision in place of the analyst's has another digest now.
+The first copy of the function with 18 libraries took 4.5 s, and the next 0.26 s (one run, on a busy machine).
+
+The second fix caused 5463, 5465, 5466, 5467 and 5469, and left 5472. Their entries have the repairs. One part was taken back: an option no longer counts in the digests of earlier releases.
 
 ## What did not work
 

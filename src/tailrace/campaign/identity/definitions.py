@@ -207,7 +207,8 @@ class Definitions:
         arguments.is_for_steps = name in RUN_IN_STEPS
         arguments.has_functions = name in WITH_FUNCTIONS
         found = arguments.of(dict(given))
-        if arguments.has_functions and (options := library_options.of_arithmetic(arguments.modules)):
+        counts_options = arguments.has_functions and arguments.has_details  # None did up to format 4.
+        if counts_options and (options := library_options.of_arithmetic(arguments.modules)):
             found = digest(found, options)
         doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
         return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)

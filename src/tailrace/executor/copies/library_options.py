@@ -3,9 +3,12 @@
 A copy takes along those that the analyst's process has changed, and they hold while its call runs.
 """
 
+import shutil
 import sys
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from importlib import import_module
+from importlib.util import find_spec
 from typing import Any, NamedTuple, TypeAlias
 
 Options: TypeAlias = dict[tuple[str, str], Any]
@@ -20,10 +23,43 @@ class _Library(NamedTuple):
     set: Callable[[Any, str, Any], object]
 
 
-def _style_of(matplotlib: Any) -> dict[str, Any]:
-    """What its files have set, without the options that concern the analyst's screen."""
-    names = [name for name in matplotlib.rcParamsOrig if not name.startswith(("backend", "interactive"))]
-    return {name: matplotlib.rcParamsOrig[name] for name in names}
+class _AddedColourMap(NamedTuple):
+    """One that Matplotlib does not come with. Its name alone would mean nothing to a worker."""
+
+    name: str
+    colours: Any
+
+
+def _default_style(matplotlib: Any) -> dict[str, Any]:
+    """An option that a matplotlibrc has set has no default, since the workers may or may not read that file.
+
+    Those that concern the analyst's screen are left out.
+    """
+    return {
+        name: default if (default := matplotlib.rcParamsDefault.get(name)) == value else ...
+        for name, value in dict.items(matplotlib.rcParamsOrig)
+        if not name.startswith(("backend", "interactive"))
+    }
+
+
+def _get_style(matplotlib: Any, name: str) -> Any:
+    value = matplotlib.rcParams.get(name)
+    is_added = name == "image.cmap" and type(value) is str and value not in vars(matplotlib.cm)
+    if is_added and value in matplotlib.colormaps:
+        return _AddedColourMap(value, matplotlib.colormaps[value])
+    return value
+
+
+def _set_style(matplotlib: Any, name: str, value: Any) -> None:
+    """A style fails no step. An option that this process cannot follow stays as it is."""
+    if isinstance(value, _AddedColourMap):
+        value, colours = value
+        with suppress(ValueError):  # This version of Matplotlib comes with it.
+            matplotlib.colormaps.unregister(value)
+            matplotlib.colormaps.register(colours, name=value)
+    if name != "text.usetex" or not value or shutil.which("latex"):
+        with suppress(KeyError, ValueError):
+            matplotlib.rcParams[name] = value
 
 
 _LIBRARIES = {
@@ -37,13 +73,7 @@ _LIBRARIES = {
         lambda jax, name: getattr(jax.config, name),
         lambda jax, name, value: jax.config.update(name, value),
     ),
-    "matplotlib": _Library(
-        _style_of,
-        lambda matplotlib, name: matplotlib.rcParams.get(name),
-        lambda matplotlib, name, value: (
-            name in matplotlib.rcParams and matplotlib.rcParams.update({name: value})
-        ),
-    ),
+    "matplotlib": _Library(_default_style, _get_style, _set_style),
     "mpmath": _Library(
         lambda _: {"prec": 53},
         lambda mpmath, name: getattr(mpmath.mp, name),
@@ -73,6 +103,16 @@ def of_arithmetic(modules: Iterable[str]) -> list[tuple[tuple[str, str], str]]:
     options = changed_in(modules)
     kept = (key for key in options if key[0] != "matplotlib" and key[1] != "keep_attrs")
     return [(key, repr(options[key])) for key in kept]
+
+
+def is_style(value: Any) -> bool:
+    """Whether it is a table of Matplotlib's options. Those are sent, and so are not compared."""
+    return (type(value).__module__, type(value).__name__) == ("matplotlib", "RcParams")
+
+
+def of_installed(options: Options) -> Options:
+    """Those whose library this process has. The call may name another in a branch that it never takes."""
+    return {key: value for key, value in options.items() if sys.modules.get(key[0]) or find_spec(key[0])}
 
 
 def swap(options: Options) -> None:

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
+from cloudpickle.cloudpickle import subimport
 
 from tailrace.executor.copies import caches, compiled, library_options, rebuilding
 from tailrace.executor.copies.noise import generators
@@ -32,8 +33,8 @@ class Opened:
         `claims` names each random generator by its place in the pickle's memo.
         """
         self._packed = data, tables, settings, claims, options
-        self._options = dict(options or {})
-        """This call's options of libraries. While it runs, those that they have replaced."""
+        self._options = library_options.of_installed(options or {})
+        """This call's options of libraries. While it loads or runs, those that they have replaced."""
         self.modules: dict[str, ModuleType] = {}
         """The copies of imported modules, by name."""
         self._classes: dict[str, type] = {}
@@ -47,19 +48,24 @@ class Opened:
             rebuilding.new_module: self._new_module,
             rebuilding.new_class: self._new_class,
             rebuilding.imported: self._imported,
+            subimport: self._installed,
         }
+        homes, importing = {function.__module__ for function in own}, self._importing
 
         class Unpickler(pickle.Unpickler):
             def find_class(self, module: str, name: str) -> Any:
-                found = super().find_class(module, name)
-                return own.get(found, found) if module in (rebuilding.__name__, compiled.__name__) else found
+                with importing(module):
+                    found = super().find_class(module, name)
+                return own.get(found, found) if module in homes else found
 
         buffers = (table.contents if is_read_only else table.private() for table, is_read_only in tables)
         unpickler = Unpickler(io.BytesIO(data), buffers=buffers)
+        library_options.swap(self._options)  # JAX narrows an array as it loads it.
         try:  # Loading may run the analyst's code, or have Numba compile it. So each module is shown at once.
             self.values: Sequence[Any] = unpickler.load()
         finally:
             self._hide_modules()
+            library_options.swap(self._options)
         compare(settings)
         memo = unpickler.memo.copy() if claims else {}
         self.watcher = (
@@ -128,11 +134,26 @@ class Opened:
         self._show_modules()
         return module
 
-    def _imported(self, *arguments: Any) -> ModuleType:
+    @contextmanager
+    def _importing(self, module: str) -> Iterator[None]:
+        """An import happens once for all calls, so it sees and sets the worker's options of libraries."""
+        options = {} if module in sys.modules else self._options
+        library_options.swap(options)
+        try:
+            yield
+        finally:
+            library_options.swap(options)
+
+    def _installed(self, name: str) -> Any:
+        with self._importing(name):
+            return subimport(name)
+
+    def _imported(self, name: str, *arguments: Any) -> ModuleType:
         """A module that the worker imports outlives this call, so it must not import the call's copies."""
         self._hide_modules()
         try:
-            return rebuilding.imported(*arguments)
+            with self._importing(name):
+                return rebuilding.imported(name, *arguments)
         finally:
             self._show_modules()
 

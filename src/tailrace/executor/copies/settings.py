@@ -5,15 +5,17 @@ from argparse import Namespace
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from enum import Enum
-from functools import reduce
+from functools import cached_property, partial, reduce
 from importlib import import_module
+from inspect import getattr_static
 from itertools import islice
 from os.path import isabs
-from types import FunctionType, ModuleType, SimpleNamespace
-from typing import Any, NamedTuple
+from types import FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
+from tailrace.executor.copies import library_options
 from tailrace.executor.copies.installed_code import (
     COMMON_LIBRARIES,
     Reach,
@@ -21,12 +23,17 @@ from tailrace.executor.copies.installed_code import (
     is_small,
 )
 from tailrace.executor.copies.ownership import is_compiled, is_own
-from tailrace.executor.copies.writes import writes_in
+from tailrace.executor.copies.writes import empty_lists_in, writes_in
 
 MOST_PARTS = 1024
 """So many parts of one variable are compared. A larger array is compared by as many sums."""
 ROUNDING = 64
 """Another processor may work a table out differently, by this many units in the last place."""
+
+_Attributes: TypeAlias = Callable[[Any], dict[str, Any]]
+"""Gives those attributes of an object that count."""
+_WORKED_OUT: dict[tuple[int, str], tuple[Any, dict[str, Any]]] = {}
+"""By an object's id and a cached property's name: the object, and the parts that the property gave anew."""
 
 
 class _Opaque(Enum):
@@ -59,12 +66,18 @@ def settings_behind(reach: Reach) -> list[Setting]:
     def is_read(attribute: str) -> bool:
         return not attribute.startswith("_") and attribute in reach.words and not reach.writes(attribute)
 
+    def read_in(item: Any) -> dict[str, Any]:
+        held = {name: value for name, value in attributes_of(item).items() if is_read(name)}
+        return {name: value for name, value in held.items() if not _is_untouched_memo(item, name, is_read)}
+
     for (module, name), value in sorted(reach.variables.items()):
         package, last = module.partition(".")[0], name.rpartition(".")[2]
         is_private, is_large = last.startswith("_"), package in COMMON_LIBRARIES or not is_small(package)
         if last.startswith("__") or (is_private and is_large) or is_compiled(home := sys.modules.get(module)):
             continue
-        listed = dict(islice(_parts(value, package, is_read), MOST_PARTS))
+        if library_options.is_style(value):
+            continue
+        listed = _listed(value, package, read_in)
         parts = {path: part for path, part in listed.items() if _counts(part, package)}
         if is_private:  # A list of words that was made from a set has another order in each process.
             parts = {path: part for path, part in parts.items() if not _is_listed_word(path, part)}
@@ -74,6 +87,8 @@ def settings_behind(reach: Reach) -> list[Setting]:
         may_grow = is_private or is_large or names or "" in listed or len(listed) == MOST_PARTS
         file = str(attributes_of(home).get("__file__"))
         is_whole = not may_grow and all(written != last for _, written in writes_in(file))
+        if not is_whole and type(value) is list and last in empty_lists_in(file):
+            continue  # It is a registry, whose entries lie in the order in which their modules were imported.
         if parts or is_whole:
             settings.append(Setting(module, name, parts, tuple(sorted(names)), is_whole))
     return settings
@@ -85,7 +100,7 @@ def compare(settings: Iterable[Setting]) -> None:
         package, own = module.partition(".")[0], parts
         with suppress(ImportError, KeyError):  # Code that needs it will say so.
             value = reduce(lambda outer, inner: vars(outer)[inner], name.split("."), import_module(module))
-            own = dict(islice(_parts(value, package, attributes.__contains__), MOST_PARTS))
+            own = _listed(value, package, partial(_looked_up, attributes))
         is_replaced = ("" in parts) != ("" in own) and not name.startswith("_")
         for path in parts | own if is_whole or is_replaced else filter(own.__contains__, parts):
             sent, found = parts.get(path, _Opaque.ABSENT), own.get(path, _Opaque.ABSENT)
@@ -98,9 +113,42 @@ def compare(settings: Iterable[Setting]) -> None:
                 )
 
 
-def _parts(
-    value: Any, package: str, is_read: Callable[[str], bool], depth: int = 4
-) -> Iterator[tuple[str, Any]]:
+def _is_untouched_memo(item: Any, name: str, is_read: Callable[[str], bool]) -> bool:
+    """Whether the attribute is a cached property that holds what its function gives in this process."""
+    memo: Any = getattr_static(type(item), name, None)
+    if not issubclass(type(memo), cached_property):
+        return False
+    package = str(type(item).__module__).partition(".")[0]
+
+    def read_in(inner: Any) -> dict[str, Any]:
+        return {word: value for word, value in attributes_of(inner).items() if is_read(word)}
+
+    held = _listed(attributes_of(item)[name], package, read_in)
+    if not any(_counts(part, package) for part in held.values()):  # A pool or a file is not opened again.
+        return True
+    if (key := (id(item), name)) not in _WORKED_OUT:
+        _WORKED_OUT[key] = item, held
+        with suppress(Exception):  # A function that works only once tells nothing.
+            _WORKED_OUT[key] = item, _listed(memo.func(item), package, read_in)
+    _, anew = _WORKED_OUT[key]
+    return held.keys() == anew.keys() and all(_agree(held[path], anew[path]) for path in held)
+
+
+def _looked_up(names: Iterable[str], item: Any) -> dict[str, Any]:
+    """These attributes as code would find them. One may be lazy, or have a default in the class."""
+    held, found = attributes_of(item), {}
+    for name in names:
+        with suppress(Exception):  # It is absent.
+            value = held[name] if name in held else getattr(item, name)
+            found[name] = value.__func__ if type(value) is MethodType else value
+    return found
+
+
+def _listed(value: Any, package: str, read_in: _Attributes) -> dict[str, Any]:
+    return dict(islice(_parts(value, package, read_in), MOST_PARTS))
+
+
+def _parts(value: Any, package: str, read_in: _Attributes, depth: int = 4) -> Iterator[tuple[str, Any]]:
     """A path on the disk is left out, since it may differ between machines for no harm."""
     kind = type(value)
     if kind in (type(None), bool, int, float, complex) or issubclass(kind, np.number | np.bool_):
@@ -113,14 +161,14 @@ def _parts(
         yield "", _summary(np.asarray(value))
     elif issubclass(kind, FunctionType | type):
         yield "", _Opaque.OWN if is_own(sys.modules.get(str(value.__module__))) else _Opaque.INSTALLED
-    elif depth and (inner := _contents(value, package, is_read)) is not None:
+    elif depth and (inner := _contents(value, package, read_in)) is not None:
         for step, item in inner:
-            yield from ((step + path, part) for path, part in _parts(item, package, is_read, depth - 1))
+            yield from ((step + path, part) for path, part in _parts(item, package, read_in, depth - 1))
     else:
         yield "", _Opaque.UNKNOWN
 
 
-def _contents(value: Any, package: str, is_read: Callable[[str], bool]) -> Iterable[tuple[str, Any]] | None:
+def _contents(value: Any, package: str, read_in: _Attributes) -> Iterable[tuple[str, Any]] | None:
     """What a container or one of the package's own objects holds, each with its step of a path."""
     kind = type(value)
     if issubclass(kind, dict):
@@ -133,8 +181,7 @@ def _contents(value: Any, package: str, is_read: Callable[[str], bool]) -> Itera
         return sorted((f"[{item!r}]", "present") for item in value if _is_key(item))
     is_packages = str(kind.__module__).partition(".")[0] == package and not issubclass(kind, ModuleType)
     if kind in (SimpleNamespace, Namespace) or is_packages:
-        held = [(f".{name}", item) for name, item in attributes_of(value).items() if is_read(name)]
-        return held or None
+        return [(f".{name}", item) for name, item in read_in(value).items()] or None
     return None
 
 

@@ -3,6 +3,7 @@
 import ast
 import dis
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import cache, lru_cache
 from pathlib import Path
 from types import CodeType
@@ -41,12 +42,25 @@ def _written_in(first: dis.Instruction, second: dis.Instruction, third: dis.Inst
 @cache
 def writes_in(file: str) -> frozenset[tuple[int, str]]:
     """The line and the name of each write by a function in this file of an installed package."""
-    try:
-        nodes = ast.walk(ast.parse(Path(file).read_bytes()))
-    except (OSError, SyntaxError, ValueError, RecursionError):
-        return frozenset()
-    functions = (node for node in nodes if isinstance(node, ast.FunctionDef | ast.Lambda))
+    functions = (node for node in _nodes_in(file) if isinstance(node, ast.FunctionDef | ast.Lambda))
     return frozenset(write for function in functions for write in _writes_of(function))
+
+
+@cache
+def empty_lists_in(file: str) -> frozenset[str]:
+    """The names that start as `[]` in this file, outside its functions."""
+    names = set()
+    scopes = (node for node in _nodes_in(file) if isinstance(node, ast.Module | ast.ClassDef))
+    for statement in (statement for scope in scopes for statement in scope.body):
+        match statement:
+            case ast.Assign([ast.Name(name)], ast.List([])) | ast.AnnAssign(ast.Name(name), _, ast.List([])):
+                names.add(name)
+    return frozenset(names)
+
+
+def _nodes_in(file: str) -> Iterator[ast.AST]:
+    with suppress(OSError, SyntaxError, ValueError, RecursionError):
+        yield from ast.walk(ast.parse(Path(file).read_bytes()))
 
 
 def _writes_of(function: ast.FunctionDef | ast.Lambda) -> Iterator[tuple[int, str]]:

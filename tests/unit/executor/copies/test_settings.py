@@ -1,17 +1,24 @@
 """What an analyst has changed in an installed package reaches the workers, or else the job is refused."""
 
 import decimal
+import operator
 import pickle
 import subprocess
 import sys
 
 import matplotlib
+import numpy as np
 import pytest
 import scipy.constants
 import xarray
 
+from tailrace.campaign.identity.definitions import Definitions
+from tailrace.campaign.identity.digests import Digests
+from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS, DigestsOfFormat4
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
+from tailrace.protocol.state.public_calls import observed_by
 from tests.unit.executor.copies.travel import on_a_worker, script, sent
+from tests.unit.harness import Simulation
 
 PACKAGE = """
 import functools
@@ -52,6 +59,8 @@ def f():
         "own.TABLE[4321] = 1.001",
         "own.Gas.gamma = 1.4",
         "own.AIR.set_mass(4)",
+        "own.AIR.gamma = 1.4",
+        "own.AIR.energy = lambda: 2",
         "own.linear = lambda: 2",
         "own.MODELS['mine'] = lambda: 2",
     ],
@@ -137,6 +146,129 @@ def test_a_style_and_a_way_to_join_reach_the_workers():
     with matplotlib.rc_context({"figure.figsize": (2, 1)}), xarray.set_options(arithmetic_join="outer"):
         pickled = sent(width_and_size)
     assert pickle.loads(pickled)() == (2, 2)
+
+
+LAZY = """
+import functools, os
+class Tables:
+    @functools.cached_property
+    def gains(self): return {"edge": 1.0}
+    @functools.cached_property
+    def threads(self): return os.environ["OWN_THREADS"]
+    def __getattr__(self, name):
+        if name != "shift": raise AttributeError(name)
+        setattr(self, name, 2)
+        return 2
+TABLES = Tables()
+def f(): return TABLES.threads and TABLES.gains["edge"] + TABLES.shift
+"""
+
+
+@pytest.mark.parametrize("change", ["own.TABLES.gains['edge'] = 2.0", "own.TABLES.gains = {'edge': 2.0}"])
+def test_a_lazy_attribute_is_a_setting_only_once_it_is_changed(module, monkeypatch, change):
+    own = module(LAZY, folder="site-packages")
+    monkeypatch.setenv("OWN_THREADS", "8")
+    expected, pickled = own.f(), sent(own.f)
+    script(change, own=own)
+    changed = sent(own.f)
+    monkeypatch.setenv("OWN_THREADS", "1")
+    assert on_a_worker(pickled)() == expected
+    with pytest.raises(RuntimeError, match=r"gains\['edge'\] was 2\.0 .* is 1\.0"):
+        on_a_worker(changed)
+
+
+def test_the_order_of_a_registry_is_no_setting(module):
+    text = """
+FORMATS: list[str] = []
+AXES = ["x"]
+def register(name, axis): FORMATS.append(name); AXES.append(axis)
+def f(): return len(FORMATS), AXES[0]
+register("bmp", "y"), register("png", "z")
+"""
+    own = module(text, folder="site-packages")
+    own.FORMATS.reverse()
+    assert on_a_worker(sent(own.f))() == (2, "x")
+    own.AXES.reverse()
+    with pytest.raises(RuntimeError, match="AXES"):
+        on_a_worker(sent(own.f))
+
+
+@pytest.mark.parametrize("way", [Digests, DigestsOfFormat4, *EARLIER_DIGESTS])
+def test_a_precision_counts_in_no_digest_of_an_earlier_release(way):
+    def definition(digits):
+        sim, definitions = Simulation({"u": np.ones((1, 2))}, (1,)), Definitions(way, {}, 0, 0, bytes)
+        with decimal.localcontext(prec=digits), observed_by(definitions):
+            third = sim["u"].apply(lambda _: float(decimal.Decimal(1) / 3), shape=(), dtype=float)
+        return definitions.of(third).exact
+
+    assert (definition(28) != definition(50)) == (way is Digests)
+
+
+def test_a_copy_is_loaded_with_its_precision():
+    class Third:
+        """It is rounded as it loads, like an array of JAX."""
+
+        def __reduce__(self):
+            return operator.truediv, (decimal.Decimal(1), 3)
+
+    third = Third()
+    with decimal.localcontext(prec=50):
+        pickled = sent(lambda: third == decimal.Decimal(1) / 3)
+    assert pickle.loads(pickled)()
+    assert decimal.getcontext().prec == 28
+
+
+@pytest.mark.parametrize("use", ["own.f", "f"])
+def test_the_precision_that_a_workers_import_sets_outlasts_the_copy(module, use):
+    with decimal.localcontext():
+        own = module("import decimal\ndecimal.getcontext().prec = 50\ndef f(): pass", folder="site-packages")
+        decimal.getcontext().prec = 60
+        text = f"def g(): return {use}() or decimal.getcontext().prec"
+        pickled = sent(script(text, own=own, f=own.f, decimal=decimal)["g"])
+    with decimal.localcontext():
+        assert (on_a_worker(pickled)(), decimal.getcontext().prec) == (60, 50)
+
+
+@pytest.mark.parametrize("is_from_a_file", [False, True])
+def test_a_font_size_is_sent_and_not_refused(is_from_a_file, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setitem(matplotlib.rcParams, "font.size", 14)
+        if is_from_a_file:
+            patch.setitem(matplotlib.rcParamsOrig, "font.size", 14)
+        pickled = sent(lambda: matplotlib.rcParams["font.size"])
+    assert pickle.loads(pickled)() == 14
+
+
+def test_a_themes_colour_map_goes_along():
+    matplotlib.colormaps.register(matplotlib.colors.ListedColormap(["k", "r"], "theme"))
+    with matplotlib.rc_context({"image.cmap": "theme"}):
+        pickled = sent(lambda: matplotlib.cm.ScalarMappable().cmap(1))
+    matplotlib.colormaps.unregister("theme")
+    assert pickle.loads(pickled)() == (1, 0, 0, 1)
+    matplotlib.colormaps.unregister("theme")
+
+
+def test_a_style_that_a_worker_cannot_follow_fails_no_step(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setitem(matplotlib.colors.get_named_colors_mapping(), "brand", "#123456")
+        with matplotlib.rc_context({"text.usetex": True, "text.color": "brand"}):
+            pickled = sent(lambda: [matplotlib.rcParams[f"text.{name}"] for name in ("usetex", "color")])
+    monkeypatch.setenv("PATH", "")
+    assert pickle.loads(pickled)() == [False, "black"]
+
+
+def test_nor_does_the_style_of_a_library_that_it_lacks(monkeypatch):
+    def f(shows=False):
+        if shows:
+            from matplotlib import pyplot
+
+            pyplot.show()
+        return 1
+
+    with matplotlib.rc_context({"font.size": 14}):
+        pickled = sent(f)
+    monkeypatch.setitem(sys.modules, "matplotlib", None)
+    assert pickle.loads(pickled)() == 1
 
 
 LIBRARIES = """
