@@ -1,6 +1,6 @@
 # 5233: Missing values are data after `astype` or `where` on a file's dataset
 
-State: open. Harm: wrong. Found by the tester `clients`, a model.
+State: a limit that the manual states. Harm: wrong. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -17,6 +17,6 @@ None. The fixer, a model, holds that the answer is not wrong: -331.7 is what `np
 After `astype`, `where`, `* 1000` or `- 273` alike, xarray keeps the range and drops the encoding, with the file's name. So nothing tells this array from those of 5141 and of the control of 5234, which must not be masked.
 Refusing all four would refuse a change of units that works today. The manual now says that a computed array is taken as xarray shows it.
 
-## Test
+## Second opinion
 
-`tests/known/cases/clients/converted_file_loses_its_valid_range.py`, as an expected failure.
+The lead, who wrote neither the fix of 5141 nor the case, agrees. `evaluate` is given an array in memory that holds -999, and answers as the analyst's own Python does for it. The case asks for another answer, so it is not among the tests.

@@ -3,7 +3,6 @@
 import errno
 import multiprocessing
 import os
-import resource
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -13,6 +12,7 @@ from typing import Any
 
 import psutil
 
+from tailrace.net.system.descriptors import most_files, open_files
 from tailrace.preload import environment
 
 SPARE_FILES = 64
@@ -25,16 +25,6 @@ context = multiprocessing.get_context("forkserver")
 def preload(modules: Sequence[str]) -> None:
     os.environ.update(environment())
     context.set_forkserver_preload(["tailrace.worker.execution.forkserver", *modules])
-
-
-def most_files() -> int:
-    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-
-
-def open_files() -> int:
-    with suppress(OSError):  # Counting them takes one.
-        return psutil.Process().num_fds()
-    return most_files()
 
 
 def check_files() -> None:

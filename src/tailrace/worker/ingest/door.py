@@ -12,8 +12,8 @@ from typing import Any
 
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
+from tailrace.net.system.descriptors import most_files, open_files
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.worker.execution import starting
 
 logger = logging.getLogger("tailrace")
 
@@ -66,8 +66,8 @@ class Door:
     def _is_short(self) -> bool:
         links = len(self._shell.connections)
         if self._other_files is None:
-            self._other_files = starting.open_files() - links
-        return self._other_files + links + RUN_FILES > starting.most_files()
+            self._other_files = open_files() - links
+        return self._other_files + links + RUN_FILES > most_files()
 
     def _let_in(self, listener: socket.socket) -> None:
         self._forget_introduced()
