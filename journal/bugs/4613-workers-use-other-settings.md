@@ -10,7 +10,7 @@ After `lab.GAMMA = 1.4` on an installed package the result is `ok` 1.5 for 2.5. 
 
 ## Fix
 
-A copy lists the plain values that its code reads in installed packages of up to 100 files, through their functions and classes (`executor/copies/settings.py`).
+A copy lists the plain values that its code reads in installed packages of up to 100 files, through their functions and classes (`executor/copies/installed/settings.py`).
 A worker compares them with its own import as it loads the copy, and the job is refused with both ways out. Paths are left out, and so are the names that this code assigns.
 The list travels beside the pickle, and the code that digests definitions is untouched.
 
@@ -33,7 +33,7 @@ A value that differs in each process, such as the time of the import, is refused
 
 The first copy of the function with 18 libraries took 4.5 s, and the next 0.26 s (one run, on a busy machine).
 
-The second fix caused 5463, 5465, 5466, 5467 and 5469, and left 5472. Their entries have the repairs. One part was taken back: an option no longer counts in the digests of earlier releases.
+The second fix caused 5463, 5465, 5466, 5467, 5469 and 5481, and left 5472. Their entries have the repairs. One part was taken back: an option no longer counts in the digests of earlier releases.
 
 ## What did not work
 

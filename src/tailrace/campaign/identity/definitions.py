@@ -13,7 +13,7 @@ from operator import attrgetter
 from typing import Any, NamedTuple
 
 from tailrace.campaign.identity.digests import Digests, Texts, digest
-from tailrace.executor.copies import library_options
+from tailrace.executor.copies.installed import library_options
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.particles import VirtualParticles
 from tailrace.graph.api.reactions import Reaction

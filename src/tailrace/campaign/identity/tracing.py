@@ -1,5 +1,6 @@
 """Running a recipe's function on a run's virtual arrays, while its calls and its reads are observed."""
 
+import sys
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from typing import Any, NamedTuple
@@ -12,6 +13,7 @@ from tailrace.campaign.identity.module_uses import ModuleUse
 from tailrace.campaign.identity.shadows import Shadows
 from tailrace.campaign.recipe_modules import OpenRecipe
 from tailrace.campaign.submitted import RecipeCopy
+from tailrace.executor.copies.installed import library_options
 from tailrace.executor.reads.events import read_only
 from tailrace.graph import Analysis, VirtualArray
 from tailrace.graph.api.sources import sources as run_sources
@@ -60,6 +62,20 @@ class Tracer:
     def trace(
         self, copy: RecipeCopy, run: Run, digests: type[Digests] = Digests, *, may_write: bool = True
     ) -> Trace:
+        """An option of a library that the recipe sets does not reach the next trace.
+
+        One that an import has set must, since the import is not repeated. A second run tells them apart.
+        """
+        modules_before = len(sys.modules)
+        trace, options = self._trace_once(copy, run, digests, may_write)
+        if options and len(sys.modules) > modules_before:
+            _, set_again = self._trace_once(copy, run, digests, may_write)
+            library_options.swap({key: value for key, value in options.items() if key not in set_again})
+        return trace
+
+    def _trace_once(
+        self, copy: RecipeCopy, run: Run, digests: type[Digests], may_write: bool
+    ) -> tuple[Trace, library_options.Options]:
         definitions = Definitions(
             digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
         )
@@ -71,6 +87,7 @@ class Tracer:
             stack.enter_context(work_arrays.zeroed())
             stack.enter_context(self._inputs.watcher)
             recipe = OpenRecipe(copy.pickled)
+            options = stack.enter_context(library_options.undone())
             given = copy.inputs or _captured(recipe, copy.texts, digests)
             with observed_by(definitions):
                 if self._alone:
@@ -81,7 +98,7 @@ class Tracer:
                 else:
                     analyses = recipe.run(arrays)
         read = self._inputs.digest()
-        return Trace(analyses, definitions, given and read and digest(given, read, sources))
+        return Trace(analyses, definitions, given and read and digest(given, read, sources)), options
 
     def _take_reads(self) -> bytes:
         return self._inputs.watcher.packed(self._inputs.take())

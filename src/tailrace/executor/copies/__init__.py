@@ -12,10 +12,7 @@ compiled         the names of compiled functions, and the variables of Fortran m
 jitted           Numba's functions and classes
 singletons       the names of installed packages' sentinels and generators
 noise            random generators, whose copies must not repeat each other's noise
-installed_code   what a copy's functions may run and read in installed packages
-writes           the names of what code changes
-settings         the values that are only read there, which a worker compares with its own
-library_options  the options of some libraries, which travel with a copy
+installed        the values and options of installed packages
 caches           the entries of a `functools.cache`
 views            arrays that share their memory
 tables           large arrays, which travel once however many copies hold them

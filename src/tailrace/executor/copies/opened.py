@@ -12,10 +12,11 @@ import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
 from cloudpickle.cloudpickle import subimport
 
-from tailrace.executor.copies import caches, compiled, library_options, rebuilding
+from tailrace.executor.copies import caches, compiled, rebuilding
+from tailrace.executor.copies.installed import library_options
+from tailrace.executor.copies.installed.settings import Setting, compare
 from tailrace.executor.copies.noise import generators
 from tailrace.executor.copies.ownership import import_folder
-from tailrace.executor.copies.settings import Setting, compare
 from tailrace.executor.copies.tables import Table
 
 

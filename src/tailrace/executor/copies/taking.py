@@ -12,13 +12,14 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
-from tailrace.executor.copies import compiled, jitted, library_options, singletons, views
-from tailrace.executor.copies.installed_code import Reach
+from tailrace.executor.copies import compiled, jitted, singletons, views
+from tailrace.executor.copies.installed import library_options
+from tailrace.executor.copies.installed.installed_code import Reach
+from tailrace.executor.copies.installed.settings import settings_behind
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.noise import generators
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.pickler import Holder, importable_from
-from tailrace.executor.copies.settings import settings_behind
 from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
 from tailrace.executor.namespaces import closure_of

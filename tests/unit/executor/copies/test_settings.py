@@ -12,11 +12,14 @@ import pytest
 import scipy.constants
 import xarray
 
+import tailrace
+from tailrace.campaign import recipes
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests
 from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS, DigestsOfFormat4
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.protocol.state.public_calls import observed_by
+from tests.unit.campaign.test_identity import analysis_of
 from tests.unit.executor.copies.travel import on_a_worker, script, sent
 from tests.unit.harness import Simulation
 
@@ -202,6 +205,31 @@ def test_a_precision_counts_in_no_digest_of_an_earlier_release(way):
         return definitions.of(third).exact
 
     assert (definition(28) != definition(50)) == (way is Digests)
+
+
+@pytest.mark.parametrize(
+    ("first", "last"),
+    [("pass", "third(0)"), ("import own", "pass"), ("import plain", "third(0)"), ("third(0)", "pass")],
+)
+def test_a_recipe_that_sets_a_precision_is_the_same_each_time_it_runs(module, first, last):
+    text = f"""
+def third(_):
+    decimal.getcontext().prec = 50
+    return float(decimal.Decimal(1) / 3)
+def analyses(arrays):
+    {first}
+    average = tailrace.time_average(arrays["phi"].apply(third, shape=(), dtype=float))
+    {last}
+    return dict(x=average)
+"""
+    with decimal.localcontext():
+        module("import decimal\ndecimal.getcontext().prec = 50", folder="site-packages")
+        module("", "plain", folder="site-packages")
+    with decimal.localcontext():
+        packed = recipes.pack(script(text, decimal=decimal, tailrace=tailrace)["analyses"])
+        del sys.modules["own"], sys.modules["plain"]
+        one, other = (analysis_of(packed).states.signature for _ in range(2))
+    assert (one.scans, one.doubt) == (other.scans, other.doubt)
 
 
 def test_a_copy_is_loaded_with_its_precision():

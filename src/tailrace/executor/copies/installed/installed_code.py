@@ -9,6 +9,7 @@ from importlib.util import resolve_name
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
+from tailrace.executor.copies.installed.writes import written_by
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.ownership import (
     files_of_small_package,
@@ -18,7 +19,6 @@ from tailrace.executor.copies.ownership import (
     marks_of,
 )
 from tailrace.executor.copies.variables import module_of
-from tailrace.executor.copies.writes import written_by
 from tailrace.executor.namespaces import closure_of
 
 MOST_FUNCTIONS = 100

@@ -15,15 +15,15 @@ from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-from tailrace.executor.copies import library_options
-from tailrace.executor.copies.installed_code import (
+from tailrace.executor.copies.installed import library_options
+from tailrace.executor.copies.installed.installed_code import (
     COMMON_LIBRARIES,
     Reach,
     attributes_of,
     is_small,
 )
+from tailrace.executor.copies.installed.writes import empty_lists_in, writes_in
 from tailrace.executor.copies.ownership import is_compiled, is_own
-from tailrace.executor.copies.writes import empty_lists_in, writes_in
 
 MOST_PARTS = 1024
 """So many parts of one variable are compared. A larger array is compared by as many sums."""

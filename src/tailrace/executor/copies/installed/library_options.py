@@ -5,8 +5,8 @@ A copy takes along those that the analyst's process has changed, and they hold w
 
 import shutil
 import sys
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from importlib import import_module
 from importlib.util import find_spec
 from typing import Any, NamedTuple, TypeAlias
@@ -113,6 +113,21 @@ def is_style(value: Any) -> bool:
 def of_installed(options: Options) -> Options:
     """Those whose library this process has. The call may name another in a branch that it never takes."""
     return {key: value for key, value in options.items() if sys.modules.get(key[0]) or find_spec(key[0])}
+
+
+@contextmanager
+def undone() -> Iterator[Options]:
+    """Puts back the options of arithmetic that the block changes. The dict then has what it had set."""
+    libraries, left = _LIBRARIES.keys() - {"matplotlib"}, Options()
+    before = changed_in(libraries)
+    try:
+        yield left
+    finally:
+        after = changed_in(libraries)
+        for library, name in before | after:
+            if before.get(key := (library, name)) != after.get(key):
+                left[key] = before.get(key, _LIBRARIES[library].defaults(sys.modules[library])[name])
+        swap(left)
 
 
 def swap(options: Options) -> None:

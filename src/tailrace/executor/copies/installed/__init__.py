@@ -1,0 +1,7 @@
+"""What a copy takes along or checks of installed packages, which travel by name.
+
+installed_code   what a copy's functions may run and read in installed packages
+writes           the names of what code changes
+settings         the values that are only read there, which a worker compares with its own
+library_options  the options of some libraries, which travel with a copy
+"""
