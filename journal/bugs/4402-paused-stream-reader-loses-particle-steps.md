@@ -21,3 +21,7 @@ Only a hang ends a tile's wait. A pipeline that is held up by its reader or its 
 ## Cost
 
 Those tiles keep their ranks' buffers until the reader is back or gone. Other jobs may skip steps meanwhile, and `close` waits. No loss comes before no skips.
+
+## Later
+
+That wait made other jobs skip for good. Such steps are now skipped, and never accepted: see [5425](5425-dead-recorder-of-particles-blinds-an-alert.md), which also has the test's successor.

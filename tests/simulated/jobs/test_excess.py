@@ -231,14 +231,13 @@ def test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room():
     assert statuses(story.reader) == {"ok"}
 
 
-def test_particles_wait_for_a_pipeline_that_only_its_reader_holds_up(no_floods):
+def test_a_pipeline_that_its_reader_holds_up_keeps_its_accepted_steps_and_no_buffer_of_a_rank(no_floods):
     story = Story()
     with mock.patch.object(ResultStore, "awaits_recorder", return_value=True):
         assert story.world.run(2 * STUCK_S, lambda: story.cursors[100].suspended)
-        story.world.run(5)
-        assert waiting_tiles(story)
+        assert story.world.run(15, lambda: not waiting_tiles(story))
     assert story.world.run(30, lambda: story.results[-1].step >= story.simulation.position - 2)
-    assert statuses(story.reader) == {"ok", "skipped"}
+    assert statuses(story.reader) == {"ok", "skipped"} and story.finish() == []
 
 
 def with_shares_of_a_room(shares_at):

@@ -256,13 +256,10 @@ class Excess:
     def _may_get_room(self, step: int, readers: list[int], rooms: _Rooms) -> bool:
         """Whether a commit of an earlier step is still to come, and will bring a tile's turn or free room.
 
-        A tile that only hung pipelines read may not wait, since it would keep a buffer of its rank for good.
-        A pipeline that waits for its reader or its recorder does not hang.
+        A tile that only suspended pipelines read may not wait, since it could keep a rank's buffer for good.
         """
         cursors = self._view.run_state.cursors
-        suspended = {
-            pipeline for pipeline, cursor in cursors.items() if cursor.suspended and not cursor.is_held_up
-        }
+        suspended = set(filter(self._is_suspended, cursors))
         if not all(_is_next(self._view.cursor(reader), step) for reader in readers):
             return not suspended.issuperset(readers)
         holders = rooms.rivals_of(readers) & cursors.keys() - suspended
