@@ -35,3 +35,7 @@ At the first restart after the upgrade, a lag warms up if the last step before t
 
 Two simpler rules were rejected on paper. Warming up after any unused step at a border would cost a step at most redistributions under overload.
 Appending a hole to each resumed history would also have changed a capture's remembered condition, which is stored as a lag.
+
+## What it broke
+
+Each retained result grew by two bytes, so a day of numbers no longer fitted in its room, and `test_a_day_of_numbers_fits_in_a_thirtieth_of_the_room_of_a_2_gb_worker` failed. A page of results now keeps only what readers use of each watermark.

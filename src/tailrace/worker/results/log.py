@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from msgspec import msgpack
+from msgspec.structs import astuple, replace
 
 from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.control.placement import Pipeline, Watermark
@@ -24,6 +25,7 @@ PAGE_RECORDS = 128
 PAGE_BYTES = 1 << 20
 """Records whose values add up to more than this stay on their own."""
 
+_READERS_FIELDS = Watermark.__struct_fields__.index("since") + 1
 _decode_page = msgpack.Decoder(list[tuple[m.Record, memoryview]]).decode
 
 
@@ -140,7 +142,7 @@ class ResultLog:
         """The key has the step of the last record, so the page is void if any of its records is."""
         key = m.Key(m.Kind.RESULT, _start(items[-1]), COORDINATOR, pipeline.id, page=True)
         extent = m.Record(_start(items[0]), _record(items[-1]).watermark, None, oldest=self.oldest)
-        encoded = msgpack.encode([(_record(item), item.payload) for item in items])
+        encoded = msgpack.encode([(_for_readers(_record(item)), item.payload) for item in items])
         self._replicas.add(m.ResultCopy(key, extent), encoded, shared=True, fresh=True)
 
     def _covering(self, step: int) -> Item | None:
@@ -163,6 +165,11 @@ class ResultLog:
 
     def _unrecorded_bytes(self, item: Item) -> int:
         return _size_bytes(item) if _record(item).watermark.step > self.recorded else 0
+
+
+def _for_readers(record: m.Record) -> m.Record:
+    """Cuts a committed record's watermark off after `since`. It is decoded with defaults for the rest."""
+    return replace(record, watermark=astuple(record.watermark)[:_READERS_FIELDS])
 
 
 def _can_be_a_page(items: list[Item], following: Item) -> bool:
