@@ -40,6 +40,21 @@ A state that does not fit refuses the job, since starting afresh is just what th
 A run that is not known to have reached the first step gives way to one that has. If its cluster was killed just after a checkpoint, it may have reached it after all.
 That matters only where another run without a name of its own has the same steps and times. Treating every killed run as a candidate would orphan the commonest case, a forgotten `first_step` that is stopped with `scancel`.
 
+## A trial or a rollback
+
+A run reaches step 40. Another goes back to 10, and is known up to 20. A restart at 40 may return from a trial ([4218](bugs/4218-a-trial-displaces-production.md)), or follow a rollback whose later steps went unrecorded ([5121](bugs/5121-rollback-is-taken-for-a-trial.md), 310).
+The calls are the same. Each earlier fix chose one side, and so made the other wrong. Whether the second run had closed turned out to decide nothing, and is no longer recorded.
+
+Now a rollback supersedes a run only as far as it is known to have come. Beyond that, an earlier run that reached the step, or has a later checkpoint, is its rival. Names and times decide as between any candidates, and otherwise the restart is an orphan.
+A rollback in which the recipe had no job is still followed. Its states are those from before the two parted, so they are right either way.
+
+The reason at first offered only the state nearest to the step, which is the blown-up one. Once it offered both, adopting the rollback's did nothing, since the rival's later state made that option count as spent. Both are mended.
+
+That costs an `adopt` after an unnamed trial. It costs one too if a rollback's cluster is killed between a checkpoint and its save, before it has passed the abandoned run.
+
+Going on from the state at which the two runs parted would keep more than starting afresh. It needs a second kind of link between runs, in the states and in the recording, and was not built.
+A trial that comes further than a killed production run is known to have come is still followed. That looks like any ordinary restart with one unrecorded batch job after it.
+
 ## Wrong guesses
 
 - The scheduler was to notice a restored copy by comparing the directory with the last saved run. A save between the reading and the comparison made an ordinary rollback look like one. The order to compile now carries the run.

@@ -1,6 +1,6 @@
 # 4218: A short trial displaces the production run
 
-State: partly fixed. Harm: wrong. Found by the tester `operator`, a model.
+State: fixed. Harm: wrong. Found by the tester `operator`, a model.
 
 ## How it showed
 
@@ -12,20 +12,12 @@ A run's recorded end was only ever a lower bound, since its cluster may have bee
 
 ## Fix
 
-A run now records that all of its ranks have said where they stop (`Segment.has_known_end`, format 5). They do so when they close, raise or exit. One that ended before the step hides no other run.
-
-At first the other run counted only if it had a state for that very step. The [simulator's judge](../judging-what-a-value-covers.md) then found a restart that followed a closed trial, because production's last states had not been saved.
-
-A trial that is killed still looks like a rollback whose last steps never reached the cluster. Following the older run then would bring a blown-up state back in silence. So the restart follows the trial, says which steps it leaves out, and names the other run's state to adopt.
-
-So does a restart after a closed trial that came further than a killed production run is known to have come. That looks the same as a campaign of which one batch job went unrecorded.
-
-## What did not work
-
-Counting a crash that the cluster saw as a known end was written and taken out again. The steps that a rank puts just before it is killed may never be heard of. A true rollback that is killed right after a checkpoint would then pass for a trial.
+The trial and production are [rivals](../parent-runs.md#a-trial-or-a-rollback), however the trial has ended. Unless the name or the time decides, the restart starts afresh, and names both states to adopt.
 
 ## Test
 
-`test_a_trial_that_has_closed_hides_no_later_checkpoint` in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
+`test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
 
-`test_a_trial_that_was_killed_hides_no_later_checkpoint`, in the former file, is expected to fail: the restart follows the trial. It passes if the trial's end is known.
+## What did not work
+
+The first fix recorded whether a run's ranks had said where they stop, and took such a run for a trial. That left killed trials as they were, and caused [5121](5121-rollback-is-taken-for-a-trial.md).

@@ -1,6 +1,6 @@
 # 5121: A blown-up state comes back in silence after one unrecorded batch job
 
-State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+State: fixed. Harm: wrong. Found by the tester `campaigns`, a model.
 
 ## How it showed
 
@@ -15,8 +15,9 @@ The calls are the same as those of a trial, so no choice is right for both. But 
 
 ## Fix
 
-None has landed.
+The two runs are [rivals](../parent-runs.md#a-trial-or-a-rollback). The restart starts afresh, and names both states to adopt.
+The finder's script looks up row 19 for its message, which is now hidden as after any undecided restart.
 
 ## Test
 
-`tests/known/cases/operator/rollback_is_taken_for_a_trial.py`, as an expected failure.
+`test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.

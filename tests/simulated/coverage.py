@@ -103,6 +103,8 @@ class JudgedCampaign:
         """By the run and the step of each checkpoint whose states were saved: the run's weights before it."""
         self.unheard = range(0)
         """The checkpoints that the latest run may have written after its last save."""
+        self.stops = []
+        """For each earlier run: how far it has come, or 0 if that was not saved."""
         self.edition = Edition()
 
     def play(self):
@@ -157,6 +159,7 @@ class JudgedCampaign:
             played.save()
             for step in [] if is_killed else run.checkpoints[-2:]:
                 self.saved[number, step] = [run.weights[n] for n in range(first_step, step)]
+        self.stops.append(0 if is_lost else run.stop)
         if is_killed or is_lost:  # Nothing shows how far such a run came, so it hides those before it.
             self.disk = {n: old for n, old in self.disk.items() if old.leads_to(origin)}
         for step in range(first_step + 1, run.stop + 1):
@@ -202,13 +205,22 @@ class JudgedCampaign:
         self.listed[name][weights[got.step]] = listed
 
     def _judge_continuity(self, name, got, run, origin):
-        """A restart from a saved checkpoint loses nothing, unless the analysis is edited."""
+        """A restart from a saved checkpoint loses nothing, unless the analysis is edited.
+
+        It may start afresh if a later run has stopped short of it, as that may have gone on unrecorded.
+        """
         known = self.listed[name]
         saved = self.saved.get((origin.run, len(origin.weights)), [])
         earlier = [known[weight] for weight in saved if weight in known]
         if earlier and name != "sliced":
             before, now = earlier[-1], known[run.weights[got.step]]
-            assert now[: len(before)] == before, ("it has lost steps", name, got.step, got.reason)
+            is_undecided = any(stop < len(origin.weights) <= now[0] for stop in self.stops[origin.run + 1 :])
+            assert is_undecided or now[: len(before)] == before, (
+                "it has lost steps",
+                name,
+                got.step,
+                got.reason,
+            )
 
 
 if __name__ == "__main__":

@@ -55,7 +55,6 @@ class _Run(Struct):
     grid: tuple[int, ...] = ()
     is_orphan: bool = False
     is_dismissed: bool = False
-    has_known_end: bool = False
 
 
 class _Identity(Struct):

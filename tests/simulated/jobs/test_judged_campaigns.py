@@ -1,7 +1,6 @@
 """Each value has the steps of its own past, and names those that it lacks."""
 
 import pytest
-from msgspec.structs import replace
 
 from tailrace.protocol.state import parents
 from tailrace.protocol.state.coverage import Coverage
@@ -17,18 +16,13 @@ def test_a_value_covers_just_the_steps_that_it_says(seed, tmp_path):
     JudgedCampaign(seed, tmp_path).play()
 
 
-def _without_known_ends(history, new, original=parents.candidates):
-    segments = [replace(segment, has_known_end=False) for segment in history.segments]
-    return original(replace(history, segments=segments), new)
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("owner", "name", "bug", "verdict"),
     [
         (Coverage, "without", lambda self, steps: self, "hides a gap"),
         (Coverage, "with_last_gap_up_to", lambda self, step: self, "hides a gap"),
-        (parents, "candidates", _without_known_ends, "another run's step"),
+        (parents, "_rivalries", lambda *_: [], "another run's step"),
     ],
 )
 def test_a_planted_bug_is_found(monkeypatch, tmp_path_factory, owner, name, bug, verdict):

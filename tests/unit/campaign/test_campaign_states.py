@@ -368,9 +368,8 @@ def test_format_1_need_not_list_the_grid_behind_a_captured_average():
 
 
 @pytest.mark.parametrize(("number", "failed"), [(5, None), (6, ())])
-def test_a_sample_has_its_gaps_and_its_runs_ends(number, failed):
+def test_a_sample_has_its_coverage(number, failed):
     history = files.read_history(SAMPLE.with_name(f"gaps-states-{number}"))
-    assert [segment.has_known_end for segment in history.segments] == [True, True]
     latest = {state.analysis: state.coverage for state in history.snapshots}
     assert latest == {"average": (((4, 5),), 7, failed, False)}
 

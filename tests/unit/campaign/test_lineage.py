@@ -1,5 +1,6 @@
 """Which run a restart goes on from, and which superseded states stay in memory."""
 
+from itertools import accumulate
 from random import Random
 
 import pytest
@@ -58,8 +59,9 @@ PASSED_AND_UNDONE = History([*PASSED.segments, Segment("d", 21, 25, "a")], PASSE
     ("history", "first_step", "stops", "origin"),
     [
         (ROLLED_BACK, 11, {"a": 11}, 11),
-        (ROLLED_BACK, 21, {"a": 11, "b": 21}, 11),
-        (ROLLED_BACK, 23, {"a": 11, "b": 23}, 11),
+        (ROLLED_BACK, 15, {"a": 11, "b": 15}, 11),
+        (ROLLED_BACK, 21, {}, None),
+        (ROLLED_BACK, 23, {}, None),
         (ROLLED_BACK, 5, {"a": 5}, None),
         (FORGOTTEN, 23, {"a": 23}, 21),
         (FORGOTTEN, 11, {"b": 11}, 11),
@@ -175,7 +177,8 @@ def test_the_states_have_the_times_that_older_releases_did_not_note_for_the_runs
         (0, [9 + k for k in range(12)], "a"),
         (0, range(12), ""),
         (5, range(10, 13), "a"),
-        (5, range(5, 8), "b"),
+        (5, range(5, 8), ""),
+        (5, range(5, 10), "b"),
         (9, range(9, 10), "b"),
         (9, [9.1, 10.2], "b"),
         (9, range(10, 13), "a"),
@@ -226,7 +229,7 @@ def test_a_mistaken_first_step_still_shows_where_the_true_runs_checkpoint_is_for
 
 
 def test_a_clock_that_stands_still_shows_no_mistake():
-    runs = [timed("a", 0, [0] * 12, checkpoints=(5, 10)), timed("b", 5, [0] * 3, follows="a")]
+    runs = [timed("a", 0, [0] * 12, checkpoints=(5, 10)), timed("b", 5, [0] * 5, follows="a")]
     assert parent(runs, 10, 0) == "b"
 
 
@@ -410,21 +413,38 @@ def test_a_state_stays_the_same_only_up_to_where_its_run_was_superseded():
 @pytest.mark.parametrize("trial_steps", [0, 3])
 @pytest.mark.parametrize("first_step", [30, 40])
 @pytest.mark.parametrize("has_time", [False, True])
-def test_a_trial_that_has_closed_hides_no_later_checkpoint(trial_steps, first_step, has_time):
-    production = timed("a", 0, range(40), (30, 40))
-    trial = replace(timed("b", 10, range(10, 10 + trial_steps), follows="a"), has_known_end=True)
-    assert parent([production, trial], first_step, first_step if has_time else None) == "a"
+def test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded(trial_steps, first_step, has_time):
+    runs = [timed("a", 0, range(40), (30, 40)), timed("b", 10, range(10, 10 + trial_steps), follows="a")]
+    assert parent(runs, first_step, first_step if has_time else None) == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4218")
-def test_a_trial_that_was_killed_hides_no_later_checkpoint():
-    production = timed("a", 0, range(40), (30, 40))
-    trial = timed("b", 10, range(10, 13), follows="a")
-    assert parent([production, trial], 40, 40) == "a"
+@pytest.mark.parametrize(("time", "follows"), [(40, "a"), (25, "b")])
+def test_another_time_step_tells_the_two_apart(time, follows):
+    runs = [timed("a", 0, range(40), (30, 40)), timed("b", 10, [10, 10.5, 11], follows="a")]
+    assert parent(runs, 40, time) == follows
+
+
+@pytest.mark.parametrize("name", "AB")
+def test_so_does_a_name(name):
+    runs = [named("A", "a", 0, range(40), (30, 40)), named("B", "b", 10, range(10, 13), follows="a")]
+    assert parent(runs, 40, 40, simulation=name) == name.lower()
+
+
+def test_the_last_states_of_both_are_offered_and_kept():
+    runs = [timed("a", 0, range(40), (30, 40)), timed("b", 10, range(10, 20), (20,), "a")]
+    states = [*(checkpoint("a", step) for step in (10, 30, 40)), checkpoint("b", 20)]
+    history = lineage.decided(restarted(History(runs, states), 30), None)
+    assert side_states.candidates_of(history, "c") == [checkpoint("b", 20), checkpoint("a", 30)]
+    assert {checkpoint("b", 20), checkpoint("a", 30)} <= {*side_states.worth_keeping(history, "x", 2)}
+
+
+def test_a_run_that_was_killed_past_its_last_checkpoint_is_no_rival_of_its_restart():
+    runs = [timed("a", 0, range(17), (10,)), timed("b", 10, range(10, 12), follows="a")]
+    assert parent(runs, 20, 20) == "b"
 
 
 def test_a_rollback_that_has_closed_is_followed_as_far_as_it_came():
-    rollback = replace(timed("b", 10, range(10, 30), (20, 30), "a"), has_known_end=True)
+    rollback = timed("b", 10, range(10, 30), (20, 30), "a")
     assert parent([timed("a", 0, range(40), (30, 40)), rollback], 30, 30) == "b"
 
 
@@ -465,5 +485,30 @@ def test_an_adoption_is_due_although_another_member_has_a_later_state_for_that_c
 def test_a_closed_trial_is_not_followed_although_productions_state_for_the_step_is_gone(known_end):
     """It was thinned out, or the cluster was killed before it was saved."""
     production = timed("a", 0, range(known_end), (known_end - 10, known_end))
-    trial = replace(timed("b", 10, range(10, 13), follows="a"), has_known_end=True)
-    assert parent([production, trial], 30, 30) == ("a" if known_end > 30 else "")
+    trial = timed("b", 10, range(10, 13), follows="a")
+    assert parent([production, trial], 30, 30) == ""
+
+
+def uneven_times(seed, start, count):
+    random = Random(seed)
+    return [*accumulate((random.uniform(0.9, 1.1) for _ in range(count - 1)), initial=start)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5322")
+def test_a_return_to_an_abandoned_run_with_uneven_times_does_not_follow_the_rollback():
+    times = uneven_times(0, 0, 41)
+    rollback = timed("b", 10, uneven_times(1, times[10], 30), (30, 40), "a")
+    assert parent([timed("a", 0, times[:40], (30, 40)), rollback], 40, times[40]) != "b"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5323")
+def test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_other():
+    times = uneven_times(0, 0, 25)
+    assert parent([timed("a", 0, times), timed("b", 0, uneven_times(1, 0, 20))], 20, times[20]) != "b"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5324")
+def test_runs_that_forget_their_first_step_leave_the_true_state_in_memory():
+    runs = [timed(run, 0, range(20), (20,)) for run in "abdef"]
+    history = History(runs, [checkpoint(run.run, 20) for run in runs])
+    assert checkpoint("a", 20) in side_states.worth_keeping(history, "x", 2)

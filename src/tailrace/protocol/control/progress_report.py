@@ -49,11 +49,6 @@ class RankSummary(Struct, frozen=True, array_like=True):
             crashed=self.crashed or other.crashed,
         )
 
-    @property
-    def have_named_their_end(self) -> bool:
-        """Whether all have said where they stop. One that vanished may have put steps that nobody heard."""
-        return not (self.putting or self.gone)
-
     def why_not_closed(self, first_disconnected: frozenset[int]) -> str:
         """The run's reason, as in `endings`, given the ranks whose links were the first to close.
 

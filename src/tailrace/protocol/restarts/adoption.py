@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts.changes import whole_grid, why_unfit
+from tailrace.protocol.state import side_states
 from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, usable
 
 MOST_LISTED = 8
@@ -48,11 +49,14 @@ def is_spent(history: History, analysis: str, named: Snapshot, first_step: int) 
     A later state shows that if it comes from a run that could have adopted the named one, or from the latest
     run's own ancestry. Another member of a scan shows nothing, whatever steps its states hold.
     """
-    states = history.snapshots
+    states, latest = history.snapshots, history.segments[-1]
+    if latest.is_orphan and any(s.id == named.id for s in side_states.candidates_of(history, latest.run)):
+        # The state is one that was offered for this restart, so those of its rivals show nothing.
+        states = [state for state in states if state.run == latest.run]
     heirs = {segment.run for segment in history.segments if segment.first_step > named.state_version}
-    later = [state for state in states if state.run in heirs or state.run == history.segments[-1].run]
+    later = [state for state in states if state.run in heirs or state.run == latest.run]
     if not named.is_exact_for(first_step):
-        later += usable(history, analysis) if history.segments[-1].parent else states
+        later += usable(history, analysis) if latest.parent else states
     return has_later_state(later, analysis, name_of(named), first_step)
 
 

@@ -218,7 +218,6 @@ def _merged(older: Segment, newer: Segment) -> Segment:
         clock=older.clock.merge(newer.clock),
         unserved=older.unserved and newer.unserved,
         is_dismissed=older.is_dismissed or newer.is_dismissed,
-        has_known_end=older.has_known_end or newer.has_known_end,
     )
 
 

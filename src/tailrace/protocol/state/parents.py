@@ -2,17 +2,18 @@
 
 The runs of a campaign form trees: a run that counts from 0 is a root, and a restart is a child of the run
 that put the step before its first. Each tree offers one candidate, from the ancestry of its latest run. So
-what a rollback has superseded stays superseded, however little is known of the run that rolled back. Only if
-that run is known to have ended before the step, as a trial does, is the superseded one offered too.
+what a rollback has superseded stays superseded, as far as the rollback is known to have come. Beyond that, it
+may have been a trial, or have gone on unrecorded. So a run that came further is then its *rival*, and both
+are candidates.
 
 The simulation's name and the candidates' steps narrow them down as the restart forms. Its first time then has
 the last word. If that leaves none or several, the restart is an orphan, and its analyses start afresh.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.run_times import Fit, fit, is_even, moments_of
 from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
 
@@ -30,25 +31,23 @@ def candidates(history: History, new: Segment) -> Candidates:
     namesakes = [segment for segment in runs if segment.simulation == new.simulation != ""]
     if _offered(history, namesakes, step):  # A new name says nothing, since each batch job may have its own.
         runs = namesakes
-    # A run that has ended before the step did not write the checkpoint, so it hides no run that did.
-    last_legs = {legs.whole_run(run.run): run for run in runs}
-    too_short = {whole for whole, leg in last_legs.items() if leg.has_known_end and leg.end < step}
-    hidden = _offered(history, [run for run in runs if legs.whole_run(run.run) not in too_short], step)
-    found = [*_offered(history, runs, step), *hidden]
+    rivalries = [*_rivalries(history, runs, step)]
+    found = [*_offered(history, runs, step), *(run for rivals in rivalries for run in rivals)]
     offered = likely = [segment for segment in history.segments if segment in found]
 
     def narrow(is_better: Callable[[Segment], bool]) -> None:
         nonlocal likely
         likely = [*filter(is_better, likely)] or likely
 
-    def reach(run: Segment) -> int:
-        return step if can_restart(history, run, step) else min(run.end, step)
-
+    reach = partial(_reach, history, step)
     narrow(lambda run: reach(run) == step)
     # The end of a run is not known if its cluster was killed, but a later run that came further is nearer.
     narrow(lambda run: all(reach(later) <= reach(run) for later in likely[likely.index(run) :]))
     if any(can_restart(history, run, step) for run in likely):
         narrow(lambda run: run.clock.may_have_checkpoint(step) or can_restart(history, run, step))
+    # Steps and checkpoints cannot decide between rivals, since just those may have gone unrecorded.
+    undecided = [run for rivals in rivalries if any(run in likely for run in rivals) for run in rivals]
+    likely = [run for run in offered if run in likely or run in undecided]
     narrow(lambda run: run.grid in ((), new.grid))
     narrow(lambda run: not run.is_dismissed)
     rolled_back = [run for run in runs if run.first_step < step and can_restart(history, run, step)]
@@ -119,15 +118,45 @@ def can_restart(history: History, segment: Segment, step: int) -> bool:
     )
 
 
-def _offered(history: History, runs: Sequence[Segment], step: int) -> list[Segment]:
-    """For the latest of these runs in each tree: the last of its ancestry to begin before the step.
+def _reach(history: History, step: int, run: Segment) -> int:
+    """How near to the step the run is known to have come."""
+    return step if can_restart(history, run, step) else min(run.end, step)
 
-    A dismissed run has superseded nothing, so its tree offers the latest of the others too.
-    """
-    segments, root_of = history.segments, roots(history.segments)
+
+def _by_tree(history: History, runs: Sequence[Segment]) -> list[list[Segment]]:
+    """A dismissed run has superseded nothing, so those of a tree count apart from its others."""
+    root_of = roots(history.segments)
+    trees: dict[tuple[str, bool], list[Segment]] = {}
+    for segment in runs:
+        trees.setdefault((root_of[segment.run], segment.is_dismissed), []).append(segment)
+    return list(trees.values())
+
+
+def _offered(history: History, runs: Sequence[Segment], step: int) -> list[Segment]:
+    """For the latest of these runs in each tree: the last of its ancestry to begin before the step."""
+    segments = history.segments
     earlier = {segment.run for segment in segments if segment.first_step < step}
-    latest = {(root_of[segment.run], segment.is_dismissed): segment.run for segment in runs}
     found = {
-        next((run for run in surviving_in(segments, last) if run in earlier), "") for last in latest.values()
+        next((run for run in surviving_in(segments, tree[-1].run) if run in earlier), "")
+        for tree in _by_tree(history, runs)
     }
     return [segment for segment in segments if segment.run in found]
+
+
+def _rivalries(history: History, runs: Sequence[Segment], step: int) -> Iterator[list[Segment]]:
+    """For each tree whose latest run has rivals: that run, and then each earlier one that came further."""
+    for *earlier, latest in _by_tree(history, runs):
+        rivals, furthest, is_served = [latest], _reach(history, step, latest), not latest.unserved
+        while earlier and furthest < step:
+            run = earlier.pop()
+            if run.first_step >= step:
+                run = next(iter(_offered(history, [run], step)), latest)
+            reach = _reach(history, step, run)
+            # A rollback in which no job ran adds no step to any state, so following it is right either way.
+            if is_served and (reach == step or run.last_restart > furthest):
+                rivals.append(run)
+                furthest = max(furthest, reach)
+            elif not is_served:
+                is_served, furthest = not run.unserved, max(furthest, reach)
+        if len(rivals) > 1:
+            yield rivals

@@ -76,6 +76,7 @@ def candidates_of(history: History, run: str) -> list[Snapshot]:
     """The states that earlier runs have left for this one's first step, the latest run's first.
 
     If there are none, those that come nearest to it stand in.
+    Each run that it may have followed adds its last state before that step.
     """
     place = [segment.run for segment in history.segments].index(run)
     earlier = {segment.run: place - n for n, segment in enumerate(history.segments[:place])}
@@ -83,6 +84,11 @@ def candidates_of(history: History, run: str) -> list[Snapshot]:
     before = [state for state in history.snapshots if state.run in earlier and state.state_version < step]
     nearest = {state.analysis: min(state.step, step) for state in sorted(before, key=attrgetter("step"))}
     found = [state for state in before if state.step >= nearest[state.analysis]]
+    runs = history.segments[:place]
+    for rival in parents.candidates(History(runs, history.snapshots), history.segments[place]).likely:
+        stops = surviving_in(runs, rival)
+        own = _ascending([state for state in before if state.state_version < stops.get(state.run, 0)])
+        found += [state for state in {s.analysis: s for s in own}.values() if state not in found]
     return sorted(found, key=lambda state: earlier[state.run])
 
 

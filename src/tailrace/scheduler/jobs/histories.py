@@ -137,15 +137,8 @@ class Histories:
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress = self._registry.admission.progress
         clock = progress.clock if reached and progress and progress.clock else Clock()
-        has_stopped = progress is not None and progress.ranks.have_named_their_end
-        has_known_end = has_stopped and reached >= self._registry.admission.run_state.end
         segments = [
-            replace(
-                segment,
-                end=max(segment.end, reached),
-                clock=segment.clock.merge(clock),
-                has_known_end=segment.has_known_end or has_known_end,
-            )
+            replace(segment, end=max(segment.end, reached), clock=segment.clock.merge(clock))
             if run and segment.run == run.id
             else segment
             for segment in history.segments
