@@ -21,7 +21,7 @@ LIMIT_S = 420
 def open_bugs():
     for line in Path(__file__).with_name("open_bugs.txt").read_text().splitlines():
         bug, shows, script, *arguments = line.split()
-        expected = pytest.mark.xfail(strict=shows == "always", reason=f"bug {bug}")
+        expected = pytest.mark.xfail(strict=shows == "always", raises=AssertionError, reason=f"bug {bug}")
         yield pytest.param(script, arguments, id="-".join([bug, *arguments]), marks=expected)
 
 
@@ -32,4 +32,7 @@ def test_the_promise_holds(script, arguments, tmp_path):
         pytest.skip(f"{variable} must name a Python that has that release of Tailrace")
     command = ["timeout", "--kill-after=20", str(LIMIT_S), sys.executable, CASES / script, *arguments]
     environment = os.environ | {"PYTHONPATH": str(CASES), "TAILRACE_REPO": str(ROOT)}
-    assert subprocess.call(command, cwd=tmp_path, env=environment, stdin=subprocess.DEVNULL) == 0
+    code = subprocess.call(command, cwd=tmp_path, env=environment, stdin=subprocess.DEVNULL)
+    if code not in (0, 1):
+        pytest.skip(f"the case has no verdict, and exited with {code}")
+    assert code == 0

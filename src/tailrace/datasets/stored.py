@@ -2,7 +2,7 @@
 
 import base64
 import posixpath
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import cached_property
 from pathlib import PurePosixPath
@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.datasets import netcdf
+from tailrace.datasets import netcdf, provenance
 from tailrace.datasets.groups import HDF5_ERRORS
 from tailrace.protocol.arrays import dlpack
 
@@ -75,7 +75,7 @@ class Stored:
         return self.decoded(tuple(0 if length else slice(0) for length in self.shape)).dtype
 
     def decoded(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
-        return _computed(self.array[*key, ...])
+        return provenance.computed(self.array[*key, ...])
 
     def marked(self, values: NDArray[Any]) -> NDArray[Any]:
         """Some decoded values, with NaN for those that are missing."""
@@ -89,6 +89,11 @@ class Described(Stored):
     """An array with attributes, which are read by the CF conventions. Its missing values are NaN."""
 
     is_netcdf = False
+
+    @property
+    def has_doubtful_range(self) -> bool:
+        """Whether it has a valid range that may no longer describe its values."""
+        return False
 
     @cached_property
     def encoding(self) -> dict[str, Any]:
@@ -110,7 +115,9 @@ class Described(Stored):
 
     @cached_property
     def _missing(self) -> netcdf.Missing:
-        return netcdf.Missing(self.stored_dtype, self.encoding, self.unwritten, self.attrs)
+        return netcdf.Missing(
+            self.stored_dtype, self.encoding, self.unwritten, self.attrs, self.has_doubtful_range
+        )
 
     def marked(self, values: NDArray[Any]) -> NDArray[Any]:
         return self._missing.as_nan(values) if values.dtype.kind in "iuf" else values
@@ -138,24 +145,17 @@ class _Xarray(Described):
     def attrs(self) -> Mapping[str, Any]:
         """xarray keeps a valid range through maths, though it holds only for the values that were stored."""
         attrs = self.array.attrs
-        return {key: attrs[key] for key in attrs if not str(key).startswith("valid_") or self._is_as_stored}
+        ranges = {key for key in attrs if str(key).startswith("valid_")}
+        is_void = ranges and self._is_as_stored is False
+        return {key: attrs[key] for key in attrs if not (is_void and key in ranges)}
 
     @cached_property
-    def _is_as_stored(self) -> bool:
-        """Maths drops the encoding, unless it is in place. So the first values are looked for in the file."""
-        import xarray as xr
+    def _is_as_stored(self) -> bool | None:
+        return provenance.is_as_stored(self.array)
 
-        if "dtype" not in self.array.encoding:
-            return False
-        slabs = (np.unique(slab[np.isfinite(slab) & (slab != 0)]) for slab in _slabs(self.array))
-        # The file may be gone, or have the array under another name or in a group.
-        with (
-            suppress(OSError, KeyError, TypeError, ValueError),
-            xr.open_dataset(self.array.encoding["source"], decode_times=False) as file,
-        ):
-            unseen, original = next(filter(len, slabs), np.empty(0)), file[self.array.name]
-            return any(not len(unseen := np.setdiff1d(unseen, slab)) for slab in _slabs(original))
-        return True
+    @property
+    def has_doubtful_range(self) -> bool:
+        return any(str(key).startswith("valid_") for key in self.attrs) and self._is_as_stored is None
 
     @cached_property
     def coords(self) -> Mapping[str, Stored]:
@@ -207,12 +207,7 @@ class _Xarray(Described):
         return dtype
 
     def decoded(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
-        return _computed(self.array.variable[*key, ...].data)
-
-
-def _slabs(array: Any) -> Iterator[NDArray[Any]]:
-    """The values of one of xarray's arrays, for each index of its first axis."""
-    return (_computed(slab.data) for slab in (array.variable if array.ndim > 1 else [array.variable]))
+        return provenance.computed(self.array.variable[*key, ...].data)
 
 
 class _NetCDF(Described):
@@ -391,9 +386,3 @@ def _zarr_fill(value: Any) -> Any:
 
 def _float_from_text(text: str) -> float:
     return float(np.frombuffer(base64.b64decode(text), "<f8")[0] if text.endswith("=") else text)
-
-
-def _computed(values: Any) -> NDArray[Any]:
-    """NumPy's own conversion of a Dask array would drop its mask."""
-    loaded: NDArray[Any] = np.asanyarray(values.compute() if hasattr(values, "compute") else values)
-    return loaded

@@ -111,7 +111,8 @@ def _rivals_of(dim: str, own: Stored, evident: Mapping[str, Stored]) -> dict[str
     """What may have the times in place of an axis' own whole numbers. In doubt, those are among it."""
     named = {path: other for path, other in evident.items() if posixpath.basename(path) in _TIME_ARRAYS}
     if not _is_count(dim, own):
-        return {} if are_times(dim, own) else named
+        declared = {path: other for path, other in evident.items() if _is_declared(other)}
+        return declared or ({} if are_times(dim, own) else named)
     if evident and are_times(dim, own):
         return {path: other for path, other in named.items() if dim in other.dims} or {dim: own, **evident}
     return dict(evident)
@@ -131,7 +132,8 @@ def _is_count(dim: str, whole: Stored) -> bool:
 
 
 def _is_whole(array: Stored) -> bool:
-    values, has_unit = array.load(), _seconds_in(str(array.attrs.get("units"))) is not None
+    values, unit = array.load(), str(array.attrs.get("units", ""))
+    has_unit = _seconds_in(unit) or (_OF_TIME.search(unit) and not _COUNTERS.search(unit))
     return not has_unit and values.dtype.kind in "iuf" and np.array_equal(values, np.round(values))
 
 
@@ -145,11 +147,14 @@ def _is_marked(array: Stored) -> bool:
     return (
         getattr(array.array.dtype, "kind", "") in ("M", "m")
         or (not array.has_numbers and hasattr(array.array, "dt"))
-        or str(attrs.get("axis")) == "T"
-        or str(attrs.get("standard_name")) == "time"
+        or _is_declared(array)
         or " since " in str(attrs.get("units"))
         or str(attrs.get("dtype")).startswith("timedelta64")
     )
+
+
+def _is_declared(array: Stored) -> bool:
+    return str(array.attrs.get("axis")) == "T" or str(array.attrs.get("standard_name")) == "time"
 
 
 def _could_be_times(path: str, array: Stored) -> bool:

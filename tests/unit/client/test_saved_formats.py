@@ -261,3 +261,48 @@ def test_a_valid_range_does_not_count_for_values_that_were_changed_in_place(chun
         assert_array_equal(read(nullcontext, loaded.isel(x=[0, 2]))[1], np.where(PHI, PHI, np.nan)[:, ::2])
         loaded["phi"] *= 10
         assert_array_equal(read(nullcontext, loaded)[1], 10 * PHI)
+
+
+def with_a_dead_cell(start):
+    values = np.float32([[1 + step, 3 + step, -999] for step in (start, start + 1)])
+    variable = ("time", "x"), values, {"valid_range": [0.0, 100.0]}
+    return xr.Dataset({"phi": variable}, {"time": [start + 0.5, start + 1.5]})
+
+
+def test_a_valid_range_counts_in_a_later_file_and_in_a_group(tmp_path):
+    with_a_dead_cell(0).to_netcdf(first := tmp_path / "a.nc")
+    with_a_dead_cell(10).to_netcdf(second := tmp_path / "b.nc")
+    with_a_dead_cell(0).to_netcdf(with_group := tmp_path / "c.nc")
+    with_a_dead_cell(10).to_netcdf(with_group, mode="a", group="edge")
+    group = xr.load_dataset(with_group, group="edge")
+    with xr.open_mfdataset([first, second]) as both:
+        for dataset in both.sel(time=slice(5, None)), group:
+            assert_array_equal(read(nullcontext, dataset)[1][0], [11, 13, np.nan])
+        with pytest.raises(ValueError, match="may have been changed"):
+            read(nullcontext, both.sel(time=slice(5, None)).load())
+    group["phi"] *= 1000
+    assert_array_equal(read(nullcontext, group)[1], group["phi"])
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_a_valid_range_does_not_count_for_a_zarr_array_that_was_scaled_in_place(tmp_path):
+    with_a_dead_cell(0).to_zarr(tmp_path / "run.zarr")
+    dataset = xr.open_zarr(tmp_path / "run.zarr")
+    dataset["phi"] *= 1000
+    assert_array_equal(read(nullcontext, dataset)[1], dataset["phi"])
+
+
+@pytest.mark.parametrize("dim", ["t", "frame"])
+def test_declared_times_win_over_iterations_that_are_stored_as_floats(dim):
+    times = dim, np.arange(4) / 8, {"units": "s", "standard_name": "time"}
+    dataset = xr.Dataset({"phi": ((dim, "x"), PHI), "simulation_time": times}, {dim: 100.0 * np.arange(4)})
+    results = tailrace.evaluate(lambda arrays: {"it": arrays["phi"]}, dataset, time_dim=dim)["it"]
+    assert [result.time for result in results] == [*times[1]]
+
+
+@pytest.mark.parametrize("unit", ["fs", "Seconds", "a/cs"])
+def test_whole_times_with_any_unit_of_time_win_over_the_dates_of_writing(unit):
+    variables = {"phi": (("tau", "x"), PHI), "written": ("tau", pd.date_range("2026", periods=4))}
+    dataset = xr.Dataset(variables, {"tau": ("tau", np.arange(4.0), {"units": unit})})
+    results = tailrace.evaluate(lambda arrays: {"it": arrays["phi"]}, dataset, time_dim="tau")["it"]
+    assert [result.time for result in results] == [0, 1, 2, 3]
