@@ -19,7 +19,7 @@ A helper that dies twice still counts as a state that cannot be read.
 
 ## Test
 
-`test_a_chunk_that_exceeds_the_room_is_checked_and_read_without_taking_memory` in `tests/unit/campaign/test_damaged_files.py`. The old `read_slots` lacks the parameter, so it fails there for that alone.
+`test_a_chunk_that_exceeds_the_room_is_checked_and_read_without_taking_memory` in `tests/unit/campaign/test_damaged_files.py`. With `read_slots` changed by hand to ignore its room, all three of its cases fail on the memory that they take.
 The tester's case passes, at the 501 MB that the plan now names.
 
 ## Cost

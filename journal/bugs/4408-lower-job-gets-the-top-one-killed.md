@@ -17,7 +17,7 @@ A job that then does not fit is refused, with the limit that it would need.
 
 ## Test
 
-`test_no_lower_priority_may_cut_the_share_of_an_analysts_own_code` in `tests/unit/scheduler/test_sizing.py`. Its case with equal priorities shows that the same jobs fit without the rule.
+`test_no_lower_priority_may_cut_the_share_of_an_analysts_own_code` in `tests/unit/scheduler/test_sizing.py`. Its case with equal priorities shows that the same jobs fit without the rule. With `_keeps_task_share` made false by hand, the other case fails.
 
 ## Cost
 

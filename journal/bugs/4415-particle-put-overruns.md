@@ -16,6 +16,7 @@ It counts its thread's CPU time and its waits for room, so a busy machine causes
 ## Test
 
 `test_put_gives_a_lower_priority_up_once_its_time_has_run_out` in `tests/unit/bridge/test_particle_tiles.py`. It fails if the clock is never read between stretches.
+In one run of the tester's case, the five puts took 0.13 to 0.18 s.
 
 ## Cost
 

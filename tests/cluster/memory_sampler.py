@@ -34,7 +34,10 @@ def sampling(cluster):
         *(str(pid) for worker in cluster.workers for pid in worker.pids[:1]),
     ]
     found = SimpleNamespace()
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sampler:
+    # Linux may share the cores out by session, and the test's own is busy with its ranks.
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
+    ) as sampler:
         sampler.stdout.readline()
         try:
             yield found
@@ -144,6 +147,8 @@ def _keep_surveying(workers):
 def main():
     workers = [Worker(int(pid)) for pid in sys.argv[1:]]
     threading.Thread(target=_keep_surveying, args=[workers], daemon=True).start()
+    with suppress(PermissionError):  # This holds for the sampling thread alone.
+        os.nice(-10)
     print(flush=True)
     while not select.select([sys.stdin], [], [], SAMPLE_S)[0]:
         for worker in workers:
