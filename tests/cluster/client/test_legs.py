@@ -250,8 +250,10 @@ def test_a_table_reaches_the_end_of_its_run_while_another_simulation_waits(
             rank.redistribute()
             rank.put()
         assert not table.done()
+    rank.redistribute()  # Meanwhile the scheduler hears that the other has left, and so gives it no run.
+    rank.put()
     rank.bridge.close()
-    assert table.result() == all_ok(range(7))
+    assert table.result() == all_ok(range(8))
 
 
 def test_a_peek_at_a_state_waits_for_its_job_in_the_next_leg(client, rank, pool):

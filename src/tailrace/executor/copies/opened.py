@@ -5,6 +5,7 @@ import pickle
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -98,7 +99,7 @@ class Opened:
             arguments = (*arguments[:constants], *map(self._adopted, arguments[constants:]))
         with self.entered():
             if self.watcher:
-                return self.watcher.call(lambda: function(*arguments))
+                return self.watcher.call(partial(function, *arguments[:constants]), arguments[constants:])
             return function(*arguments)
 
     def _swap_fortran_variables(self) -> None:

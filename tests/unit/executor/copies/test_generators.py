@@ -157,3 +157,14 @@ def test_a_seeds_numbers_go_on_in_a_new_epoch_or_else_a_new_stream_does(make, be
     else:
         assert len({*map(float, later), *expected}) == 10
         assert later == in_epoch(4, range(2, 6), has_earlier_steps=True)
+
+
+def test_a_function_that_adds_noise_in_place_is_applied_once():
+    sim, rng = two_blocks(), np.random.default_rng()
+
+    def detector(signal):
+        signal *= 10
+        signal += rng.normal(0, 1e-6, signal.shape)
+        return signal
+
+    np.testing.assert_allclose(sim.values((sim["x"] + 1).map_blocks(detector, dtype=float)), 10, rtol=1e-4)

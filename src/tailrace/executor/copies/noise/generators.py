@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tailrace.executor import nested
 from tailrace.protocol.wire.tasks import Load
 
 KINDS = (
@@ -119,7 +120,7 @@ class Watcher:
         """Those whose own numbers have gone to another copy."""
         return [Origin.of(generator) for generator, claim in self._claims.items() if claim.is_void]
 
-    def call(self, call: Callable[[], Any]) -> Any:
+    def call(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         """Makes the call. If it draws without the right, a second call tells whether that was noise.
 
         A function that fills a memo then draws nothing, and one that sets a seed ends where it did before.
@@ -127,7 +128,7 @@ class Watcher:
         self._rewind()
         before = {generator: _state_of(generator) for generator in self._claims}
         try:
-            result = call()
+            result = function(*(arguments if self._has_all_rights() else nested.apply(_own_copy, arguments)))
         finally:
             drawn = self._drawn_without_right(before)
         if not drawn:
@@ -139,7 +140,7 @@ class Watcher:
             seed = None if self._claims[generator].may_reseed else [self._keeper.step, *drawn[generator]]
             _reseed(generator, np.random.SeedSequence(seed))
         restarted = {generator: _state_of(generator) for generator in drawn}
-        result = call()
+        result = function(*arguments)
         noisy = [found for found in drawn if _state_of(found) not in (drawn[found], restarted[found])]
         if noisy and not may_reseed:
             raise RuntimeError(REFUSAL)
@@ -149,6 +150,11 @@ class Watcher:
             else:
                 _set_state(generator, pickle.loads(drawn[generator]))
         return result
+
+    def _has_all_rights(self) -> bool:
+        return self._begun_elsewhere.isdisjoint(self._claims) and all(
+            claim.holder is generator for generator, claim in self._claims.items()
+        )
 
     def _drawn_without_right(self, before: dict[Any, bytes]) -> dict[Any, bytes]:
         """Those generators, with their new states. The draws of the others are noted for `_rewind`."""
@@ -173,6 +179,11 @@ class Watcher:
             for generator, state in self._before.popitem()[1].items():
                 _set_state(generator, pickle.loads(state))
         self._load = keeper.load
+
+
+def _own_copy(value: Any) -> Any:
+    """A function may change its argument in place, which a second call must not see."""
+    return value.copy("K") if isinstance(value, np.ndarray) and value.flags.writeable else value
 
 
 def _bits_of(generator: Any) -> Any:
