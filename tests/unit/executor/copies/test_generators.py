@@ -167,4 +167,5 @@ def test_a_function_that_adds_noise_in_place_is_applied_once():
         signal += rng.normal(0, 1e-6, signal.shape)
         return signal
 
-    np.testing.assert_allclose(sim.values((sim["x"] + 1).map_blocks(detector, dtype=float)), 10, rtol=1e-4)
+    one, other = ((sim["x"][:, n : n + 4] + 1).apply(detector, shape=(4,), dtype=float) for n in (0, 4))
+    np.testing.assert_allclose(sim.values(one + other), 20, rtol=1e-4)
