@@ -20,7 +20,7 @@ Only the last was built.
 
 They are in `native/engine/iterations.py` and `Feed.put`.
 
-- An output is regular if it is a whole number of intervals after the last regular one, or after the last output of all. Its number is the one that it had before, so stored campaigns go on. In the second case that last output began the beat, and is put too if its number is free (5142).
+- An output is regular if it is a whole number of intervals after the last regular one, or after the last output of all. Its number is the one that it had before, so stored campaigns go on. In the second case that last output began the beat, and is put too if its number is free (5142). Up to four irregular outputs are held, and an output exactly one interval after any of them is regular too (5507).
 - The step before an irregular output is marked as a checkpoint. So is a step whose interval holds one of `CheckpointInterval`. Timestamps could already name earlier checkpoints, for the sake of skipped steps.
 - If a run's first iteration is no multiple of `Interval`, it may begin a beat of its own, as with `35::10`, or be the repeated last output of the run before. It is held until two outputs are multiples, or another beat leads those by two (5143). The bridge was at first opened only then, which could be at the program's exit. On Python 3.12.1, which starts no threads there, no run then formed. Opening the bridge at once was not enough either: it must also wait for its run then.
 - A pause in the outputs must use up numbers. The ranks have voted for those steps, so giving them up would make them `lost`. The engine redistributes to the same blocks instead, which voids the votes, and the steps are `skipped`.

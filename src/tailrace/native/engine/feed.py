@@ -8,7 +8,14 @@ from typing import Any
 from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
 from tailrace.native.engine.bridge import EngineBridge
-from tailrace.native.engine.iterations import first_regular, likeliest_regular, number_of, steps_ahead
+from tailrace.native.engine.iterations import (
+    MOST_HELD,
+    first_regular,
+    interrupted_beat,
+    is_regular,
+    likeliest_regular,
+    number_of,
+)
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
@@ -31,10 +38,9 @@ class Feed:
         """That of the latest output which was a step, or else of the first."""
         self._first_outputs: dict[int, Step] = {}
         """By iteration: the run's first outputs, while they do not show which are regular."""
-        self._extra: Step | None = None
-        """The latest output, if it is not regular. It is a step if it ends the run or begins a new beat."""
-        self._before_extra = 0
-        """The iteration of the output before that one."""
+        self._extras: dict[int, tuple[Step, int]] = {}
+        """By iteration: the outputs since the last regular one, each with the iteration of the one before it.
+        One is a step if it ends the run or begins a new beat."""
         self._dropped: set[str] = set()
         """The arrays whose values the present output has not kept."""
         self._has_waited = False
@@ -77,7 +83,7 @@ class Feed:
     @property
     def holds_output(self) -> bool:
         """Whether it needs the values of the latest output even after the next has been written."""
-        return bool(self._first_outputs or self._extra)
+        return bool(self._first_outputs or self._extras)
 
     def may_read(self, variable: str) -> bool:
         """Whether the next step needs this ADIOS2 variable's values. A no holds until that step is put."""
@@ -114,11 +120,15 @@ class Feed:
         """The run is ending. A restart replaces a last output that is not regular."""
         if self._first_outputs:
             self._put_first_outputs(likeliest_regular([*self._first_outputs], self._settings.interval or 1))
-        step, self._extra = self._extra, None
-        if step and step.iteration is not None:
-            self._go_to(step, step.iteration, 0)
-            self.bridge.mark_step_before()
-            self._put(step, is_patient=True, is_checkpoint=False)
+        if not self._extras:
+            return
+        last, (step, _) = self._extras.popitem()
+        beat = interrupted_beat(last, self._regular_iteration, [*self._extras], self._settings.interval or 1)
+        for extra in [*self._extras]:
+            self._settle(extra, is_on_beat=extra == beat, is_patient=True)
+        self._go_to(step, last, 0)
+        self.bridge.mark_step_before()
+        self._put(step, is_patient=True, is_checkpoint=False)
 
     def _put_first_outputs(self, place: int) -> None:
         """Begins with the one at this place. They come at once, so each waits as a first step does."""
@@ -135,27 +145,36 @@ class Feed:
     def _follow(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
         """Takes the output that comes after the one at the iteration `latest`."""
         interval = self._settings.interval or 1
-        extra, self._extra = self._extra, None
-        if extra:
-            ahead = number_of(latest, interval) - number_of(self._regular_iteration, interval)
-            if ahead and (iteration - latest) % interval == 0:  # It has begun a new beat.
-                self._put_regular(extra, latest, self._before_extra, ahead, is_patient)
-                is_patient = True  # Two steps come at once.
-            else:
-                self._report(
-                    f"the output at iteration {latest} is left out, since Interval is "
-                    f"{interval} and the last step was at iteration {self._regular_iteration}"
-                )
-                self._dropped, self._has_waited = set(), False
-        regular = self._regular_iteration
-        if ahead := steps_ahead(iteration, regular, latest, interval) if self._settings.interval else 1:
-            self._put_regular(step, iteration, latest, ahead, is_patient)
-        else:
-            self._extra, self._before_extra = step, latest
+        if is_regular(iteration, self._regular_iteration, [*self._extras], interval):
+            regular = self._regular_iteration
+            for extra in [*self._extras]:
+                self._settle(extra, (iteration - extra) % interval == 0, is_patient)
+            self._put_regular(step, iteration, latest, is_patient or regular != self._regular_iteration)
+            return
+        self._extras[iteration] = step, latest
+        if len(self._extras) > MOST_HELD:
+            self._settle(min(self._extras), is_on_beat=False, is_patient=False)
 
-    def _put_regular(self, step: Step, iteration: int, latest: int, ahead: int, is_patient: bool) -> None:
-        """Puts an output that is `ahead` steps after the last regular one."""
-        regular = self._regular_iteration
+    def _settle(self, extra: int, is_on_beat: bool, is_patient: bool) -> None:
+        """Puts the held output of this iteration if it is on the beat and its step is free, or drops it."""
+        step, before = self._extras.pop(extra)
+        if is_on_beat and self._steps_ahead(extra):
+            self._put_regular(step, extra, before, is_patient)
+            return
+        self._report(
+            f"the output at iteration {extra} is left out, since Interval is "
+            f"{self._settings.interval} and the last step was at iteration {self._regular_iteration}"
+        )
+        self._dropped, self._has_waited = set(), False
+
+    def _steps_ahead(self, iteration: int) -> int:
+        """By how many steps a regular output follows the last one."""
+        if not (interval := self._settings.interval):
+            return 1
+        return number_of(iteration, interval) - number_of(self._regular_iteration, interval)
+
+    def _put_regular(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
+        regular, ahead = self._regular_iteration, self._steps_ahead(iteration)
         is_new_leg = self._go_to(step, iteration, ahead - 1)
         # A code adds an output where it writes a checkpoint out of turn.
         if latest != regular or self._settings.has_checkpoint(regular, iteration):

@@ -35,11 +35,21 @@ def likeliest_regular(iterations: Sequence[int], interval: int) -> int:
     return beats.index(max(beats, key=lambda beat: (votes[beat], beat == 0 and votes[0] > 1)))
 
 
-def steps_ahead(iteration: int, regular: int, latest: int, interval: int) -> int:
-    """By how many steps an output follows the last regular one. It is 0 for one that is not regular.
+def is_regular(iteration: int, regular: int, extras: Sequence[int], interval: int) -> bool:
+    """Whether an output keeps the beat of the last `regular` one, or shows that the program has a new beat.
 
-    One that keeps the interval to the `latest` output is regular too, since the program has changed its beat.
+    It shows that by keeping the beat of the latest of the `extras` in between, or by being the very next on
+    that of an earlier one. In a long pause, more distant checkpoints would often agree by chance.
     """
-    if (iteration - regular) % interval and (iteration - latest) % interval:
-        return 0
-    return number_of(iteration, interval) - number_of(regular, interval)
+    is_on_beat = any((iteration - earlier) % interval == 0 for earlier in (regular, *extras[-1:]))
+    return is_on_beat or iteration - interval in extras
+
+
+def interrupted_beat(last: int, regular: int, extras: Sequence[int], interval: int) -> int | None:
+    """Which of the `extras` seems to have begun a beat, whose second output was due after the run's `last`.
+
+    It has the step that the old beat has failed to fill, so no restart can need that step.
+    """
+    missed = number_of(regular, interval) + 1
+    recent = [extra for extra in extras if last - extra < interval and number_of(extra, interval) == missed]
+    return recent[-1] if recent and number_of(last, interval) > missed else None
