@@ -73,6 +73,39 @@ with io.open("unused", Mode.Write) as engine:
         assert values(published(job.latest())["peak"]) == [0, 1, 2]
 
 
+@pytest.mark.parametrize(("mode", "dtype"), [("Sync", "f8"), ("Deferred", "i4")])
+def test_a_put_opens_a_step(mode, dtype, launch, client):
+    program = f"""
+cells = np.ones(2, "{dtype}")
+u = io.define_variable("u", cells, [2], [0], [2])
+with io.open("unused", Mode.Write) as engine:
+    for cells[:] in range(3):
+        assert not engine.between_step_pairs()
+        engine.put(u, cells, Mode.{mode})
+        if engine.between_step_pairs():
+            engine.end_step()
+"""
+    with submitted(client, peaks, "opening") as job:
+        ended = launch(program)
+        assert ended.returncode == 0, ended.stderr
+        assert values(published(job.latest())["peak"]) == [0, 1, 2]
+
+
+def test_a_file_is_a_step_even_for_a_rank_whose_puts_have_not_opened_one(launch, client):
+    program = """
+column = io.define_variable("e/x", np.ones(2), [], [], [2])
+for step in range(3):
+    with io.open("unused", Mode.Write) as engine:
+        if (step, rank) != (1, 1):
+            engine.put(column, np.ones(2), Mode.Sync)
+        if engine.between_step_pairs():
+            engine.end_step()
+"""
+    with submitted(client, counts, "unopened") as job:
+        launch(program, 2, Particles="e").check_returncode()
+        assert values(published(job.latest())["all"]) == [4, 2, 4]
+
+
 ROWS = """
 column = io.define_variable("e/x", np.ones(1), [6], [0], [0])
 with io.open("unused", Mode.Write) as engine:

@@ -29,7 +29,7 @@ class Series:
         self._pid = os.getpid()
 
     def take(self, output: Output, is_explicit: bool) -> bool:
-        """Returns whether the output was a step. It is explicit unless only its file's end has ended it."""
+        """Returns whether the output was a step. An explicit one would be a step even without puts."""
         has_puts = any(variable.chunks for variable in output.variables.values())
         if not openpmd.is_openpmd(output):
             return self._take_plain(output, is_explicit, has_puts)

@@ -122,7 +122,8 @@ class Engine : public adios2::plugin::PluginEngineInterface {
 
     size_t CurrentStep() const override { return steps; }
 
-    void EndStep() override { end_step(true); }
+    // If only a Put has opened the step, the program may not end one in which this rank has nothing to put.
+    void EndStep() override { end_step(has_begun_step || !has_puts); }
 
     void DoClose(int) override {
         // A file of one step needs neither BeginStep nor EndStep, and this rank may put nothing into it.

@@ -1,7 +1,7 @@
 /* Gives the engine `Flush` and `BetweenStepPairs`, which ADIOS2 does not pass to a plugin.
  *
  * The program talks to ADIOS2's class PluginEngine, whose table of virtual functions is an exported symbol.
- * Three of its entries are replaced. Each is found by the address that it holds, so no layout is assumed.
+ * Some of its entries are replaced. Each is found by the address that it holds, so no layout is assumed.
  * If anything is not found, or the table cannot be written, ADIOS2 stays as it is.
  */
 #include <adios2/plugin/PluginEngineInterface.h>
@@ -13,12 +13,14 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 namespace missing_calls {
 
 using BeginStep = adios2::StepStatus (*)(void *, adios2::StepMode, float);
 using EndStep = void (*)(void *);
+using Put = void (*)(void *, void *, const void *);
 using BetweenStepPairs = bool (*)(const void *);
 
 static BeginStep original_begin_step;
@@ -36,6 +38,35 @@ static void end_step(void *engine) {
     static_cast<bool *>(engine)[flag_offset] = false;
     original_end_step(engine);
 }
+
+/* As in BP5, a `Put` opens a step. The table has two for each type, and each needs its own replacement. */
+template <int number> struct OpeningPut {
+    static Put &original() {
+        static Put function;
+        return function;
+    }
+
+    static void put(void *engine, void *variable, const void *values) {
+        original()(engine, variable, values);
+        static_cast<bool *>(engine)[flag_offset] = true;
+    }
+};
+
+static bool is_put(void *function) {
+    Dl_info place;
+    if (!dladdr(function, &place) || !place.dli_sname || place.dli_saddr != function) return false;
+    return std::strstr(place.dli_sname, "12PluginEngine9DoPutSyncE") ||
+           std::strstr(place.dli_sname, "12PluginEngine13DoPutDeferredE");
+}
+
+template <int most> void replace_puts(void **entry, void **end) {
+    if ((entry = std::find_if(entry, end, is_put)) == end) return;
+    OpeningPut<most>::original() = reinterpret_cast<Put>(*entry);
+    *entry = reinterpret_cast<void *>(OpeningPut<most>::put);
+    replace_puts<most - 1>(entry + 1, end);
+}
+
+template <> inline void replace_puts<0>(void **, void **) {}
 
 /* Each `Put` has copied its values, and each step that has ended is on its way. */
 static void flush(void *, int) {}
@@ -83,6 +114,7 @@ static void install(const char *library) {
     original_end_step = reinterpret_cast<EndStep>(*ends);
     *begins = reinterpret_cast<void *>(begin_step);
     *ends = reinterpret_cast<void *>(end_step);
+    replace_puts<48>(table, end); // ADIOS2 2.13 has 30.
 #endif
 }
 
