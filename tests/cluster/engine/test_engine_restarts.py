@@ -1,11 +1,13 @@
 """However a code with openPMD stops and restarts, its states hold each regular output once."""
 
+import subprocess
 from itertools import islice
 
 import pytest
 
 import tailrace
-from tests.cluster.native.engine import submitted
+from tests.cluster.native import HERE
+from tests.cluster.native.engine import python_command, submitted
 from tests.cluster.playing import published
 from tests.system import PATIENCE_S
 
@@ -65,6 +67,40 @@ def test_an_output_after_a_pause_never_arrives_without_its_values(write, client)
         results = list(islice(job.results("rho", timeout=PATIENCE_S), 4))
     good = {result.step: result.value for result in results if result.status == "ok"}
     assert good == {step: 10 * step for step in {0, 6, *good}}
+
+
+OUTLIVING = """
+import gc, json, sys, time, adios2, tailrace
+from adios2_outputs import write
+adios, parameters, iterations = adios2.Adios(), json.loads(sys.argv[1]), json.loads(sys.argv[2])
+for iteration in iterations[:-1]:
+    write(adios, parameters, iteration)
+print("one output is left", flush=True)
+(bridge,) = [found for found in gc.get_objects() if issubclass(type(found), tailrace.Bridge)]
+input()
+while bridge.wait_for_analysis(0):
+    time.sleep(0.05)
+write(adios, parameters, iterations[-1])
+"""
+
+
+@pytest.mark.parametrize("iterations", [[25, 30, 40], [0, 9, 19], [25, 30], [0, 4]], ids=str)
+def test_held_outputs_do_not_wait_for_a_cluster_that_has_ended(iterations, environment):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:
+        job = client.submit(recipe)
+        parameters = {"Address": cluster.address, "Interval": 10, "FirstWait": 3600, "StepWait": 0}
+        command = [*python_command(["-B", "-c", OUTLIVING], 1, parameters), str(iterations)]
+        with subprocess.Popen(command, env=environment, cwd=HERE, **pipes) as program:
+            try:
+                assert program.stdout.readline()
+                if iterations[0] == 0:  # Otherwise the program's exit would wait to deliver this step.
+                    assert next(job.results("sum", timeout=PATIENCE_S)).status == "ok"
+                cluster.close()
+                program.communicate("\n", timeout=PATIENCE_S)
+            finally:
+                program.terminate()
+    assert program.returncode == 0
 
 
 @pytest.mark.parametrize("parameters", [{}, {"Moving": "z"}])

@@ -22,6 +22,12 @@ class EngineBridge(Bridge):
         """Whether its run has ended without it, and the ranks have formed no other."""
         return self._machine.session is None and bool(self._machine.join.cohort)
 
+    @property
+    def has_cluster(self) -> bool:
+        """Whether it is in a run, on a cluster that it has not lost."""
+        session = self._machine.session
+        return session is not None and not session.links.lost
+
     def mark_step_before(self) -> None:
         """Says that the simulation can restart at the next step. The next put tells the cluster."""
         machine, step = self._machine, self.position - 1

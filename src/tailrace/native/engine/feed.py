@@ -30,7 +30,7 @@ class Feed:
         self, settings: Settings, first: Step, number: int, is_flowing: bool, report: Callable[[str], None]
     ) -> None:
         self.is_flowing = is_flowing
-        """Whether the latest step was not skipped, so that a cluster is worth waiting for."""
+        """Whether the latest step was not skipped and its cluster is not lost, so that it is worth a wait."""
         self.latest_iteration: int | None = None
         """The program's own number for its latest output."""
         self._settings, self._report = settings, report
@@ -107,49 +107,53 @@ class Feed:
                 "give the engine one series, and close its iterations in order"
             )
         self.latest_iteration = iteration
-        if latest is not None and not self._first_outputs:
-            self._follow(step, iteration, latest, is_patient=False)
-            return
+        if latest is not None:
+            self.is_flowing &= self.bridge.has_cluster
+            if not self._first_outputs:
+                self._follow(step, iteration, latest, is_patient=False)
+                return
         self._first_outputs[iteration] = step
         if (place := first_regular([*self._first_outputs], interval or 1)) is not None:
-            self._put_first_outputs(place)
+            self._put_first_outputs(place, is_patient=latest is None)
         elif latest is None:  # The put may come as Python ends, when it is too late to join a run.
             self.is_flowing = self.bridge.wait_for_analysis(self._patience_s(is_patient=True))
 
     def put_held(self) -> None:
         """The run is ending. A restart replaces a last output that is not regular."""
+        interval = self._settings.interval or 1
+        if self.holds_output:
+            self.is_flowing &= self.bridge.has_cluster
         if self._first_outputs:
-            self._put_first_outputs(likeliest_regular([*self._first_outputs], self._settings.interval or 1))
+            self._put_first_outputs(likeliest_regular([*self._first_outputs], interval), is_patient=True)
         if not self._extras:
             return
         last, (step, _) = self._extras.popitem()
-        beat = interrupted_beat(last, self._regular_iteration, [*self._extras], self._settings.interval or 1)
+        beat = interrupted_beat(last, self._regular_iteration, [*self._extras], interval)
         for extra in [*self._extras]:
             self._settle(extra, is_on_beat=extra == beat, is_patient=True)
         self._go_to(step, last, 0)
         self.bridge.mark_step_before()
         self._put(step, is_patient=True, is_checkpoint=False)
 
-    def _put_first_outputs(self, place: int) -> None:
-        """Begins with the one at this place. They come at once, so each waits as a first step does."""
+    def _put_first_outputs(self, place: int, is_patient: bool) -> None:
+        """Begins with the one at this place."""
         (latest, first), *later = [*self._first_outputs.items()][place:]
         self._first_outputs, interval = {}, self._settings.interval or 1
         for _ in range(number_of(self._regular_iteration, interval), number_of(latest, interval)):
             self.bridge.give_up_step()  # The run before has had this step, so a recipe takes it for a repeat.
-        self._go_to(first, latest, 0)
-        self._put(first, is_patient=True, is_checkpoint=self._is_checkpoint(latest))
+        is_new_leg = self._go_to(first, latest, 0)
+        self._put(first, is_patient or is_new_leg, self._is_checkpoint(latest))
         for iteration, step in later:
-            self._follow(step, iteration, latest, is_patient=True)
+            self._follow(step, iteration, latest, is_patient)
             latest = iteration
 
     def _follow(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
         """Takes the output that comes after the one at the iteration `latest`."""
         interval = self._settings.interval or 1
         if is_regular(iteration, self._regular_iteration, [*self._extras], interval):
-            regular = self._regular_iteration
             for extra in [*self._extras]:
                 self._settle(extra, (iteration - extra) % interval == 0, is_patient)
-            self._put_regular(step, iteration, latest, is_patient or regular != self._regular_iteration)
+            self._put_regular(step, iteration, latest, is_patient)
             return
         self._extras[iteration] = step, latest
         if len(self._extras) > MOST_HELD:
@@ -209,7 +213,7 @@ class Feed:
         if self._dropped.isdisjoint(arrays):
             # The program never sees the receipt, so it would gain nothing by waiting for it.
             receipt = bridge.put(arrays, step.time, False, shift=self._shift(step), checkpoint=is_checkpoint)
-            self.is_flowing = receipt.status != "skipped"
+            self.is_flowing = receipt.status != "skipped" and bridge.has_cluster
         else:  # The output came after a pause, so its values were sorted out for another step.
             bridge.give_up_step(is_checkpoint)
         self._dropped, self._has_waited = set(), False
