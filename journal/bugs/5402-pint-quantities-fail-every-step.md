@@ -1,6 +1,6 @@
 # 5402: A function with quantities of a Pint registry fails every step
 
-State: fixed. Harm: stops. Found among the manual's rough edges, where earlier testers, all models, had left it.
+State: open. Harm: stops. Found among the manual's rough edges, where earlier testers, all models, had left it.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ A quantity's own pickle leaves its registry behind, and takes the default one of
 
 ## Fix
 
-A quantity or a unit is made again by the copy of its own registry.
+None holds. Use `import_on_workers` for the module with the registry.
 
 ## Test
 
-The case `a registry of Pint` of `test_a_worker_gives_the_answer_of_the_analysts_process` in `tests/unit/executor/copies/test_modules.py`.
+`tests/cluster/own_code/test_quantities.py`, as an expected failure.
 
-## Cost
+## What else was tried or weighed
 
-The registry travels with each function that uses one of its quantities. The tests need Pint.
+A quantity was first sent with a copy of its registry. That broke `pint.Quantity` beside an application registry (5468), and the digest missed its definitions (5461). One shared copy of the application registry mended those, but not a package's constants (5542), nor quantities in a state (5543), which is pickled apart. Those were worse than this bug, so both fixes were undone.
+
+Left to try: make every registry the worker's application registry, and send only the definitions and options in which it differs.

@@ -12,12 +12,8 @@ By reading: since 9b750a64 the pickler sends a quantity with its registry, but `
 
 ## Fix
 
-One of Pint's quantities or units counts by what it is in base units too.
+The fix of 5402 had caused this. A first repair brought 5542 and 5543, so that fix is undone: see [5402](5402-pint-quantities-fail-every-step.md).
 
 ## Test
 
-The edit of a unit of Pint in `test_an_edit_starts_a_state_afresh_and_the_same_text_goes_on_elsewhere` in `tests/unit/campaign/test_identity.py`.
-
-## Cost
-
-None.
+`tests/cluster/own_code/test_quantities.py` fails if a quantity takes a copy of its registry again.

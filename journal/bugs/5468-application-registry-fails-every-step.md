@@ -14,16 +14,8 @@ By reading: since 9b750a64 a quantity travels with a copy of its registry, also 
 
 ## Fix
 
-The fix of 5402 had caused this. A process now has one copy of the analyst's application registry, and makes it its own application registry (executor/copies/quantities.py).
+The fix of 5402 had caused this. A first repair brought 5542 and 5543, so that fix is undone: see [5402](5402-pint-quantities-fail-every-step.md).
 
 ## Test
 
-`tests/cluster/own_code/test_quantities.py`.
-
-## Cost
-
-A unit that is defined in that registry between two calls of one analysis is missing on the worker if the earlier call is opened first.
-
-## What else was tried or weighed
-
-Giving each call its own copy would have left `pint.Quantity` with only the last one's. Plain cloudpickle cannot write a registry, which has weak references.
+`tests/cluster/own_code/test_quantities.py` fails if a quantity takes a copy of its registry again.

@@ -1,4 +1,4 @@
-"""Pint's quantities work on the workers however the script has come by their registry."""
+"""Pint's quantities work together on the workers only if they have one registry there."""
 
 import numpy as np
 import pint
@@ -8,26 +8,31 @@ import tailrace
 from tests.system import PATIENCE_S
 
 
-@pytest.mark.parametrize("is_own", [False, True])
-def test_the_application_registry_is_the_same_for_all_calls(cluster, client, monkeypatch, is_own):
-    application = pint.get_application_registry()
-    monkeypatch.setattr(application, "_registry", pint.UnitRegistry() if is_own else pint.LazyRegistry())
-    units = application.get() if is_own else application
-    units.define("gap = 2 m")
-    width = 1 * units.gap
-
-    def by_pint(x):
-        return (pint.Quantity(np.sum(x), "m") / width).to("").magnitude
-
-    def by_registry(x):
-        return (x * units.m / width).to("").magnitude
-
+def first_value(cluster, client, analyse):
     blocks = {"u": tailrace.Block((2,), (0,), (2,), "f8")}
     with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks) as bridge:
-        halved = client.array("u", PATIENCE_S)
-        for function in by_pint, by_registry, by_pint:
-            halved = halved.apply(function, shape=(), dtype=float)
-        job = client.submit({"halved": halved})
+        job = client.submit({"x": analyse(client.array("u", PATIENCE_S)[:, 0])})
         assert bridge.wait_for_analysis(PATIENCE_S)
-        bridge.put({"u": np.full(2, 4.0)})
-        assert next(job.results("halved", timeout=PATIENCE_S)).value == 1
+        bridge.put({"u": np.zeros(2)})
+        return next(job.results("x", timeout=PATIENCE_S)).value
+
+
+def test_a_state_and_a_constant_have_the_same_registry(cluster, client):
+    joule = 1.0 * pint.UnitRegistry().joule
+
+    def add(state, _):
+        energy = state["energy"] + joule
+        return {"energy": energy}, energy.magnitude
+
+    assert first_value(cluster, client, lambda x: tailrace.scan(add, {"energy": 0 * joule}, x)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5402")
+def test_so_do_a_constant_and_the_registry_that_a_function_names(cluster, client):
+    units = pint.UnitRegistry()
+    joule = 1.0 * units.joule
+
+    def heat(_):
+        return (joule + 1.0 * units.joule).magnitude
+
+    assert first_value(cluster, client, lambda x: x.apply(heat, shape=(), dtype=float)) == 2

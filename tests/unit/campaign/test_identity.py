@@ -162,11 +162,6 @@ EDITS = {
         "import beside\nbeside._G = #\ndef f(x): return beside.gain",
         "def __getattr__(name):\n    if name == 'gain': return _G\n    raise AttributeError(name)",
     ),
-    "a unit of Pint": (
-        "import pint\nU = pint.UnitRegistry()\nU.define('gap = # m')\nL = 1 * U.gap\n"
-        "def f(x): return L.to('m').magnitude",
-        "",
-    ),
     "a long double": ("W = np.longdouble(#) / 3\ndef f(x): return W", ""),
     "a path": ("import pathlib\nP = pathlib.Path('/data/#')\ndef f(x): return int(P.name)", ""),
     "a fill value": ("W = np.ma.array([0], mask=True, fill_value=#)\ndef f(x): return W.filled()[0]", ""),

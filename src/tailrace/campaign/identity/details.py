@@ -38,15 +38,9 @@ def of_array(array: Any) -> dict[str, Any]:
 
 
 def of_unit(value: Any) -> dict[str, Any]:
-    """All that a unit or one of Pint's quantities means. Its pickle has caches, or else only a name."""
+    """All that a unit of Astropy or unyt means. The rest of it is caches, which grow as it is used."""
     if _is_astropys(value) and hasattr(value, "bases"):
         return {"unit": (str(value), value.decompose().scale, str(value.decompose()))}
-    if type(value).__module__ == "pint" and type(value).__name__ in ("Quantity", "Unit"):
-        unit = getattr(value, "units", value)
-        in_base_units = (value._REGISTRY.Quantity(number, unit).to_base_units() for number in (0.0, 1.0))
-        return {
-            "unit": (getattr(value, "magnitude", None), str(unit), *(x.to_tuple() for x in in_base_units))
-        }
     if type(value).__module__ == "unyt.unit_object":
         return {"unit": (str(value), value.base_value, value.base_offset, str(value.dimensions))}
     return {}

@@ -21,7 +21,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 import cloudpickle
 from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _make_typevar
 
-from tailrace.executor.copies import caches, compiled, quantities, rebuilding, singletons
+from tailrace.executor.copies import caches, compiled, rebuilding, singletons
 from tailrace.executor.copies.ownership import (
     IMPORTED_ON_WORKERS,
     import_folder,
@@ -178,8 +178,6 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (item.func,), {"attrname": item.attrname}
         if kind is caches.CACHE:
             return caches.reduce(item, lambda entry: not self._why_not(entry))
-        if reduced := quantities.reduce(item):
-            return reduced
         if kind is TypeVar:
             return _make_typevar, _decompose_typevar(item)
         if kind is NewType:

@@ -320,11 +320,6 @@ IDIOMS = {
         "    def __call__(self, x): return self.__g * x\nONE = A()\ndef f(x): return ONE(x)",
         "ONE.set(2)",
     ),
-    "a registry of Pint": (
-        "import pint\nU = pint.UnitRegistry()\nU.define('gap = 2 m')\nL, M = 1 * U.gap, U.m\n"
-        "def f(x): return (x * L + 0 * U.m).to(M).magnitude",
-        "",
-    ),
     "dispatch by type": (
         "@functools.singledispatch\ndef f(x): return 0\n@f.register\ndef _(x: int): return G * x",
         "G = 2",

@@ -273,7 +273,7 @@ def test_a_themes_colour_map_goes_along():
         pickled = sent(lambda: matplotlib.cm.ScalarMappable().cmap(1))
     matplotlib.colormaps.unregister("theme")
     assert pickle.loads(pickled)() == (1, 0, 0, 1)
-    matplotlib.colormaps.unregister("theme")
+    assert "theme" not in matplotlib.colormaps
 
 
 def test_a_style_that_a_worker_cannot_follow_fails_no_step(monkeypatch):

@@ -53,9 +53,10 @@ def _get_style(matplotlib: Any, name: str) -> Any:
 def _set_style(matplotlib: Any, name: str, value: Any) -> None:
     """A style fails no step. An option that this process cannot follow stays as it is."""
     if isinstance(value, _AddedColourMap):
+        # Its own name stays free, since the package that has added it may yet be imported here.
         value, colours = value
-        with suppress(ValueError):  # This version of Matplotlib comes with it.
-            matplotlib.colormaps.unregister(value)
+        if matplotlib.colormaps.get(value) != colours:
+            matplotlib.colormaps.unregister(value := f"{value} of the analyst")
             matplotlib.colormaps.register(colours, name=value)
     if name != "text.usetex" or not value or shutil.which("latex"):
         with suppress(KeyError, ValueError):
