@@ -26,7 +26,7 @@ Values from peers need no loan, and the plan counts those of one step for each j
 The test of bug 3585 now uses `tests/cluster/memory_sampler.py`. Of 22 runs on four cores, most of them beside other tests, 22 passed. The highest peak was 526 MB.
 
 A reviewer doubted that sampler, and was right. With four runs on four cores it left gaps of 3 to 6 s, since it listed all of the machine's processes between samples.
-It now surveys in a thread, sees a new process at once, and fails on a gap of 5 s. In the 16 runs of the first two rows, its longest gap was 0.4 s.
+It now surveys in a thread, sees a new process at once, and fails on a gap of 1 s, or if gaps of over 50 ms take a fifth of the time. In the 16 runs of the first two rows, its longest gap was 0.4 s.
 
 | Code | Limit, MB | Runs over it | Highest peak, MB |
 |---|---|---|---|
@@ -35,6 +35,9 @@ It now surveys in a thread, sees a new process at once, and fails on a gap of 5 
 | With the new plan | 896 | 0 of 74 | 672 |
 
 The load average was 50 or more. The last series was stopped at 74 to free the cores. At the higher limit the test probably no longer depends on the claim, which only the unit tests then guard.
+
+With those bounds the sampler at first failed 10 of 78 runs on overloaded cores, since it shared its CPU time with the test's ranks. It now has its own session, and a higher priority where that is allowed.
+The test then passed 100 runs in a row, four at a time on four cores. The highest peak was 664 of 896 MB, and the longest gap 0.19 s.
 
 `test_the_least_limit_has_room_for_the_exchanged_values_of_all_steps_that_run_at_once` in `tests/unit/scheduler/test_budget.py` fails without that bound. At a least limit of 1,455 MB the plan let three steps run at once, with which a worker could need 1,569 MB.
 That is a worst case worked out from the plan. No test shows a real worker past its limit for this reason.

@@ -22,6 +22,7 @@ Those three seeds are `tests/promises/short/test_least_memory.py`. Each failed w
 ## Cost
 
 Small limits rise by 44 MB. The long checks' least limits are now 647 MB (`tight-memory`), 585 MB (`hanging`) and 796 MB (`hanging-carried`), and a spectrum of 48 MB pieces needs 611 MB.
+A derivative, a PCA and an alert at the size of Halden need 12.5 GB, after 12.4 GB at `b4ebbfcf`.
 A store that is nearly full faults in fresh pages more often. That was not timed.
 
 ## What did not work
