@@ -1,6 +1,6 @@
 # 5162: A dict's state mixes two versions of a module at a redistribution
 
-State: open. Harm: wrong. Found by the tester `redistribution`, a model.
+State: fixed. Harm: wrong. Found by the tester `redistribution`, a model.
 
 ## How it showed
 
@@ -14,8 +14,8 @@ Each leg's executors import the module anew. A dict's signature is a constant (p
 
 ## Fix
 
-None has landed.
+Rule 4 of [a job keeps its first build](../first-builds.md), which also has the cost and what remains. Later legs import the text that the file had at the submit.
 
 ## Test
 
-`tests/known/cases/leads/dict_state_mixes_two_versions_of_a_module.py`, as an expected failure.
+`test_a_dict_keeps_the_text_of_a_module_that_workers_import` in `tests/cluster/client/test_rebuilt_jobs.py`. `test_a_module_that_is_too_large_to_go_along_must_stay_as_it_is` in `tests/unit/campaign/test_transcripts.py` tests the digests, but not with a compiled module.

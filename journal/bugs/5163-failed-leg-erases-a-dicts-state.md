@@ -1,6 +1,6 @@
 # 5163: A dict's state is gone after one leg in which its analysis could not be built
 
-State: open. Harm: lost. Found by the tester `redistribution`, a model.
+State: fixed. Harm: lost. Found by the tester `redistribution`, a model.
 
 ## How it showed
 
@@ -14,8 +14,12 @@ From reading: the fix of 4116 puts a stateless stand-in in the analysis' place (
 
 ## Fix
 
-None has landed.
+Rule 3 of [a job keeps its first build](../first-builds.md). It also covers the tester's lead of a recipe's analysis that is absent for one leg.
 
 ## Test
 
-`tests/known/cases/leads/failed_leg_erases_a_dicts_state.py`, as an expected failure.
+`test_an_analysis_that_cannot_be_built_as_it_was_fails_and_keeps_its_state` in `tests/cluster/client/test_rebuilt_jobs.py`. The test after it has the absent analysis.
+
+## Cost
+
+The state stays in the workers' memory while it waits.

@@ -1,6 +1,6 @@
 # 5164: A file that is edited for the next batch job changes and resets the running recipe
 
-State: open. Harm: lost. Found by the tester `redistribution`, a model.
+State: fixed. Harm: lost. Found by the tester `redistribution`, a model.
 
 ## How it showed
 
@@ -17,8 +17,8 @@ Each leg runs the recipe again, with the files as they are then (`_compile` in c
 
 ## Fix
 
-None has landed.
+Rules 1 and 2 of [a job keeps its first build](../first-builds.md), which also has the cost, the designs that we dropped and what remains. The recipe gives what it would have given without the redistribution.
 
 ## Test
 
-`tests/known/cases/leads/edited_input_resets_a_running_recipe.py`, as an expected failure.
+`test_a_recipe_keeps_what_it_read_and_drew_at_first` and the three tests after it, in `tests/cluster/client/test_rebuilt_jobs.py`.

@@ -1,6 +1,6 @@
 # 5167: A dict that uses `copy.copy` of an array ends at a redistribution
 
-State: open. Harm: stops. Found by the tester `redistribution`, a model.
+State: fixed. Harm: stops. Found by the tester `redistribution`, a model.
 
 ## How it showed
 
@@ -13,8 +13,16 @@ It repeated in 3 of 3 runs. The control, with `u.copy()`, passes. This was a lea
 
 ## Fix
 
-None has landed.
+Arrays and reactions never change, so `copy.copy` and `copy.deepcopy` return the very same object.
 
 ## Test
 
-`tests/known/cases/leads/copied_array_ends_a_dict.py`, as an expected failure.
+`test_a_dict_of_copied_analyses_goes_on` in `tests/cluster/client/test_rebuilt_jobs.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+Noting `__copy__` as a call would have been wrong. Tailrace itself used it to make an array whose attributes it then changed.

@@ -26,6 +26,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.campaign.identity import meanings
+from tailrace.campaign.identity.imported_files import ImportedFiles
 from tailrace.executor import failures, nested
 from tailrace.executor.copies.taking import Copy
 from tailrace.graph import Analysis, VirtualArray, compile_job
@@ -37,6 +38,7 @@ from tailrace.graph.rules.timeline import Timeline
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts import kept_blocks
 from tailrace.protocol.state import public_calls
+from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
 
 MOST_BYTES = 1 << 20
@@ -86,6 +88,7 @@ class _Line(NamedTuple):
     arguments: Any
     inputs: list[_Key]
     meaning: str
+    imports: list[str]
 
 
 _origins: dict[int, _Origin] = {}
@@ -96,9 +99,22 @@ def noted_arrays(run: Run, fixed_axes: set[str] | None = None) -> dict[str, Virt
     """The run's arrays. The calls on them are noted, and so are those on the results."""
     public_calls.observe_by_default(_note_call)
     arrays = sources(run.id, run.layouts, fixed_axes)
-    for name, array in arrays.items():
-        _note_origin(array, _Array(name, run))
+    _note_arrays(arrays, run)
     return arrays
+
+
+def noting_beside(
+    observer: public_calls.Observer, arrays: Mapping[str, VirtualArray], run: Run
+) -> public_calls.Observer:
+    """An observer that does what the given one does, and also notes the calls on the run's arrays."""
+    _note_arrays(arrays, run)
+    return lambda name, arguments, call: observer(name, arguments, partial(_note_call, name, arguments, call))
+
+
+def meanings_behind(analysis: Analysis) -> list[str]:
+    """The digests of what the analyst's functions have built for it, if all of its calls were noted."""
+    calls = _behind([_origins[id(analysis)]])[0] if id(analysis) in _origins else ()
+    return [call.meaning for call in sorted(calls, key=attrgetter("number")) if call.meaning]
 
 
 def compile_dict(name: str, analyses: Mapping[str, Analysis], deadline_s: float | None) -> JobSpec:
@@ -113,7 +129,13 @@ def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
     results = {name: _origins[id(analysis)] for name, analysis in analyses.items()}
     lines = [
         _Line(
-            call.number, call.module, call.function, call.arguments, [*map(_key, call.inputs)], call.meaning
+            call.number,
+            call.module,
+            call.function,
+            call.arguments,
+            [*map(_key, call.inputs)],
+            call.meaning,
+            call.arguments.imported_modules,
         )
         for call in sorted(_behind(results.values())[0], key=attrgetter("number"))
     ]
@@ -124,7 +146,14 @@ def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
     fixed = {(read.layout.name, axis) for read in _sources(analyses.values()) for axis in read.fixed_axes}
     pickled = pickle.dumps((lines, keys, sorted(fixed)))
     packed = zlib.compress(pickled, 1) if len(pickled) <= 2 * MOST_ARGUMENT_BYTES else b""
-    return packed if len(packed) <= MOST_BYTES else b""
+    if not 0 < len(packed) <= MOST_BYTES:
+        return b""
+    return pickle.dumps((ImportedFiles({name for line in lines for name in line.imports}), packed))
+
+
+def install_modules(transcript: bytes) -> None:
+    """Makes a process that is to replay it import the analyst's modules as they were at first."""
+    pickle.loads(transcript)[0].install()
 
 
 def rebuilt(analyses: Mapping[str, Analysis], run: Run) -> dict[str, Any]:
@@ -136,6 +165,11 @@ def rebuilt(analyses: Mapping[str, Analysis], run: Run) -> dict[str, Any]:
     return replay(transcript, first_leg, noted_arrays(run), is_strict=True)
 
 
+def replay_packed(transcript: bytes, first_leg: bytes, arrays: Mapping[str, VirtualArray]) -> dict[str, Any]:
+    """A `partial` of this serves as a recipe."""
+    return replay(transcript, documents.unpack(first_leg, Run), arrays)
+
+
 def replay(
     transcript: bytes, first_leg: Run, arrays: Mapping[str, VirtualArray], *, is_strict: bool = False
 ) -> dict[str, Any]:
@@ -144,13 +178,19 @@ def replay(
     One that cannot be built as it was fails on each step, and says why. If it is a stream, or with
     `is_strict`, this raises ValueError.
     """
-    lines, results, fixed = pickle.loads(zlib.decompress(transcript))
-    faults: dict[int, str] = {}
+    files, packed = pickle.loads(transcript)
+    lines, results, fixed = pickle.loads(zlib.decompress(packed))
+    faults = {
+        line.number: f"it uses the module {module}, whose file has changed since the job began"
+        for name, module in files.changed().items()
+        for line in lines
+        if name in line.imports
+    }
     if any(line.meaning for line in lines):
         # The client knew nothing of the old blocks that a partial state may be keeping by now.
         with public_calls.observed_by(None), kept_blocks.keeping(kept_blocks.KeptBlocks({}, {})):
             _make_calls(lines, sources(first_leg.id, first_leg.layouts), faults, checks_meanings=True)
-        lines = pickle.loads(zlib.decompress(transcript))[0]  # A function may have changed its variables.
+        lines = pickle.loads(zlib.decompress(packed))[0]  # A function may have changed its variables.
     made, analyses = _make_calls(lines, arrays, faults, checks_meanings=False), {}
     leg = next(iter(arrays.values())).timeline.run
     for name, (key, timeline) in results.items():
@@ -159,7 +199,7 @@ def replay(
         elif is_strict or lines[-1].function == streaming.__name__:
             raise ValueError(faults[key[0]])
         else:
-            analyses[name] = _failing(dataclasses.replace(timeline, run=leg), faults[key[0]])
+            analyses[name] = failing(dataclasses.replace(timeline, run=leg), faults[key[0]])
     for read in _sources(analyses.values()):
         read.fixed_axes.update(axis for array, axis in fixed if array == read.layout.name)
     return analyses
@@ -201,7 +241,8 @@ def _make_call(line: _Line, inputs: list[VirtualArray], checks_meaning: bool) ->
     return returned
 
 
-def _failing(timeline: Timeline, reason: str) -> VirtualArray:
+def failing(timeline: Timeline, reason: str) -> VirtualArray:
+    """Stands in for an analysis during one leg. Its state waits meanwhile, as `Span.left_out` says."""
     return VirtualArray(TIME.view(), timeline).apply(partial(_fail, reason), shape=(), dtype=bool)
 
 
@@ -258,6 +299,11 @@ def _copy_of(call: "partial[Any]") -> _Call | None:
     return _Call(
         call.func.__module__, call.func.__qualname__, copy, [_origins[id(array)] for array in inputs]
     )
+
+
+def _note_arrays(arrays: Mapping[str, VirtualArray], run: Run) -> None:
+    for name, array in arrays.items():
+        _note_origin(array, _Array(name, run))
 
 
 def _note_origin(analysis: Analysis, origin: _Origin) -> None:

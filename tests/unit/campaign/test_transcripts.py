@@ -1,8 +1,10 @@
 """A dict's calls mean the same when the cluster makes them again on other blocks."""
 
 import copy
+import importlib
 import os
 import pickle
+import sys
 from functools import partial
 from unittest import mock
 
@@ -12,7 +14,10 @@ import pytest
 from dask import delayed
 from msgspec.structs import replace
 
+import tailrace
 from tailrace.campaign import submitted, transcripts
+from tailrace.campaign.identity.imported_files import MOST_TEXT_BYTES
+from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 
@@ -112,3 +117,18 @@ def test_a_partial_of_a_partial_means_the_same_whether_or_not_python_has_joined_
 
     sim, replayed = in_next_leg(analysis)
     np.testing.assert_allclose(sim.values(replayed), PHI)
+
+
+def test_a_module_that_is_too_large_to_go_along_must_stay_as_it_is(tmp_path, monkeypatch, request):
+    (source := tmp_path / "large_model.py").write_text(
+        "def heat(step): return step.sum()  #" + "-" * MOST_TEXT_BYTES
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    tailrace.import_on_workers(model := importlib.import_module(source.stem))
+    request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
+    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
+    transcript = transcripts.transcript_of({"x": arrays["phi"].apply(model.heat, shape=(), dtype=float)})
+    assert transcripts.replay(transcript, leg, arrays, is_strict=True)
+    source.write_text("def heat(step): return 2 * step.sum()")
+    with pytest.raises(ValueError, match="large_model, whose file has changed"):
+        transcripts.replay(transcript, leg, arrays, is_strict=True)

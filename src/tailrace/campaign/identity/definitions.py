@@ -98,6 +98,8 @@ class Definitions:
         self._digests, self._texts, self._cluster, self._take_reads = digests, texts, cluster, take_reads
         self.modules: set[str] = set()
         """As in `Digests`, for all calls."""
+        self.may_show_blocks = False
+        """Whether a call may have given an array whose shape tells the recipe of the ranks' blocks."""
         self._made: dict[int, tuple[Any, Definition]] = {}
         """By `id`: each result, which is kept alive so that no other takes its id, and its definition."""
         unknown = digest("unknown", submission)
@@ -131,6 +133,7 @@ class Definitions:
 
     def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
         given = _given(name, arguments)
+        self.may_show_blocks |= name == "map" or (name == "map_blocks" and "chunks" in given)
         version = given.pop("version", None) if name in WITH_STATE else None
         if name == "apply":
             given.pop("concurrent", None)  # It changes no value.

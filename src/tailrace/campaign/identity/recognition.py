@@ -73,11 +73,13 @@ def _wiring(analysis: str, trace: Trace) -> str:
 class Recognition:
     """Traces a submitted recipe for one run, and its other copies only when they can tell something."""
 
-    def __init__(self, submitted: Submitted, run: Run, order: Compile, alone: str = "") -> None:
+    def __init__(
+        self, submitted: Submitted, run: Run, order: Compile, alone: str = "", *, notes_calls: bool = False
+    ) -> None:
         self.submitted, self._run, self._order = submitted, run, order
         self._tracer = Tracer(order, alone)
         self._in_earlier_way: Callable[..., list[Trace]] = cache(self._trace_in_earlier_way)
-        self.present = self.traced_for(run)
+        self.present = self._tracer.trace(submitted.present, run, notes_calls=notes_calls)
 
     def traced_for(self, run: Run) -> Trace:
         return self._tracer.trace(self.submitted.present, run)

@@ -73,7 +73,7 @@ def _called_name(call: ast.Call) -> str:
 
 
 def _own_text(name: str) -> own_modules.Text | None:
-    if (spec := _spec_of(name)) is None:
+    if (spec := spec_of(name)) is None:
         return None
     if isinstance(spec.loader, own_modules.Text):
         return spec.loader
@@ -86,13 +86,13 @@ def _own_text(name: str) -> own_modules.Text | None:
     return None
 
 
-def _spec_of(name: str) -> ModuleSpec | None:
+def spec_of(name: str) -> ModuleSpec | None:
     """`find_spec` alone would import a module's parents."""
     parent = name.rpartition(".")[0]
     with suppress(ImportError, ValueError, KeyError):
         if name in sys.modules or not parent:
             return find_spec(name)
-        if (outer := _spec_of(parent)) and (folders := outer.submodule_search_locations):
+        if (outer := spec_of(parent)) and (folders := outer.submodule_search_locations):
             finders = [finder for finder in sys.meta_path if isinstance(finder, OwnModules)]
             return next(filter(None, (f.find_spec(name, folders) for f in [*finders, PathFinder()])), None)
     return None

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from typing import Any, NamedTuple
 
+from tailrace.campaign import transcripts
 from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests, Texts, digest
@@ -60,21 +61,28 @@ class Tracer:
         self.fingerprints = self._inputs.watcher.fingerprints
 
     def trace(
-        self, copy: RecipeCopy, run: Run, digests: type[Digests] = Digests, *, may_write: bool = True
+        self,
+        copy: RecipeCopy,
+        run: Run,
+        digests: type[Digests] = Digests,
+        *,
+        may_write: bool = True,
+        notes_calls: bool = False,
     ) -> Trace:
-        """An option of a library that the recipe sets does not reach the next trace.
+        """With `notes_calls`, a transcript can be made of its analyses.
 
+        An option of a library that the recipe sets does not reach the next trace.
         One that an import has set must, since the import is not repeated. A second run tells them apart.
         """
         modules_before = len(sys.modules)
-        trace, options = self._trace_once(copy, run, digests, may_write)
+        trace, options = self._trace_once(copy, run, digests, may_write, notes_calls)
         if options and len(sys.modules) > modules_before:
-            _, set_again = self._trace_once(copy, run, digests, may_write)
+            _, set_again = self._trace_once(copy, run, digests, may_write, notes_calls)
             library_options.swap({key: value for key, value in options.items() if key not in set_again})
         return trace
 
     def _trace_once(
-        self, copy: RecipeCopy, run: Run, digests: type[Digests], may_write: bool
+        self, copy: RecipeCopy, run: Run, digests: type[Digests], may_write: bool, notes_calls: bool
     ) -> tuple[Trace, library_options.Options]:
         definitions = Definitions(
             digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
@@ -89,7 +97,9 @@ class Tracer:
             recipe = OpenRecipe(copy.pickled)
             options = stack.enter_context(library_options.undone())
             given = copy.inputs or _captured(recipe, copy.texts, digests)
-            with observed_by(definitions):
+            with observed_by(
+                transcripts.noting_beside(definitions, arrays, run) if notes_calls else definitions
+            ):
                 if self._alone:
                     with kept_blocks.keeping(kept_blocks.NONE), observed_by(None):
                         own = run_sources(run.id, run.layouts, fixed_axes)

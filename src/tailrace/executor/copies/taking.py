@@ -1,8 +1,10 @@
 """Takes the copy for one call, or refuses it with the name of what cannot be copied."""
 
 import builtins
+import dis
 import io
 import pickle
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -19,10 +21,11 @@ from tailrace.executor.copies.installed.settings import settings_behind
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.noise import generators
 from tailrace.executor.copies.opened import Opened
+from tailrace.executor.copies.ownership import is_own
 from tailrace.executor.copies.pickler import Holder, importable_from
 from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
-from tailrace.executor.namespaces import closure_of
+from tailrace.executor.namespaces import closure_of, nested_code
 
 MOST_NESTED = 40
 """Pickling recurses from each function into those that it names, and would exhaust Python's stack."""
@@ -56,6 +59,7 @@ class Copy:
         self.data, self.classes = written.file.getvalue(), written.classes
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
+        self._uncopied = written.uncopied
         self._undefined = set(_undefined(self._functions))
         reach = Reach(written.functions, written.by_name)
         self._settings, self._options = settings_behind(reach), library_options.changed_in(reach.modules)
@@ -72,6 +76,14 @@ class Copy:
         """Whether its code names a method of one of its random generators."""
         methods = {name for found in self._generators.values() for name in dir(found) if name[0] != "_"}
         return any(methods & names_in(function.__code__).words for function in self._functions)
+
+    @property
+    def imported_modules(self) -> list[str]:
+        """The modules that a worker may import as it opens the copy, or as it runs its functions."""
+        codes = {code for function in self._functions for code in nested_code(function.__code__)}
+        instructions = (found for code in codes for found in dis.get_instructions(code))
+        named = {found.argval for found in instructions if found.opname == "IMPORT_NAME"}
+        return sorted(self._uncopied | {name for name in named if not is_own(sys.modules.get(name))})
 
     @property
     def digest(self) -> str:
@@ -128,6 +140,7 @@ class _Writer(bytecode.Pickler):
         self.classes: list[type] = []
         self.functions: list[FunctionType] = []
         self.by_name: list[Any] = []
+        self.uncopied: set[str] = set()
         self.generators: list[Any] = []
         self._postponed: list[Variable] = []
         self._jitted: set[int] = set()
@@ -161,6 +174,8 @@ class _Writer(bytecode.Pickler):
 
     def _reduce_module(self, module: ModuleType) -> Any:
         reduced = super()._reduce_module(module)
+        if not is_own(module):
+            self.uncopied.add(module.__name__)
         if variables := compiled.fortran_variables(module):
             return *reduced, variables, None, None, compiled.set_fortran_variables
         return reduced

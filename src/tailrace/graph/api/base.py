@@ -1,7 +1,6 @@
 """What a virtual array is made of: the expression of one step, the steps that it has, and its labels."""
 
 from collections.abc import Callable, Iterable
-from copy import copy
 from math import inf
 from typing import Any, Self
 
@@ -19,7 +18,17 @@ from tailrace.protocol.arrays.labels import TIME_DIM
 PASS_IT = "to use a second virtual array inside a function, pass it in, as in x.map(f, y)"
 
 
-class ArrayBase:
+class Unchanging:
+    """An analysis is its own copy. Transcripts and definitions know it by its identity."""
+
+    def __copy__(self) -> Self:
+        return self
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+
+class ArrayBase(Unchanging):
     """Every instance is a `VirtualArray`. The modules that its operations call know it by this class."""
 
     picked = False
@@ -116,8 +125,8 @@ class ArrayBase:
 
     def altered(self, **attributes: Any) -> Self:
         """A copy that keeps its labels, and whatever else is not named."""
-        duplicate = copy(self)
-        vars(duplicate).update(attributes)
+        duplicate = object.__new__(type(self))
+        vars(duplicate).update(vars(self), **attributes)
         return duplicate
 
     def rewritten(self, change: Callable[[Expression], Expression]) -> Self:
@@ -147,8 +156,3 @@ class ArrayBase:
         spans = sorted(own if len(own) == 1 else {rates.Span(), *own})
         wider = [rates.Span(latest + lag, earliest + lag + order) for latest, earliest in spans]
         return self.derive(rates.mean_time_step(wider))
-
-    def __copy__(self) -> Self:
-        duplicate = object.__new__(type(self))
-        vars(duplicate).update(vars(self))
-        return duplicate

@@ -9,6 +9,7 @@ import numpy as np
 
 from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray, common_timeline
+from tailrace.graph.api.base import Unchanging
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.history import Ticks
 from tailrace.graph.ir.samples.combined import as_arrays
@@ -26,7 +27,7 @@ class Capturing(NamedTuple):
 
 
 @dataclass(frozen=True, eq=False)
-class Reaction:
+class Reaction(Unchanging):
     """An analysis that the cluster acts on. It is no array, since nothing computed from it would act."""
 
     array: VirtualArray

@@ -405,7 +405,7 @@ class JobSpec(Struct, frozen=True):
     marks: dict[str, tuple[str, ...]] = {}
     """For a recorded recipe, by analysis: as `Signature.marks`, for its `definition`."""
     transcript: bytes = b""
-    """For a dict of analyses that can go on after a redistribution. See `campaign/transcripts.py`."""
+    """What later legs are built from: a dict's transcript, or a recipe's `FirstBuild` in this run."""
 
     def by_name(self) -> dict[str, AnalysisSpec]:
         """Each analysis' pipeline, with the analysis' own name and labels."""

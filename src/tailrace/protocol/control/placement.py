@@ -344,7 +344,7 @@ class Span(Struct, frozen=True, array_like=True):
     ending: str | None = None
     """If the run or the job has ended with it: the reason, as in `endings`."""
     left_out: tuple[str, ...] = ()
-    """The names of its program's pipelines that skip all of its steps."""
+    """The analyses whose states wait for a later leg, since they did not fit or could not be built."""
 
     @property
     def is_closed(self) -> bool:
@@ -407,6 +407,10 @@ class Campaign(Struct, frozen=True):
     """The ids of the states in its history that are in that directory too."""
     is_dict: bool = False
     """Whether it is the transcript of the job with the same id, and so finishes with that job's run."""
+    first_leg: str = ""
+    """The leg of its latest run for whose blocks it was built first."""
+    first_build: str = ""
+    """For a recipe: the document that says what it built then. See `campaign/first_builds.py`."""
 
     @property
     def document(self) -> str:
@@ -569,7 +573,7 @@ class Placement(Struct, frozen=True):
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
         for campaign in (campaign for campaign in self.campaigns if campaign.is_living):
-            named.update([campaign.document, campaign.first_run] if campaign.is_dict else [campaign.document])
+            named.update([campaign.document, campaign.first_leg, campaign.first_build])
         return named - {""}
 
     def snapshots(self) -> list[Snapshot]:

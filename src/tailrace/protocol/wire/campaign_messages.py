@@ -121,8 +121,9 @@ class Compile(Message):
     """The campaign's runs, of which `earlier` has the states."""
     goes_on: bool = False
     """As `Campaign.goes_on_in`."""
-    first_run: str = ""
-    """For a dict: the leg whose blocks it was written for."""
+    first_leg: str = ""
+    first_build: str = ""
+    """These two are as in `Campaign`. They are empty if this is a recipe's first build in the run."""
 
 
 class Fragment(Message):

@@ -167,7 +167,7 @@ class Histories:
         # While it is not known which run the latest follows, any of the states may be the right ones.
         for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
-            idle = {pipeline.name for pipeline in job.pipelines if pipeline.left_out}
+            idle = {name for span in campaign.spans if span.job == job.id for name in span.left_out}
             worthy = [
                 s for n, past in pasts.items() for s in side_states.worth_keeping(served, n, past.checkpoints)
             ]

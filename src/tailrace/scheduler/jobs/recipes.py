@@ -474,6 +474,9 @@ class Campaigns:
             holders = tuple(pipeline.id for pipeline in pipelines)
             self._table.put(replace(job, pipelines=pipelines, state_holders=holders, due_from=due_from))
             kept = kept + restart_points(pasts, run.id, first_step)
+            if first_build := registry.specs[job_id].transcript:
+                campaign = replace(campaign, first_leg=run.id, first_build=f"{job_id}-build")
+                registry.documents[campaign.first_build] = first_build
         refused_at_bytes = _memory_bytes(placement) if error and not isinstance(spec, str) else 0
         attempt = Attempt(run.id, job_id, error, offer.worker, refused_at_bytes)
         attempts = [*(earlier for earlier in campaign.attempts if earlier.run != run.id), attempt]

@@ -356,8 +356,9 @@ class HelperManager:
                 campaign.is_dict,
                 campaign.history.segments,
                 goes_on=campaign.goes_on_in(placement.run),
-                first_run=campaign.first_run,
             )
+            if order.goes_on or order.is_dict:
+                order = replace(order, first_leg=campaign.first_leg, first_build=campaign.first_build)
             yield (campaign.document, placement.run), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:

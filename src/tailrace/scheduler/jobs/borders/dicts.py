@@ -53,6 +53,7 @@ def _make_recipe(registry: JobRegistry, job: JobEntry, is_being_replaced: bool) 
         history=History([replace(segment, unserved=False)]),
         first_run=run.id,
         is_dict=True,
+        first_leg=run.id,
     )
     registry.table.put_campaign(campaign)
     registry.documents[campaign.document] = spec.transcript

@@ -46,9 +46,7 @@ def _present(
         span,
         job=program.id if program else 0,
         refusal=attempt.error if attempt else "",
-        left_out=tuple(pipeline.name for pipeline in program.pipelines if pipeline.left_out)
-        if program
-        else (),
+        left_out=_left_out(registry, campaign, span, program) if program else (),
     )
     is_retired = not (campaign.is_living or campaign.state == "finished")
     if span.is_closed and is_retired:
@@ -66,6 +64,15 @@ def _present(
     end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_retired else span.end
     first = max(run.first_step, min(run_state.first_of(pipeline) or 0 for pipeline in program.pipelines))
     return replace(span, first=min(first, end), end=end)
+
+
+def _left_out(registry: JobRegistry, campaign: Campaign, span: Span, program: JobEntry) -> tuple[str, ...]:
+    """The analyses that have had a state earlier in the run, or were to have one, and have none here."""
+    names = {*span.left_out, *(pipeline.name for pipeline in program.pipelines if pipeline.left_out)}
+    for before in [earlier for earlier in campaign.earlier_legs(span.run) if earlier.job][-1:]:
+        pipelines = registry.jobs[before.job].pipelines if before.job in registry.jobs else []
+        names.update(before.left_out, (pipeline.name for pipeline in pipelines if pipeline.past))
+    return tuple(sorted(names - {pipeline.name for pipeline in program.pipelines if pipeline.past}))
 
 
 def _program(registry: JobRegistry, campaign: Campaign, attempt: Attempt | None) -> JobEntry | None:

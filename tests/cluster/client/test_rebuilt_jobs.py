@@ -1,0 +1,153 @@
+"""A job keeps its meaning and its states in each leg, whatever has become of its files."""
+
+import copy
+import importlib
+import sys
+from functools import partial
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
+from tests.cluster.client.test_legs import LENGTH, no_job_is_left, rank, running_sum
+from tests.cluster.commands import Command
+
+__all__ = ["no_job_is_left", "rank"]
+
+
+def values(job, analysis):
+    results = job.results(analysis, timeout=60)
+    return [result.value if result.status == "ok" else result.status for result in map(next, [results] * 4)]
+
+
+def four_legs(rank, job, *changes):
+    """Each has one step, and one of the changes comes before each redistribution."""
+    results = job.results("sum", timeout=60)
+    for change in changes:
+        rank.put()
+        next(results)
+        change()
+        rank.redistribute()
+    rank.put()
+
+
+@pytest.fixture
+def gain(tmp_path):
+    (path := tmp_path / "gain").write_text("1")
+    return path
+
+
+def edit_remove_and_restore(path):
+    return partial(path.write_text, "100"), path.unlink, partial(path.write_text, "1")
+
+
+def test_a_recipe_keeps_what_it_read_and_drew_at_first(client, rank, gain):
+    def analyses(arrays):
+        heat = int(gain.read_text()) * (arrays["u"][:, 0] + 1)
+        return {"sum": running_sum(heat), "now": heat, "drawn": 0 * heat + np.random.default_rng().random()}
+
+    four_legs(rank, job := client.submit(analyses), *edit_remove_and_restore(gain))
+    assert (values(job, "sum"), values(job, "now")) == ([1, 3, 6, 10], [1, 2, 3, 4])
+    assert len(set(values(job, "drawn"))) == 1
+
+
+RECIPE = """
+import dataclasses, pathlib, tailrace, neighbour
+
+@dataclasses.dataclass
+class Scale:
+    gain: int
+
+    def __call__(self, u):
+        return self.gain * neighbour.heat(u)
+
+def analyses(arrays):
+    gain = int(pathlib.Path({gain!r}).read_text())
+    heat = arrays["u"].apply(Scale(gain), shape=(), dtype=float)
+    return {{
+        "sum": tailrace.scan(lambda total, now: (total + gain * now,) * 2, 0.0, heat),
+        "mean": tailrace.time_average(heat),
+        "lagged": heat.lag(1),
+    }}
+"""
+
+
+def test_so_does_a_recorded_file_with_its_own_classes_and_modules(cluster, client, rank, gain, tmp_path):
+    (tmp_path / "neighbour.py").write_text("def heat(u):\n    return u[0] + 1\n")
+    (path := tmp_path / "edge.py").write_text(RECIPE.format(gain=str(gain)))
+    with Command("submit", cluster.address, path, "--keep", tmp_path / "kept") as command:
+        command.line("Recording job")
+        four_legs(rank, job := client.job("edge"), *edit_remove_and_restore(gain))
+        assert len({leg.spec.by_name()["sum"].definition for leg in job.runs()}) == 1
+        rank.bridge.close()
+        assert command.wait() == 0
+    tables = tailrace.open_results(tmp_path / "kept")
+    assert tables["sum"].value.values.tolist() == [1, 3, 6, 10]
+    assert tables["mean"].value.values.tolist() == [1, 1.5, 2, 2.5]
+    assert tables["lagged"].value.values.tolist()[1:] == [1, 2, 3]
+
+
+def read_in_a_map(gain, u):
+    return u.map(lambda step: int(gain.read_text()) * (step[0] + 1))
+
+
+def beside_a_large_table(gain, u):
+    table = np.random.default_rng(0).random(1 << 18)
+    return int(gain.read_text()) * u.apply(lambda step: step[0] + (table[0] < 1), shape=(), dtype=float)
+
+
+@pytest.mark.parametrize(
+    "heat, is_dict", [(read_in_a_map, True), (read_in_a_map, False), (beside_a_large_table, False)]
+)
+def test_an_analysis_that_cannot_be_built_as_it_was_fails_and_keeps_its_state(
+    client, rank, gain, heat, is_dict
+):
+    def analyses(arrays):
+        return {"sum": running_sum(heat(gain, arrays["u"])), "other": running_sum(arrays["u"][:, 0])}
+
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, *(partial(gain.write_text, text) for text in ("100", "200", "1")))
+    assert (values(job, "sum"), values(job, "other")) == ([1, "failed", "failed", 5], [0, 1, 3, 6])
+
+
+def test_a_recipe_that_counts_the_blocks_is_not_given_the_count_of_its_first_leg(client, rank, gain):
+    def analyses(arrays):
+        blocks = arrays["u"].map_blocks(lambda block: block[:1], chunks=(1,), dtype=float).shape[1]
+        one = 0 * arrays["u"][:, 0] + 1
+        return {"sum": one * blocks, "gain": one * int(gain.read_text())} | (
+            {"undivided": running_sum(one)} if blocks == 1 else {}
+        )
+
+    whole = rank.blocks["u"]
+    halves = [tailrace.Block((LENGTH,), (start,), (4,), float, dims=("r",)) for start in (0, 4)]
+    divide, join = (partial(rank.blocks.update, u=blocks) for blocks in (halves, [whole]))
+    job = client.submit(analyses)
+    for change in join, divide, partial(gain.write_text, "100"), join:
+        assert rank.bridge.wait_for_analysis(60)
+        change()
+        rank.redistribute()
+        assert rank.bridge.wait_for_analysis(60)
+        rank.bridge.put({"u": np.split(np.zeros(LENGTH), len(rank.blocks["u"]))})
+    assert values(job, "sum") == [1, 2, 2, 1]
+    assert values(job, "gain") == [1, 1, "failed", 1]
+    assert next(job.runs()[-1].results("undivided", timeout=60)).value == 2
+
+
+def test_a_dict_keeps_the_text_of_a_module_that_workers_import(client, rank, tmp_path, monkeypatch, request):
+    (source := tmp_path / "edited_model.py").write_text("def heat(u):\n    return u[0] + 1\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    tailrace.import_on_workers(model := importlib.import_module(source.stem))
+    request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
+    job = client.submit({"sum": running_sum(client.array("u").apply(model.heat, shape=(), dtype=float))})
+    edits = (partial(source.write_text, text) for text in ("def heat(u):\n    return 1000\n", "def ("))
+    four_legs(rank, job, *edits, source.unlink)
+    assert values(job, "sum") == [1, 3, 6, 10]
+
+
+@pytest.mark.parametrize("copied", [copy.copy, copy.deepcopy])
+def test_a_dict_of_copied_analyses_goes_on(client, rank, copied):
+    x = copied(client.array("u"))[:, 0]
+    job = client.submit({"sum": copied(running_sum(x)), "steered": copied(tailrace.steer("copied", x))})
+    four_legs(rank, job, *[tuple] * 3)
+    assert (values(job, "sum"), values(job, "steered")) == ([0, 1, 3, 6], [0, 1, 2, 3])
