@@ -1,5 +1,6 @@
 """What a rank makes of its particles, and what an executor then reads."""
 
+import itertools
 from itertools import chain, repeat
 
 import numpy as np
@@ -305,3 +306,27 @@ def test_put_gives_a_lower_priority_up_once_its_time_has_run_out(monkeypatch, wh
             step.read(1, column("x", where))
     else:
         assert_array_equal(step.read(1, column("x", where)), columns["x"][columns["u"] > 3 if where else ...])
+
+
+def test_a_lower_filter_leaves_a_higher_priority_the_time_to_pass_over_its_wide_structs(monkeypatch):
+    monkeypatch.setattr("tailrace.bridge.particles.limits.thread_time", itertools.count(0, 1e-5).__next__)
+    for name in "COMPARED_BYTES", "COPIED_BYTES":
+        monkeypatch.setattr(f"tailrace.bridge.particles.cutting.{name}", 64_000)
+    columns, fast = table(20_000), above("u", 8.99)
+    structs = np.rec.fromarrays(list(columns.values()), names=list(columns))
+    box = above("x", 8) + above("kind", 7) + above("h", 8)
+    limits = PutLimits(3, 4e-4, None, Outbox(print), int, print, 0.0)
+    step = Step(structs, [column("u", fast)], [column("x", box)], limits=limits)
+    assert_array_equal(step.read(0, column("u", fast)), columns["u"][columns["u"] > 8.99])
+
+
+def test_a_rank_that_has_refused_a_burst_leaves_room_for_the_next_however_late_it_comes(monkeypatch):
+    monkeypatch.setitem(test_rank.BLOCKS, "long", Block((2000,), (1000,), (1000,), "uint8"))
+    buffers, put = driven_with_budget(
+        monkeypatch, 4200, Clause(1, -1, Steps(), [Read("long", ((1000, 2000, 1),))])
+    )
+    assert put(200).entry.left_out
+    for _ in range(100):
+        buffers.particles.take(8)
+        buffers.particles.follow_steps()
+    assert buffers.slots == 2

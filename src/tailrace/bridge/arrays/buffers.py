@@ -136,7 +136,9 @@ class Buffers:
     def slots(self) -> int:
         """How many pieces with elements the rank may hold. Summaries alone have room of their own."""
         step_bytes = self.contract.largest.bulk_bytes + self.particles.pool.size_bytes
-        return max(1, buffer_slots(step_bytes, self._budget_bytes))
+        if (budget_bytes := self._budget_bytes) is not None:  # Any one of those steps may be a burst.
+            budget_bytes -= max(0, self.particles.burst_bytes - self.particles.pool.size_bytes)
+        return max(1, buffer_slots(step_bytes, budget_bytes))
 
     @property
     def current_bytes(self) -> int:

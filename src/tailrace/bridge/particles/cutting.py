@@ -5,7 +5,7 @@ has the time or the memory for. The columns that it leaves out then name that li
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import reduce
 from itertools import chain, groupby
 from operator import or_
@@ -30,6 +30,8 @@ COMPARED_BYTES, COPIED_BYTES = 64 << 20, 8 << 20
 
 Comparisons get long stretches, since NumPy may lose the GIL to another thread for each.
 """
+PASSING_SPEED = 4
+"""Passing over memory is taken to be this many times as quick as copying it into fresh pages."""
 
 
 class _OutOfTime(Exception):
@@ -160,11 +162,14 @@ class ParticleCut:
         """Returns by number the columns to send, and why each of the others stays."""
         sent: dict[int, _Column] = {}
         failures: dict[int, str] = {}
+        reserved_bytes: dict[int, int] = {}  # By priority: the work of copying those above it.
         for request, priority in self._requests.items():
+            if priority not in reserved_bytes:
+                reserved_bytes[priority] = rows.effort_bytes(sent.values())
             trial = {number: self._columns[number] for number in sorted(request.union(sent))}
             # The filters run only if there is time for them, and their rows are counted after that.
             failure = limits.why_too_slow(rows.compared_bytes(trial.values()))
-            failure = failure or rows.run_filters(trial.values(), rows.size_bytes(sent.values()))
+            failure = failure or rows.run_filters(trial.values(), reserved_bytes[priority])
             failure = failure or limits.why_too_slow(size_bytes := rows.size_bytes(trial.values()))
             if not failure and (failure := limits.why_too_large(size_bytes, priority)):
                 memory.expect(size_bytes)
@@ -238,6 +243,12 @@ class _Rows:
 
     def size_bytes(self, columns: Iterable[_Column]) -> int:
         return sum([column.itemsize * self.count(column) for column in columns])
+
+    def effort_bytes(self, columns: Collection[_Column]) -> int:
+        """The size of a plain copy that takes as long as theirs, which passes over the other rows too."""
+        sources = (self._arrays[column.array][column.name] for column in columns if column.name)
+        passed_bytes = sum([len(values) * abs(values.strides[0]) for values in sources])
+        return max(self.size_bytes(columns), passed_bytes // PASSING_SPEED)
 
     def compared_bytes(self, columns: Iterable[_Column]) -> int:
         """The bytes that the filters of these columns pass over."""

@@ -25,6 +25,8 @@ class ParticleMemory:
         self.pool = Pool(0, pages.touched)
         self.taken_bytes = 0
         """The whole size of the latest buffer that was taken, with its unused part."""
+        self.burst_bytes = 0
+        """The largest step that was refused only because other steps had the room."""
         self._beside = Pool(0, pages.touched) if beside is None else beside
         self._budget_bytes = budget_bytes
         self._recent_bytes: deque[int] = deque(maxlen=RECENT_STEPS)
@@ -58,6 +60,7 @@ class ParticleMemory:
         """Notes a step that has found no room. If it could, the rank then holds and promises fewer others."""
         if self._budget_bytes is not None and size_bytes + self._beside.size_bytes <= self._budget_bytes:
             self._recent_bytes.append(size_bytes)
+            self.burst_bytes = max(self.burst_bytes, size_bytes)
 
     def follow_steps(self) -> None:
         """Gives the buffers the size that the recent steps call for."""
@@ -70,6 +73,7 @@ class ParticleMemory:
 
     def forget_steps(self) -> None:
         self._recent_bytes.clear()
+        self.burst_bytes = 0
 
     def needs_buffer(self, slots: int) -> bool:
         return (
