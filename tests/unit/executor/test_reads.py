@@ -71,6 +71,7 @@ COMPARED = {
         "listing tables/*",
     ],
     "watcher.__exit__(); threading.Event().wait(0.02); os.mkdir('7'); watcher.__enter__(); os.stat('7')": [],
+    "os.utime('tables'); os.utime('.'); os.path.isdir('tables')": ["presence tables"],
     "os.getenvb(b'GAIN')": ["variable GAIN"],
     "open('home/.cache/rates/carbon')": ["file home/.cache/rates/carbon"],
     "open('home/.cache/numpy/index')": [],

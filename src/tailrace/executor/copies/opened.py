@@ -35,8 +35,8 @@ class Opened:
         `claims` names each random generator by its place in the pickle's memo.
         """
         self._packed = data, tables, settings, claims, options
-        self._options = library_options.of_installed(options or {})
-        """This call's options of libraries. While it loads or runs, those that they have replaced."""
+        self._options = library_options.Options()
+        """This call's options of libraries. While it runs, those that they have replaced."""
         self.modules: dict[str, ModuleType] = {}
         """The copies of imported modules, by name."""
         self._classes: dict[str, type] = {}
@@ -53,21 +53,26 @@ class Opened:
             subimport: self._installed,
         }
         homes, importing = {function.__module__ for function in own}, self._importing
+        wanted, replaced = library_options.of_installed(options or {}), self._options
 
         class Unpickler(pickle.Unpickler):
             def find_class(self, module: str, name: str) -> Any:
                 with importing(module):
                     found = super().find_class(module, name)
+                # JAX narrows an array as it loads it. No library may be imported ahead of its turn for that.
+                due = {key: wanted[key] for key in wanted.keys() - replaced if key[0] == module.split(".")[0]}
+                library_options.swap(due)
+                replaced.update(due)
                 return own.get(found, found) if module in homes else found
 
         buffers = (table.contents if is_read_only else table.private() for table, is_read_only in tables)
         unpickler = Unpickler(io.BytesIO(data), buffers=buffers)
-        library_options.swap(self._options)  # JAX narrows an array as it loads it.
         try:  # Loading may run the analyst's code, or have Numba compile it. So each module is shown at once.
             self.values: Sequence[Any] = unpickler.load()
         finally:
             self._hide_modules()
-            library_options.swap(self._options)
+            library_options.swap(replaced)
+        self._options = wanted
         compare(settings)
         memo = unpickler.memo.copy() if claims else {}
         self.watcher = (

@@ -1,7 +1,9 @@
 """Gathers the reads of the code that feeds a state."""
 
+import ctypes
 import glob
 import os
+import struct
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -13,6 +15,7 @@ from tailrace.executor.reads.subjects import Observed, Picker
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, OUTPUT, Subject
 
+_STATX_BTIME = 0x800
 MOST_SKEW_NS = 10**9
 """A date that lies further ahead comes from another clock, and says nothing of when its file was made."""
 
@@ -109,9 +112,19 @@ class Watcher:
 
     def _was_made_in_run(self, path: str) -> bool:
         """For a file with a new date. Making it has given its folder one too, which a `touch` does not."""
+        if os.path.isdir(path):  # Each new entry gives a folder a new date.
+            return self._began_ns < _birth_ns(path)
         status, folder = os.stat(path), os.stat(os.path.dirname(os.path.realpath(path)))
         is_plausible = status.st_mtime_ns < time.time_ns() + MOST_SKEW_NS
         return is_plausible and self._began_ns < folder.st_mtime_ns and status.st_ino not in self._updatable
+
+
+def _birth_ns(path: str) -> int:
+    """It is 0 if the file system keeps no such date. Python has no call of its own for this on Linux."""
+    status = ctypes.create_string_buffer(256)
+    ctypes.CDLL(None).statx(0, os.fsencode(os.path.abspath(path)), 0, _STATX_BTIME, status)
+    known, seconds, nanoseconds = struct.unpack_from("=I76xqI", status.raw)
+    return int(seconds * 10**9 + nanoseconds) if known & _STATX_BTIME else 0
 
 
 def _is_open(file: Subject) -> bool:

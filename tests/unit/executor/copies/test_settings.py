@@ -331,3 +331,10 @@ def test_ordinary_use_of_libraries_is_not_refused_by_a_new_process(monkeypatch):
     worker = "import pickle, sys; sent = sys.stdin.buffer.read(); print([pickle.loads(sent)() for _ in 'ab'])"
     ended = subprocess.run([sys.executable, "-c", worker], input=pickled, capture_output=True)
     assert ended.stdout.decode() == f"{[expected] * 2}\n", ended.stderr.decode()
+
+
+def test_an_option_does_not_import_its_library_ahead_of_the_analysts_modules():
+    with matplotlib.rc_context({"font.size": 14}):
+        pickled = sent(script("def f():\n    import matplotlib.pyplot")["f"])
+    program = "import pickle, sys; pickle.load(sys.stdin.buffer); print('matplotlib' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", program], input=pickled) == b"False\n"
