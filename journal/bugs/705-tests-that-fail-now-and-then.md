@@ -63,7 +63,3 @@ Forty more runs with tracing all passed. We guessed that `wait_for_analysis` had
 
 For 0.7.0, the default tests ran once in 16 parts side by side, each on two cores. Two failed, because a `put` overran its bound by 6 and 37 ms beyond its wait for a core.
 Those puts began within 20 ms of each other, in two clusters on the same two cores, so the machine probably stalled. That was not shown.
-
-## A waiting simulation that has just left
-
-`test_a_table_reaches_the_end_of_its_run_while_another_simulation_waits` once got an empty table, and then passed 40 times. It closed the waiting simulation and the running one in the same instant. A script showed that the former then still gets a run without steps in about 1 of 14 tries, as on `b4ebbfcf`, and a table goes by the latest run. The test now has one more leg between the two.

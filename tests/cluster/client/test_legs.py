@@ -238,8 +238,12 @@ def test_a_reader_follows_a_dict_through_more_legs_than_the_cluster_keeps(client
     assert [*missed.value.steps, *(result.step for result in late)] == [*range(steps)]
 
 
+@pytest.mark.parametrize(
+    "later_legs",
+    [pytest.param(0, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 5405")), 1],
+)
 def test_a_table_reaches_the_end_of_its_run_while_another_simulation_waits(
-    cluster, client, rank, pool, monkeypatch
+    cluster, client, rank, pool, monkeypatch, later_legs
 ):
     job = client.submit(first)
     rank.put()
@@ -250,10 +254,11 @@ def test_a_table_reaches_the_end_of_its_run_while_another_simulation_waits(
             rank.redistribute()
             rank.put()
         assert not table.done()
-    rank.redistribute()  # Meanwhile the scheduler hears that the other has left, and so gives it no run.
-    rank.put()
+    for _ in range(later_legs):
+        rank.redistribute()
+        rank.put()
     rank.bridge.close()
-    assert table.result() == all_ok(range(8))
+    assert table.result() == all_ok(range(7 + later_legs))
 
 
 def test_a_peek_at_a_state_waits_for_its_job_in_the_next_leg(client, rank, pool):
