@@ -338,3 +338,10 @@ def test_an_option_does_not_import_its_library_ahead_of_the_analysts_modules():
         pickled = sent(script("def f():\n    import matplotlib.pyplot")["f"])
     program = "import pickle, sys; pickle.load(sys.stdin.buffer); print('matplotlib' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", program], input=pickled) == b"False\n"
+
+
+def test_a_list_of_numbers_is_no_registry_though_it_starts_empty(module):
+    text = "GAINS = []\ndef set_gains(*new): GAINS[:] = new\nset_gains(1.0)\ndef f(): return GAINS[0]"
+    (own := module(text, folder="site-packages")).set_gains(100.0)
+    with pytest.raises(RuntimeError, match=r"own\.GAINS"):
+        on_a_worker(sent(script("def g(): return own.f()", own=own)["g"]))

@@ -9,6 +9,7 @@ from functools import cached_property, partial, reduce
 from importlib import import_module
 from inspect import getattr_static
 from itertools import islice
+from numbers import Number
 from os.path import isabs
 from types import FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple, TypeAlias
@@ -87,7 +88,8 @@ def settings_behind(reach: Reach) -> list[Setting]:
         may_grow = is_private or is_large or names or "" in listed or len(listed) == MOST_PARTS
         file = str(attributes_of(home).get("__file__"))
         is_whole = not may_grow and all(written != last for _, written in writes_in(file))
-        if not is_whole and type(value) is list and last in empty_lists_in(file):
+        may_be_registry = type(value) is list and not any(isinstance(entry, Number) for entry in value)
+        if not is_whole and may_be_registry and last in empty_lists_in(file):
             continue  # It is a registry, whose entries lie in the order in which their modules were imported.
         if parts or is_whole:
             settings.append(Setting(module, name, parts, tuple(sorted(names)), is_whole))
