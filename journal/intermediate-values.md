@@ -34,7 +34,7 @@ NumPy transforms float32 through whole copies in complex128. Reserving twelve pi
 So functions of whole lines now run on slabs of 131,072 elements (`executor/kernels/slabs.py`). A slab was a quarter of a piece in this table, and is a ninetieth of a piece of 48 MB.
 
 A tester's wider screen found estimates that the margin did not cover: [5201](bugs/5201-variance-fails-at-the-planned-limit.md) and the two bugs after it.
-A weighted histogram with uneven bins (2.3 pieces for 2) still exceeds its estimate. So do Dask's own transforms and SVD inside `map` (5 for 2.5, and 7 for 1.5), which count as the analyst's code.
+A weighted histogram with uneven bins (2.3 pieces for 2) still exceeds its estimate. Dask's own tasks now reserve eight copies.
 
 ## How the limits rise
 

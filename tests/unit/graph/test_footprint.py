@@ -3,6 +3,7 @@
 import tracemalloc
 from unittest import mock
 
+import dask.array as da
 import numpy as np
 import pytest
 
@@ -38,6 +39,8 @@ ANALYSES = {
     "packed derivative": lambda u: abs(tailrace.derivative(u.packed())),
     "complex matmul": lambda u: u @ np.full((64, 8), 1j),
     "gradient of integers": lambda u: np.gradient((100 * u).astype("i2"), np.arange(128) ** 1.5, axis=2),
+    "dask spectrum": lambda u: u.map(lambda step: (abs(da.fft.fft(step)) ** 2).mean(axis=(0, 1))),
+    "dask nanvar": lambda u: u.map(da.nanvar),
     "apply": lambda u: u.apply(np.max, shape=(), dtype="f4"),
 }
 
