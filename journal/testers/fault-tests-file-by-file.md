@@ -4,7 +4,7 @@ By the reviewer, a model, who wrote none of these changes. I read the whole diff
 since `b4ebbfcf` in `tests/checker`, `tests/model`, `tests/promises` and `tests/simulated`, and since `194d68c4` in `tests/cluster`.
 The tables go up to `83433c43`, and the last section has later commits.
 
-No seed was dropped or changed, and the checker has no new excuse. I restored nothing, since each looser test has a reason that I could confirm.
+Up to that commit no seed was dropped or changed, `tests/checker` has no new excuse, and each looser test has a sound reason. The later commits needed two repairs.
 
 ## What is looser
 
@@ -21,7 +21,7 @@ No seed was dropped or changed, and the checker has no new excuse. I restored no
 I ran the 18 marked tests of `tests/simulated` without their marks. Each fails at the check that is meant to show its bug, and none in its set-up.
 No test that passed at `b4ebbfcf` has gained a mark in the files below. The mark of 2964 is not strict, since the order of the ranks' puts is drawn.
 
-**The mark in `tests/known/test_open_bugs.py` was too broad.** It took any failure for the bug, even a case that timed out or gave no verdict. I told the lead.
+**The mark in `tests/known/test_open_bugs.py` was too broad.** It took any failure for the bug, even a case that timed out or gave no verdict. The lead has made those a skip. A script that dies of an exception still counts as the bug.
 
 ## The checker, the model and the promises
 
@@ -81,3 +81,24 @@ No test that passed at `b4ebbfcf` has gained a mark in the files below. The mark
 | `memory_sampler.py` | Stricter. The longest gap is 1 s for 5 s, and gaps of over 50 ms may take a fifth of the time. A short peak can still fall in one. |
 | `worker/test_large_results.py`, `test_planned_limit.py` | Stricter. The planned limits have bounds. |
 | `own_code/test_noise.py` | Stricter. A seeded generator must give new numbers, where it had to fail. |
+
+## Later commits, up to `0c6e186c`
+
+| File | Verdict |
+|---|---|
+| `cluster/client/test_legs.py` | **It was looser without a sound reason.** One more leg dodged a race of the system. The lead filed that as bug 5405, and put the old form back as an expected failure. The race is wider: if the waiting simulation stays, the table may wait for that run too. It timed out in 1 of 2 such tries. |
+| `simulated/coverage.py` | **Looser.** A restart may start afresh if a later run stopped short of its step. That is sound, since a trial and an unrecorded rollback make the same calls. But a silent reset passed too, so I made it demand a state to adopt. It still excuses a reset where the time could have decided. |
+| `simulated/jobs/test_judged_campaigns.py` | The seeds are the same, and a planted bug follows the new rule. But see the failure below. |
+| `cluster/campaign/test_trials.py`, `unit/campaign/test_lineage.py` | Looser for the same reason: production needs an `adopt` after an unnamed trial. Both choices are checked by exact sums. |
+| `cluster/own_code/test_quantities.py` | A test went with the fix that was undone. Bug 5402 is open again, with a strict mark. |
+| `cluster/engine/test_engine_restarts.py`, `memory_sampler.py` | As strict. There are more stories, and the sampler asks for a higher priority. |
+
+### A failure that a change of draws has hidden
+
+On `d0eb2e37`, seed 0 of `test_a_value_covers_just_the_steps_that_it_says` failed in 3 of 3 runs. On `767de741` it passes, but it tells another story, and `protocol/state` is unchanged.
+
+The runs put steps 0 to 24, 7 to 15, 14 to 27, 14 to 38 and 12 to 25. A restart at 36 was undecided and started afresh. It closed after step 44, with its checkpoint for 44 saved.
+An ordinary restart at 44 then started afresh again, "since 3 earlier runs may have led up to step 44", although only the latest had come that far. It named the right state to adopt.
+
+I saw this only in the simulator, and did not find the cause. A shorter history with even times follows the right run.
+My guess from `parents.choose` is that the time step changed at the checkpoint, and that an older run's pace fitted by chance.

@@ -208,6 +208,7 @@ class JudgedCampaign:
         """A restart from a saved checkpoint loses nothing, unless the analysis is edited.
 
         It may start afresh if a later run has stopped short of it, as that may have gone on unrecorded.
+        Its first value must then name a state to adopt.
         """
         known = self.listed[name]
         saved = self.saved.get((origin.run, len(origin.weights)), [])
@@ -215,12 +216,10 @@ class JudgedCampaign:
         if earlier and name != "sliced":
             before, now = earlier[-1], known[run.weights[got.step]]
             is_undecided = any(stop < len(origin.weights) <= now[0] for stop in self.stops[origin.run + 1 :])
-            assert is_undecided or now[: len(before)] == before, (
-                "it has lost steps",
-                name,
-                got.step,
-                got.reason,
-            )
+            if now[: len(before)] != before:
+                story = name, got.step, got.reason
+                assert is_undecided, ("it has lost steps", *story)
+                assert len(now) > 1 or "adopt" in got.reason, ("it names no state to adopt", *story)
 
 
 if __name__ == "__main__":
