@@ -61,7 +61,7 @@ Seeds 2 to 41 of `tests.simulated.redistribution` then showed two regressions of
 ## Cost
 
 A placement has up to 256 more small entries for each job. Spans before the last 48 are merged once their programs are forgotten, and a reader then misses all their steps, even those that were only skipped.
-In the simulator, with one small recipe and 3 retained programs, the placement had 73 kB after 300 legs, 76 kB after 500 and 75 kB after 1,000. That run did not reach 2,000 legs in its time. A rank keeps one number for each leg.
+In the simulator, with one small recipe and 3 retained programs, the placement had 73 kB after 300 legs, 76 kB after 500 and 75 kB after 1,000. A later run of 2,000 legs on real processes found [5301](bugs/5301-some-records-grow-with-each-leg.md). A rank keeps one number for each leg.
 The protocol has changed, but no stored format has. We measured no times.
 
 ## What did not work

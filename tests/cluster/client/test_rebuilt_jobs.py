@@ -151,3 +151,20 @@ def test_a_dict_of_copied_analyses_goes_on(client, rank, copied):
     job = client.submit({"sum": copied(running_sum(x)), "steered": copied(tailrace.steer("copied", x))})
     four_legs(rank, job, *[tuple] * 3)
     assert (values(job, "sum"), values(job, "steered")) == ([0, 1, 3, 6], [0, 1, 2, 3])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5302")
+def test_a_sum_of_the_first_blocks_values_starts_afresh_on_other_blocks(client, rank):
+    def analyses(arrays):
+        sums = arrays["u"].map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
+        return {"sum": running_sum(sums[:, 0])}
+
+    job = client.submit(analyses)
+    for edge in 1, 2, 3, 4:
+        rank.bridge.wait_for_analysis(60)
+        spans = (0, edge), (edge, LENGTH - edge)
+        blocks = [tailrace.Block((LENGTH,), (start,), (size,), float, dims=("r",)) for start, size in spans]
+        rank.bridge.redistribute({"u": blocks})
+        rank.bridge.wait_for_analysis(60)
+        rank.bridge.put({"u": [np.ones(size) for _, size in spans]})
+    assert values(job, "sum") == [1, 2, 3, 4]

@@ -1,0 +1,34 @@
+# 5301: `states.json`, the log's folder and the placement grow with the legs
+
+State: open. Harm: promise. Found by the fixer `legs`, a model.
+
+## How it showed
+
+One run on real processes had two workers, a recorded recipe with one time average, a live reader and a dashboard that no browser visited.
+One rank put 2,001 steps with a redistribution between each two, in 906 s. The reader got every step as `ok`, with the right value and `since=0`. The recording has 2,001 `ok` rows.
+
+| After so many legs | 100 | 500 | 1,000 | 1,500 | 2,000 |
+|---|---|---|---|---|---|
+| `states.json`, kB | 56 | 269 | 534 | 803 | 1,073 |
+| Files under the contact file's folder, always 22 kB in all | 106 | 506 | 1,006 | 1,506 | 2,006 |
+| The placement, kB | 73 | 116 | 118 | 176 | 382 |
+| The recorder, MiB | 111 | 117 | 124 | 126 | 132 |
+| The scheduler, MiB | 72 | 73 | 74 | 77 | 85 |
+| The larger worker, MiB | 64 | 65 | 66 | 68 | 72 |
+| The dashboard, MiB | 75 | 77 | 77 | 79 | 85 |
+| The rank and the reader, MiB | 62 | 63 | 63 | 64 | 66 |
+
+The numbers of processes, threads and open files stayed about level. The placement was level from leg 300 to leg 1,200, and then grew ever faster.
+The earlier run in the simulator had ended at 1,000 legs, and had no recorder.
+
+## Cause
+
+We have not looked for it. The file gains 535 bytes for each leg.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+There is none yet.
