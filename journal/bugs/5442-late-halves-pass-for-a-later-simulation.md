@@ -21,3 +21,5 @@ A rank gives the Unix time at which its process started, which no delay changes.
 ## Cost
 
 The age had been chosen so as to need no common clock. Now the line between a rival and a later simulation is off by as much as the rank's clock differs from the scheduler's.
+
+That caused 5546, whose fix replaces the Unix time with ages that are renewed.

@@ -74,6 +74,8 @@ class Node:
         self.alive, self.paused, self.powered = True, False, True
         self.ends, self.heard, self.accepted = {}, set(), count(1)
         self.flush_due = False
+        self.skew_s = 0.0
+        """How far its monotonic clock is ahead of the world's."""
         self.executors = []
         self.keepers, self.kept = [self], []
         """A stand-in or a thread shares the cuts and the death of the nodes that keep it."""
@@ -298,7 +300,7 @@ class World:
         node.flush_due = False
         if not node.alive or node.paused:
             return
-        for action in node.machine.flush(self.now):
+        for action in node.machine.flush(self.now + node.skew_s):
             if type(action) is Dial:
                 self._dial(node, *action)
             elif type(action) is DeferredTask:

@@ -94,7 +94,7 @@ def place_in_launch(size: int, comm: object) -> Place:
     """Tells apart the simulations of one launch, unless the user has named them."""
     if is_named():
         return Place()
-    claimant = Claimant(_name_of_process(os.getpid()), time.time() - _age_s()) if size > 1 else None
+    claimant = Claimant(_name_of_process(os.getpid()), time.monotonic() - _age_s()) if size > 1 else None
     if (launcher := _launcher(size)) is None:
         return Place(claimant=claimant)
     if launcher.name == MPICH and _number_in("PMI_SPAWNED"):

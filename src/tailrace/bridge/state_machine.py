@@ -364,9 +364,13 @@ class Rank(Machine):
             self.lookup.succeeded()
         if (is_lost or wants_next_leg) and not self.is_closed(firm=True):
             self.lookup.look_for_addresses(now)
+            age_s = 0.0
+            if claimant := self.join.place.claimant:
+                self.lookup.tell_age(age_s := now - claimant.started)
             if self.lookup.is_due:
                 unreachable = links.holders[0] if links and links.is_primary_unreachable else ""
-                self.lookup.ask(replace(self.join, unreachable=unreachable), links.holders if links else ())
+                question = replace(self.join, unreachable=unreachable, age_s=age_s)
+                self.lookup.ask(question, links.holders if links else ())
         elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
             self.lookup.succeeded()
 

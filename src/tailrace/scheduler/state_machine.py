@@ -182,18 +182,20 @@ class Scheduler(Machine):
         if self._rendezvous.keep_only(self.membership.workers):
             self._silent_ranks.is_run_forming = False  # A rank that waited at the lost worker may be alive.
         self._rendezvous.watch()
-        self._splices.watch(registry.run, registry.admission, self.unix_time)
+        self._splices.watch(registry.run, registry.admission)
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
         if run := self._rendezvous.form_run(
             f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
         ):
             self._silent_ranks.begin_run()
+            self._splices.begin_run(run)
             self._campaigns.open(run if run.earlier_legs else replace(run, started=self.unix_time))
             self.seal()
 
     def advance(self, now: float) -> None:
         if self.is_deposed:
             return
+        self._splices.advance(now)
         if self.is_stopping:
             if self.log.head.roster.members and not self.log.is_awaited:
                 self.log.append(self.log.head.stopping())
@@ -353,6 +355,7 @@ class Scheduler(Machine):
             self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
 
     def _hear_lobby(self, worker: Worker, report: m.LobbyReport) -> None:
+        self._splices.hear(report)
         run, joins = self.registry.run, self._rendezvous.hear(worker.link, report)
         if isinstance(self.phase, Sealing) and run and any(is_rank_of(run, join) for join in joins):
             self.phase.reaches_rank = True

@@ -22,7 +22,7 @@ class ByHand:
         self.first, self.second = (Simulation(self.world, 2, 0.2, name=name) for name in ("first", "second"))
         self.nodes = self.first.nodes + self.second.nodes
         for node in self.nodes:
-            node.paused = True
+            node.paused, node.skew_s = True, UNIX_TIME
         self.world.run(5)
 
     @property
@@ -31,7 +31,7 @@ class ByHand:
 
     def join(self, *nodes, age_s=1.0):
         for node in nodes:
-            claimant = Claimant(node.name, UNIX_TIME + self.world.now - age_s)
+            claimant = Claimant(node.name, node.skew_s + self.world.now - age_s)
             node.machine.join = replace(node.machine.join, place=Place(claimant=claimant))
             self.world.resume(node)
         self.world.run(5)
@@ -41,7 +41,8 @@ class ByHand:
         return self.run is None and all(node.machine.waiting.reason == CONTESTED for node in nodes)
 
     def _set_clock(self, _):
-        self.cluster.scheduler.machine.unix_time = UNIX_TIME + self.world.now
+        scheduler = self.cluster.scheduler
+        scheduler.machine.unix_time = UNIX_TIME + self.world.now + scheduler.skew_s
 
 
 @pytest.mark.parametrize("has_formed_a_run", [False, True])
@@ -90,6 +91,48 @@ def test_a_rank_that_is_slow_to_reach_the_cluster_does_not_pass_for_a_later_one(
     story.world.run(20)
     story.world.heal(cuts)
     assert story.are_refused(story.nodes)
+
+
+@pytest.mark.parametrize("skew_s", [-1000, 1000])
+@pytest.mark.parametrize("is_older", [False, True])
+@pytest.mark.parametrize("loses_scheduler", [False, True])
+def test_a_rival_is_told_from_a_later_simulation_whatever_the_clocks_say(skew_s, is_older, loses_scheduler):
+    story = ByHand()
+    story.join(*story.first.nodes)
+    story.first.start()
+    story.world.run(10)
+    if loses_scheduler:
+        story.world.kill(story.cluster.scheduler)
+        story.cluster.restart_scheduler()
+        story.cluster.scheduler.skew_s = -skew_s
+    story.world.run(10)
+    for node in story.second.nodes:
+        node.skew_s += skew_s
+    story.join(*story.second.nodes, age_s=27 if is_older else 17)
+    if is_older:
+        assert story.are_refused(story.nodes)
+    else:
+        assert not story.world.run(20, lambda: story.run is None)
+        assert story.run.instances == ["first0", "first1"]
+
+
+@pytest.mark.parametrize("paused", ["rank", "scheduler"])
+def test_a_rank_whose_question_is_held_up_on_its_way_does_not_pass_for_a_later_one(paused):
+    story = ByHand()
+    world, late = story.world, story.second.nodes[0]
+    story.join(*story.first.nodes)
+    late.machine.join = replace(
+        late.machine.join, place=Place(claimant=Claimant("late", late.skew_s + world.now - 0.5))
+    )
+    story.first.start()
+    world.run(10)
+    late.machine.lookup.learn([worker.name for worker in story.cluster.workers])
+    world.give_turn(late)
+    (held := late if paused == "rank" else story.cluster.scheduler).paused = True
+    world.run(1.5)
+    assert story.run
+    world.resume(held)
+    assert story.are_refused(story.nodes[:3])
 
 
 def test_a_refusal_does_not_spread_to_a_simulation_of_another_size():

@@ -17,7 +17,7 @@ class Claimant(NamedTuple):
     process: str
     """A name that no other process has."""
     started: float
-    """In Unix time."""
+    """On its own monotonic clock, which means nothing to others. They go by the ages that it tells them."""
 
 
 class Unvouched(NamedTuple):

@@ -121,10 +121,13 @@ class Rendezvous:
 
     def has_rank_of(self, run: Run) -> bool:
         """Whether one of the run's ranks is in a lobby, and so may be alive with no link to a holder."""
+        return bool(instances := self.instances()) and not instances.isdisjoint(run.instances)
+
+    def instances(self) -> set[str]:
         if self._instances is None:
             present = ((lobby.joins | lobby.directed).values() for lobby in self._lobbies.values())
             self._instances = {join.instance for joins in present for join in joins}
-        return bool(self._instances) and not self._instances.isdisjoint(run.instances)
+        return self._instances
 
     def has_new_launch(self) -> bool:
         return any(not join.cohort for lobby in self._lobbies.values() for join in lobby.joins.values())

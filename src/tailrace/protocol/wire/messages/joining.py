@@ -53,6 +53,14 @@ class Join(Message):
     """Its cohort before, until an admitted step or an abort shows that the latest run was no false start."""
     is_contested: bool = False
     """Whether it has been refused for good. That still holds once the other claimants have gone."""
+    age_s: float = 0.0
+    """For how long the process of `place.claimant` had existed when it asked."""
+
+
+class Age(Message):
+    """A claimant's reply to each `Wait`. It renews `Join.age_s`, which may have been held up on its way."""
+
+    age_s: float
 
 
 class Directions(Message):
@@ -99,6 +107,10 @@ class LobbyReport(Message):
     """All the links whose machines have stopped answering."""
     roll_call: int | None = None
     """The one that this report answers."""
+    claimant_ages_s: dict[str, float] = {}
+    """By the instance of each claimant that waits: for how long its process has existed."""
+    run_ages_s: dict[str, float] = {}
+    """By id: how long ago an unvouched run formed, if the worker knew it before its first step."""
 
     def joins(self) -> dict[Link, Join]:
         return {
@@ -125,5 +137,5 @@ def _with_outline(join: Join, outline: bytes) -> Join:
     return replace(join, declared=replace(join.declared, outline=outline))
 
 
-AboutJoining: TypeAlias = ListWorkers | WorkerList | Join | Directions | Wait
+AboutJoining: TypeAlias = ListWorkers | WorkerList | Join | Age | Directions | Wait
 AboutLobbies: TypeAlias = LobbyReport | LobbyAnswers
