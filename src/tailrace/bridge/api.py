@@ -81,6 +81,7 @@ class Bridge:
 
     _may_repeat = False
     """As in `Join`. A simulation that gives `first_step` itself knows where it has restarted."""
+    _first_time: float | None = None
 
     def __init__(
         self,
@@ -132,6 +133,7 @@ class Bridge:
                 place=place,
                 is_named=is_named(),
                 may_repeat=self._may_repeat,
+                first_time=self._first_time,
             ),
             blocks,
         )

@@ -8,8 +8,8 @@ from tailrace.protocol.timeouts import TIMEOUTS
 
 
 class EngineBridge(Bridge):
-    def __init__(self, address: str, *, may_repeat: bool, **options: Any) -> None:
-        self._may_repeat = may_repeat
+    def __init__(self, address: str, *, may_repeat: bool, first_time: float | None, **options: Any) -> None:
+        self._may_repeat, self._first_time = may_repeat, first_time
         super().__init__(address, **options)
 
     @property

@@ -71,6 +71,7 @@ class Feed:
                 buffer_bytes=settings.buffer_bytes,
                 first_step=number,
                 may_repeat=bool(first.iteration and settings.interval and settings.first_step is None),
+                first_time=None if first.time is None else float(first.time),
             )
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)

@@ -1,14 +1,15 @@
 """A code may write the output of its checkpoint again as it restarts, and the ADIOS2 engine cannot tell.
 
 The campaign's states can. If they are from just after the run's first step, and not from just before it, they
-hold that step already. The recipe then begins with the next.
+hold that step already. The recipe then begins with the next. If there are both, the time of its first
+output shows whether that is the one with which an earlier run has stopped.
 """
 
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import History, usable
+from tailrace.protocol.state.snapshots import History, Segment, usable
 from tailrace.protocol.wire.documents import Run
 
 
@@ -25,7 +26,19 @@ def first_new_step(run: Run, history: History) -> int:
         restarted, names = lineage.with_run(history, segment), {state.analysis for state in history.snapshots}
         return {name for name in names if any(state.is_exact_for(step) for state in usable(restarted, name))}
 
-    return run.first_step + (analyses_that_go_on(run.first_step + 1) > analyses_that_go_on(run.first_step))
+    before, after = analyses_that_go_on(run.first_step), analyses_that_go_on(run.first_step + 1)
+    repeats_a_stop = any(_repeats_the_stop(run, segment) for segment in history.segments)
+    return run.first_step + (repeats_a_stop or after > before)
+
+
+def _repeats_the_stop(run: Run, earlier: Segment) -> bool:
+    """Whether the run's first output is the irregular last one of an earlier run, where it was a step later.
+
+    The engine marks the step before such an output as a checkpoint, but never the output itself.
+    """
+    stop, clock = run.first_step + 1, earlier.clock
+    same_time = [moment.step for moment in clock.times if moment.time == run.first_time]
+    return same_time == [stop] and clock.times[-1].step == stop and clock.checkpoints[-1:] == (stop,)
 
 
 def beginning_at(job: JobEntry, step: int) -> JobEntry:

@@ -68,6 +68,8 @@ class Run(Struct, frozen=True):
     may_repeat: bool = False
     """As in `Join`."""
     unvouched: Unvouched | None = None
+    first_time: float | None = None
+    """As in `Join`."""
 
     @property
     def size(self) -> int:

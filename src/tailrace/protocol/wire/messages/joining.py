@@ -55,6 +55,8 @@ class Join(Message):
     """Whether it has been refused for good. That still holds once the other claimants have gone."""
     age_s: float = 0.0
     """For how long the process of `place.claimant` had existed when it asked."""
+    first_time: float | None = None
+    """With `may_repeat`: the simulation's time at its first output."""
 
 
 class Age(Message):
