@@ -1,0 +1,22 @@
+# 5522: Noise that is drawn for several steps at a time repeats after a move
+
+State: open. Harm: wrong. Found by the tester `memory`, a model.
+
+## How it showed
+
+An `apply` refills a list with four random numbers whenever it is empty, and uses one on each step. After a redistribution, 4 of the next 6 steps are `ok` with numbers that earlier steps had.
+That holds with a seed and without one. language.md promises an independent stream, or fresh noise. The control, without the redistribution, passes.
+In a run of 400 steps with a paused worker and two redistributions, 178 had repeated noise. After the first move it began again at every new epoch, which a lower job of particles caused each time that it was submitted.
+
+## Cause
+
+The second call draws nothing, so `Watcher.call` takes the batch for a table, and puts the generator back on its own stream. It does so for every later batch too, although a table is filled only once. Each second call also uses up a number.
+Such a copy never sets `Watcher.partition`, so `Keeper` drops it at the next epoch.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/leads/batched_noise_repeats_after_a_move.py`, as an expected failure.

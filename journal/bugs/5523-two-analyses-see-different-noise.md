@@ -1,0 +1,22 @@
+# 5523: After a worker's crash, two analyses of one random sample see different samples
+
+State: open. Harm: wrong. Found by the tester `memory`, a model.
+
+## How it showed
+
+A job publishes `drawn = u.apply(f)`, where `f` uses a seeded generator, and also a slower function of `drawn`. Their worker is killed after step 5. From step 6 to the end of the run, the two have different values of the same array, all `ok`: 897, 837, 920 and 822, 948, 249.
+So a fit no longer belongs to the sample or the indices that are published beside it. The entry of 4614 says that two analyses of one noisy array see the same noise, and a fault may not cost a right answer (G1).
+It repeated in 2 of 2 runs. The control, without the kill, passes.
+
+## Cause
+
+Each analysis has its own copy of the call. Since the fix of 5462, a copy that moves is seeded from the first step that it runs. In the case one copy moved, and the other kept the seed's own numbers.
+From reading, they also differ if both move at different steps, and always after a move without a seed.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/leads/two_analyses_see_different_noise.py`, as an expected failure.
