@@ -167,5 +167,5 @@ def test_a_function_that_adds_noise_in_place_is_applied_once():
         signal += rng.normal(0, 1e-6, signal.shape)
         return signal
 
-    one, other = ((sim["x"][:, n : n + 4] + 1).apply(detector, shape=(4,), dtype=float) for n in (0, 4))
-    np.testing.assert_allclose(sim.values(one + other), 20, rtol=1e-4)
+    one, other = ((sim["x"] + n).apply(detector, shape=(8,), dtype=float) for n in (1, 2))
+    np.testing.assert_allclose(sim.values(one + other), 30, rtol=1e-4)
