@@ -1,4 +1,5 @@
-"""An openPMD code restarts at 25 with `Interval=10` and `StepWait=0`, and its cluster ends before the output at 40.
+"""An openPMD code restarts at 25 with `Interval=10` and `StepWait=0`, and its cluster ends before the output
+at 40.
 
 That output should not wait. In the control the restart is at 20.
 """

@@ -1,4 +1,5 @@
-"""The analyst turns keV into eV with `*=`, in datasets from Zarr, from a netCDF group and from SciPy's reader.
+"""The analyst turns keV into eV with `*=`, in datasets from Zarr, from a netCDF group and from SciPy's
+reader.
 
 Each has a `valid_range`. In the control it is `dataset["Te"] = dataset["Te"] * 1000`.
 """

@@ -28,7 +28,11 @@ def case(folder):
     rank.play(range(6, 12))
     results = list(islice(job.results("noise", timeout=30), 12))
     values = [int(each.value) for each in results if each.status == "ok"]
-    return len(set(values)) == len(values), "no number twice", f"{len(values) - len(set(values))} repeats in {values}"
+    return (
+        len(set(values)) == len(values),
+        "no number twice",
+        f"{len(values) - len(set(values))} repeats in {values}",
+    )
 
 
 run(case)

@@ -1,7 +1,7 @@
 """A lower job's selections use up the time that `put` needs for a higher alert's column.
 
-The rank has 7 million structs of 128 bytes, and the alert reads one number of every thousandth.
-The lower job picks a box. Together they compare 196 MB of the 200 MB allowed. In the control there is no lower job.
+The rank has 7 million structs of 128 bytes, and the alert reads one number of every thousandth. The lower job
+picks a box. Together they compare 196 MB of the 200 MB allowed. In the control there is no lower job.
 """
 
 import time

@@ -1,7 +1,7 @@
 """Tidying up between two batch jobs resets states whose inputs are the same. The control leaves all as it is.
 
-By default, the simulation's folders for old steps and an empty folder for plots are removed. With `hidden`, an
-editor's swap file appears in a folder whose hidden files the function leaves out.
+By default, the simulation's folders for old steps and an empty folder for plots are removed. With `hidden`,
+an editor's swap file appears in a folder whose hidden files the function leaves out.
 """
 
 from common import CONTROL, run

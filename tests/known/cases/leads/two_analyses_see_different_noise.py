@@ -10,8 +10,6 @@ import numpy as np
 from common import CONTROL, kill, read, run
 from extra import Cluster, Rank
 
-import tailrace
-
 
 def case(folder):
     cluster = Cluster(folder, 3)
@@ -26,7 +24,9 @@ def case(folder):
         kill(next(each for each in cluster.workers if each.pid == worker))
     rank.play(range(6, 16))
     rank.close()
-    first, second = ([int(each.value[0]) for each in read(job, name).values()] for name in ("drawn", "fitted"))
+    first, second = (
+        [int(each.value[0]) for each in read(job, name).values()] for name in ("drawn", "fitted")
+    )
     assert len(first) == len(second) == 16
     return first == second, "both analyses to have the same numbers", f"{first} and {second}"
 
