@@ -1,7 +1,7 @@
 """Bug 5546: a later simulation on a machine whose clock is behind gets the running one aborted and refused.
 
-Both have two unnamed ranks. The second starts 5 s after the first's first step, and should just wait. Its programs
-put `time.time` back by 30 s, which stands for their machine's clock. In the control they do not.
+Both have two unnamed ranks. The second starts 5 s after the first's first step, and should just wait. Its
+programs put `time.time` back by 30 s, which stands for their machine's clock. In the control they do not.
 """
 
 import sys

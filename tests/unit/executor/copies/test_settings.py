@@ -1,5 +1,6 @@
 """What an analyst has changed in an installed package reaches the workers, or else the job is refused."""
 
+import contextlib
 import decimal
 import operator
 import pickle
@@ -345,3 +346,12 @@ def test_a_list_of_numbers_is_no_registry_though_it_starts_empty(module):
     (own := module(text, folder="site-packages")).set_gains(100.0)
     with pytest.raises(RuntimeError, match=r"own\.GAINS"):
         on_a_worker(sent(script("def g(): return own.f()", own=own)["g"]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4613")
+def test_a_private_attribute_that_a_setter_has_changed_is_followed_or_refused(module):
+    own = module(PACKAGE.replace("self.mass", "self._mass"), folder="site-packages")
+    f = script("def g(): return own.f()", own=own)["g"]
+    own.AIR.set_mass(4)
+    with contextlib.suppress(RuntimeError):
+        assert on_a_worker(sent(f))() == f()

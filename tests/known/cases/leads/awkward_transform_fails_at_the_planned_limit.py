@@ -1,7 +1,7 @@
-"""A spectrum by Dask in `map` fails every step at its planned limit.
+"""The transform of a long line of awkward length fails every step at its planned limit.
 
-Two ranks put a field of (384, 256, 256) float32 to two workers, at the limit that `tailrace plan` names.
-The control gives the workers three times as much.
+Two ranks put a field of (2, 4_000_037) float32 to two workers, at the limit that `tailrace plan` names.
+The control has a length of 4,000,000.
 """
 
 import json
@@ -13,12 +13,12 @@ from extra import Cluster
 
 import tailrace
 
-SHAPE, DTYPE, STEPS = (384, 256, 256), "float32", 3
+SHAPE, DTYPE, STEPS = (2, 4_000_000 if CONTROL else 4_000_037), "float32", 2
 RECIPE = """
-import dask.array as da
+import numpy as np, tailrace
 def analyses(arrays):
     u = arrays["u"]
-    return {"a": u.map(lambda step: (abs(da.fft.fft(step)) ** 2).mean(axis=(0, 1)))}
+    return {"a": abs(np.fft.rfft(u)).max(axis=(1, 2))}
 """
 
 
@@ -31,13 +31,13 @@ def planned_limit(recipe):
 
 def case(folder):
     (folder / "recipe.py").write_text(RECIPE)
-    limit = planned_limit(folder / "recipe.py") * (3 if CONTROL else 1)
+    limit = planned_limit(folder / "recipe.py")
     cluster = Cluster(folder, 2, str(limit))
     exec(RECIPE, space := {"__name__": "__main__"})
     job = cluster.client().submit(space["analyses"], name="job")
     size, bridges = (SHAPE[0] // 2, *SHAPE[1:]), []
     for rank in range(2):
-        box = SHAPE, (rank * size[0], 0, 0), size
+        box = SHAPE, (rank * size[0], 0), size
         arrays = {"u": tailrace.Block(*box, DTYPE)}
         bridges.append(tailrace.Bridge(cluster.address, rank=rank, size=2, arrays=arrays, put_timeout=5))
     data = {"u": np.random.default_rng(0).random(size, DTYPE)}
