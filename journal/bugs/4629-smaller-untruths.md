@@ -23,7 +23,7 @@ The CSV file of the stalls had a column of NaN for its times, which has gone.
 
 ## Test
 
-`test_the_time_before_the_first_step_is_not_the_usual_interval` and the last five tests of `tests/unit/dashboard/test_dashboard_board.py`, and `test_the_same_worker_is_named_while_all_are_about_as_slow` in `tests/unit/client/test_diagnosis.py`. The two changes of zooming have no test.
+`test_the_time_before_the_first_step_is_not_the_usual_interval` and the last four tests of `tests/unit/dashboard/test_dashboard_board.py`, and `test_the_same_worker_is_named_while_all_are_about_as_slow` in `tests/unit/client/test_diagnosis.py`. The two changes of zooming, and the column of NaN, have no test.
 
 ## Cost
 
@@ -32,3 +32,4 @@ None.
 ## What did not work
 
 The expected failure of point 1 had taken an analysis with labels for no alert. An array without names or units has none, so that would have missed it.
+Leaving the stalls' times out on the server broke the page, whose plots over time need them.

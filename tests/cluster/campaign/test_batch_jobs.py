@@ -67,9 +67,11 @@ def test_a_directory_of_each_release_opens_whole_and_goes_on(batch_job, tmp_path
     assert values(kept) == {step: expected[step] for step in range(4)}
     assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 8
     batch_job(range(4, 5))
-    batch_job(range(6, 7))  # Only the run that blew up has a state for this step.
-    assert values(kept) == {step: expected[step] for step in range(5)} | {6: expected[4] + 6}
+    assert values(kept) == {step: expected[step] for step in range(5)}
     assert tailrace.open_results(kept)["sum"].since[-1] == since
+    batch_job(range(6, 7))  # Only the run that blew up has a state for this step, and the other may be a trial.
+    assert values(kept)[6] == 6
+    assert "could adopt" in str(tailrace.open_results(kept)["sum"].reason[-1].item())
 
 
 def test_the_recording_goes_on_through_replacements_even_a_refused_one(cluster, client, keeping, tmp_path):

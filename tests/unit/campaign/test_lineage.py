@@ -410,12 +410,26 @@ def test_a_state_stays_the_same_only_up_to_where_its_run_was_superseded():
     assert [state.step for state in snapshots.usable(history, "x")] == [32]
 
 
-@pytest.mark.parametrize("trial_steps", [0, 3])
+@pytest.mark.parametrize("trial_steps", [1, 3])
 @pytest.mark.parametrize("first_step", [30, 40])
 @pytest.mark.parametrize("has_time", [False, True])
 def test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded(trial_steps, first_step, has_time):
     runs = [timed("a", 0, range(40), (30, 40)), timed("b", 10, range(10, 10 + trial_steps), follows="a")]
     assert parent(runs, first_step, first_step if has_time else None) == ""
+
+
+def test_a_rollback_without_a_step_leaves_no_doubt():
+    assert parent([timed("a", 0, range(40), (30, 40)), timed("b", 10, [], follows="a")], 40, 40) == "b"
+
+
+def test_the_run_after_an_undecided_restart_goes_on_from_it():
+    rivals = [timed("a", 0, range(50), (10, 30, 40, 50)), timed("b", 10, range(10, 20), (20,), "a")]
+    assert parent([*rivals, replace(timed("c", 30, range(30, 40), (40,)), is_orphan=True)], 40, 40) == "c"
+
+
+def test_a_run_that_began_at_the_step_is_a_rival_of_a_later_trial():
+    production = [timed("a", 0, range(20), (20,)), timed("b", 30, range(30, 35), follows="a")]
+    assert parent([*production, timed("c", 20, range(20, 23), follows="a")], 30, 30) != "c"
 
 
 @pytest.mark.parametrize(("time", "follows"), [(40, "a"), (25, "b")])

@@ -13,7 +13,6 @@ from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard.model import board
 from tailrace.dashboard.model.alerts import MOST_STRETCHES
-from tailrace.dashboard.model.board import STALLS
 from tailrace.dashboard.model.panel import MOST_SET_ASIDE
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
@@ -527,10 +526,3 @@ def test_the_compiler_says_which_analyses_may_be_alerts():
     x = Simulation({"x": np.ones((3, 2))}, (2,))["x"]
     job = compile_job("job", {"sum": x.sum(axis=1), "hot": tailrace.alert(x, above=1)}, None)
     assert [name for name, spec in job.by_name().items() if spec.has_objects] == ["hot"]
-
-
-def test_the_plot_of_stalls_has_no_column_of_times():
-    room = Room()
-    room.put(1.0)
-    (plot,) = room.board.sheet(STALLS, Viewpoint()).plots
-    assert len(plot.x.values) == 1 and plot.x.times is None

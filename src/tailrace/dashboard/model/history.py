@@ -99,7 +99,7 @@ class Series(_Table):
         fired = list(
             zip(rows["step"][turns[::2]].tolist(), rows["step"][turns[1::2] - 1].tolist(), strict=True)
         )
-        x = PlotAxis("step", rows["step"], times=None if np.isnan(rows["time"]).all() else rows["time"])
+        x = PlotAxis("step", rows["step"], times=rows["time"])
         lines, thinned = [plots.Line("", rows["value"])], "some steps are left out" * is_thinned
         return plots.Lines("series", title, x, lines, fired=fired, thinned=thinned)
 

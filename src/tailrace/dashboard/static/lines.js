@@ -80,7 +80,7 @@ export function drawLines(tile, first) {
   }
 
   function table({ x, lines, title, thinned }) {
-    const columns = [[axisLabel(x), x.values], ...(x.times ? [["time", x.times]] : [])];
+    const columns = [[axisLabel(x), x.values], ...(x.times?.some(Number.isFinite) ? [["time", x.times]] : [])];
     columns.push(...lines.map((line) => [valueHeading(line.name || title || "value", thinned), line.values]));
     const rows = Array.from(x.values, (_, at) => columns.map(([, values]) => values[at]));
     return [columns.map(([heading]) => heading), ...rows];

@@ -31,7 +31,7 @@ def candidates(history: History, new: Segment) -> Candidates:
     namesakes = [segment for segment in runs if segment.simulation == new.simulation != ""]
     if _offered(history, namesakes, step):  # A new name says nothing, since each batch job may have its own.
         runs = namesakes
-    rivalries = [*_rivalries(history, runs, step)]
+    rivalries = [*_rivalries(history, _since_fresh_start(history, runs, step), step)]
     found = [*_offered(history, runs, step), *(run for rivals in rivalries for run in rivals)]
     offered = likely = [segment for segment in history.segments if segment in found]
 
@@ -143,20 +143,33 @@ def _offered(history: History, runs: Sequence[Segment], step: int) -> list[Segme
     return [segment for segment in segments if segment.run in found]
 
 
+def _since_fresh_start(history: History, runs: Sequence[Segment], step: int) -> Sequence[Segment]:
+    """Leaves out the trees that ended before an orphan began whose own line has come to the step."""
+    root_of = roots(history.segments)
+    arrived = {root_of[run.run] for run in _offered(history, runs, step) if _reach(history, step, run) == step}
+    start = max((n for n, run in enumerate(runs) if run.is_orphan and run.run in arrived), default=0)
+    living = {root_of[run.run] for run in runs[start:]}
+    return [run for run in runs if root_of[run.run] in living]
+
+
+def _has_fed_states(run: Segment) -> bool:
+    return not run.unserved and run.end > run.first_step
+
+
 def _rivalries(history: History, runs: Sequence[Segment], step: int) -> Iterator[list[Segment]]:
     """For each tree whose latest run has rivals: that run, and then each earlier one that came further."""
     for *earlier, latest in _by_tree(history, runs):
-        rivals, furthest, is_served = [latest], _reach(history, step, latest), not latest.unserved
+        rivals, furthest, is_served = [latest], _reach(history, step, latest), _has_fed_states(latest)
         while earlier and furthest < step:
             run = earlier.pop()
-            if run.first_step >= step:
+            reach = step if run.first_step >= step else _reach(history, step, run)
+            if run.first_step >= step:  # Its ancestry has come to the step, if only unrecorded.
                 run = next(iter(_offered(history, [run], step)), latest)
-            reach = _reach(history, step, run)
-            # A rollback in which no job ran adds no step to any state, so following it is right either way.
+            # Following a rollback that has added no step to any state is right either way.
             if is_served and (reach == step or run.last_restart > furthest):
                 rivals.append(run)
                 furthest = max(furthest, reach)
             elif not is_served:
-                is_served, furthest = not run.unserved, max(furthest, reach)
+                is_served, furthest = _has_fed_states(run), max(furthest, reach)
         if len(rivals) > 1:
             yield rivals
