@@ -63,3 +63,7 @@ Forty more runs with tracing all passed. We guessed that `wait_for_analysis` had
 
 For 0.7.0, the default tests ran once in 16 parts side by side, each on two cores. Two failed, because a `put` overran its bound by 6 and 37 ms beyond its wait for a core.
 Those puts began within 20 ms of each other, in two clusters on the same two cores, so the machine probably stalled. That was not shown.
+
+## A sampler without samples
+
+`test_a_recipe_that_takes_much_memory_to_compile` once failed since 98.7% of its time were gaps. By reading, the sampler had picked a copy of the arena's descriptor that the worker closes once an executor has started. It now opens the file itself.

@@ -54,7 +54,7 @@ class Worker:
         for path in Path(f"/proc/{pid}/fd").iterdir():
             with suppress(OSError):
                 if "tailrace-pieces" in str(path.readlink()):
-                    self._arena = path
+                    self._arena = os.open(path, os.O_PATH)  # The worker may close this copy of the file.
         while not self._shared_bytes:
             self.survey()
         self._began = self._sampled_at = self._tried_at = time.monotonic()
@@ -88,7 +88,7 @@ class Worker:
         self._tried_at = began
         with suppress(OSError):
             forwards = [*map(_anonymous_bytes, pids)]
-            arena_bytes = 512 * self._arena.stat().st_blocks
+            arena_bytes = 512 * os.fstat(self._arena).st_blocks
             backwards = [*map(_anonymous_bytes, reversed(pids))]
             if time.monotonic() - began < LONGEST_SAMPLE_S:
                 sizes = zip(pids, map(min, forwards, reversed(backwards)), strict=True)

@@ -68,7 +68,7 @@ def test_a_capture_has_the_steps_around_each_rise_also_at_the_ends_of_the_run(cl
 
 
 def test_a_capture_larger_than_a_worker_outlives_one_and_its_quota_says_what_it_drops():
-    base = field(1, shape=(1600, 2000))[0]
+    base = field(1, shape=(1840, 2000))[0]
 
     class Steps:
         dtype = base.dtype
@@ -78,7 +78,7 @@ def test_a_capture_larger_than_a_worker_outlives_one_and_its_quota_says_what_it_
             phi[1, 1] = 9 * (step in (1, 22))
             return phi
 
-    limit_bytes = 270e6
+    limit_bytes = 320e6
     with tailrace.LocalCluster(9, limit_bytes) as cluster, tailrace.Client(cluster.address) as client:
         with run(cluster, {"phi": Steps()}, {"phi": (16, 4)}) as ranks:
             x = client.array("phi")

@@ -167,3 +167,13 @@ def test_the_log_does_not_spell_out_a_large_steering_value(caplog):
     assert caplog.messages == [
         "the steering value 'profile' is now an array of float64 with the shape (1024,)"
     ]
+
+
+def test_a_job_that_asks_for_countless_versions_of_its_state_is_refused():
+    cluster = running_cluster()
+    document, jobs = opened(of_every_kind, cluster), len(cluster.placement.jobs)
+    for container, key in list(places(document)):
+        if key == "snapshots":
+            container[key] = 2**60 - 1
+    send(cluster, document, as_recipe=False)
+    assert len(cluster.placement.jobs) == jobs

@@ -146,7 +146,9 @@ def _offered(history: History, runs: Sequence[Segment], step: int) -> list[Segme
 def _since_fresh_start(history: History, runs: Sequence[Segment], step: int) -> Sequence[Segment]:
     """Leaves out the trees that ended before an orphan began whose own line has come to the step."""
     root_of = roots(history.segments)
-    arrived = {root_of[run.run] for run in _offered(history, runs, step) if _reach(history, step, run) == step}
+    arrived = {
+        root_of[run.run] for run in _offered(history, runs, step) if _reach(history, step, run) == step
+    }
     start = max((n for n, run in enumerate(runs) if run.is_orphan and run.run in arrived), default=0)
     living = {root_of[run.run] for run in runs[start:]}
     return [run for run in runs if root_of[run.run] in living]

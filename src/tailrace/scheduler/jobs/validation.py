@@ -25,6 +25,8 @@ MAX_FRAGMENTS = 1 << 17
 MAX_FIGURE = 1 << 60
 MAX_LISTED = 1 << 24
 """The most indices in all jobs' lists for one rank. They fill half of the one message that brings them."""
+MAX_VERSIONS = 1 << 8
+"""A state's size is multiplied by the number of its versions, and must still fit in a message."""
 SMALL_RECIPE_BYTES = 1 << 20
 """A recipe of up to this size is always taken."""
 
@@ -118,6 +120,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)
         and 0 <= steps.stop <= FOREVER
+        and analysis.snapshots < MAX_VERSIONS
         and 0 <= analysis.result_bytes <= MAX_RESULT_BYTES
         and all(COORDINATOR <= partition < run.size for partition in partitions)
         and program.pages.keys() == program.uses.keys()
