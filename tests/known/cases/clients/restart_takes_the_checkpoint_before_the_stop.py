@@ -1,4 +1,4 @@
-"""An openPMD code writes at 5, 15 and so on, has a checkpoint at 40, stops at 47, and restarts from 47.
+"""An openPMD code writes at 5, 15 and so on, has checkpoints at 40 and 47, goes on, and restarts from 47.
 
 In the control its earlier checkpoint is at 30.
 """
@@ -39,7 +39,7 @@ def case(folder):
     cluster, client = local_cluster(1)
     job = client.submit(analyses)
     parameters = json.dumps({"StepWait": "30", "CheckpointInterval": "30" if CONTROL else "40"})
-    for outputs in [5, 15, 25, 35, 45, 47], [47, 55, 65]:
+    for outputs in [5, 15, 25, 35, 45, 47, 55], [47, 55, 65]:
         program = simulation(cluster, PROGRAM, parameters)
         program.communicate("\n".join(map(str, outputs)), timeout=70)
         assert program.returncode == 0

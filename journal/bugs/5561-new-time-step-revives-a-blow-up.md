@@ -1,0 +1,21 @@
+# 5561: A blown-up state comes back in silence if the time step changes in an unrecorded batch job
+
+State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+
+## How it showed
+
+The simulation always halves its time step at step 22. A run puts steps 0 to 39, and blows up at 15. The rollback puts 10 to 19, and 20 to 29 go unrecorded. The restart at 30 gives the sum 15000016, `ok`, since 0, with no `reason`. Both runs had the same times, so this is a guess (G7, K6), and a relative of 5121.
+
+It showed in 2 of 2 runs, and on b4ebbfcf too. The control, with one time step, starts afresh and passes.
+
+## Cause
+
+From reading: `parents._fits` gives the abandoned run `EXACT`, and the rollback `DIFFERS`, from a pace that is carried 10 steps past its known end. The rollback was even as far as is known, so `is_time_known` holds, and the miss rules it out. Its time at the checkpoint is in fact unknown.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/operator/new_time_step_revives_a_blow_up.py`, as an expected failure.
