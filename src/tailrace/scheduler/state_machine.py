@@ -36,7 +36,7 @@ from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import may_be_cut_off
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
-from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES, Rendezvous, is_rank_of
+from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES, RUN_BEFORE, Rendezvous, is_rank_of
 from tailrace.scheduler.membership.silent_ranks import SilentRanks
 from tailrace.scheduler.membership.splices import Splices
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
@@ -177,7 +177,7 @@ class Scheduler(Machine):
                     self._plan_seal(phase)
                     obstacle = NEXT_PLACEMENT
                 elif not registry.may_make_way():
-                    obstacle = "the end of the run before it"
+                    obstacle = RUN_BEFORE
         self.lobby_addresses = self.membership.sample_addresses(MOST_LOBBIES)
         if self._rendezvous.keep_only(self.membership.workers):
             self._silent_ranks.is_run_forming = False  # A rank that waited at the lost worker may be alive.

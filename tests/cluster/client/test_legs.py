@@ -238,10 +238,7 @@ def test_a_reader_follows_a_dict_through_more_legs_than_the_cluster_keeps(client
     assert [*missed.value.steps, *(result.step for result in late)] == [*range(steps)]
 
 
-@pytest.mark.parametrize(
-    "later_legs",
-    [pytest.param(0, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 5405")), 1],
-)
+@pytest.mark.parametrize("later_legs", [0, 1])
 def test_a_table_reaches_the_end_of_its_run_while_another_simulation_waits(
     cluster, client, rank, pool, monkeypatch, later_legs
 ):

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from tailrace.bridge.run.worker_addresses import TURN_S
 from tailrace.protocol.state_machine import Use
@@ -119,6 +120,30 @@ def test_a_paused_lobbys_dead_ranks_neither_complete_the_next_launch_nor_clash_w
     world.resume(ranks[0])
     assert world.run(8, are_connected(ranks))
     assert cluster.scheduler.machine.registry.run.instances == ["new0", "new1"]
+
+
+def test_a_waiting_simulation_that_leaves_before_the_running_one_gets_no_run():
+    for seed in range(40):
+        world, cluster = settled(seed)
+        (running,) = launch(cluster, 1, "running")
+        world.run(2)
+        (waiting,) = launch(cluster, 1, "waiting")
+        world.run(2 + seed / 400)
+        registry = cluster.scheduler.machine.registry
+        # A lobby reports once in a tick, so this visitor makes it hold back the next news.
+        (visitor,) = launch(cluster, 1, "visitor", [lobby_of(waiting)])
+        visitor.machine.join = replace(visitor.machine.join, simulation="another")
+        world.run(1)
+        world.kill(visitor)
+        world.run(0.005)
+        world.kill(waiting)
+        world.run(0.005)
+        running.machine.close()
+        world.flush(running)
+        for _ in range(30):
+            world.run(0.1)
+            assert registry.run is None or registry.run.instances == ["running0"], seed
+        assert registry.may_make_way()
 
 
 def test_a_rank_that_sleeps_while_its_lobby_crashes_is_not_taken_for_dead():

@@ -3,7 +3,8 @@
 They wait in the workers' lobbies, and stay connected there until a primary has taken them on. So a dead rank
 drops out by itself, but the scheduler hears of that only with the lobby's next report. A rank of the next
 launch may be reported sooner, by another lobby. Therefore no cohort forms a run, or is told of a mistake,
-until all of its lobbies have answered a roll call that began after the cohort's last change.
+until all of its lobbies have answered a roll call that began after the cohort's last change. One that has
+waited for another run needs a roll call after that run's end, or ranks that have left could supersede it.
 """
 
 from collections import defaultdict
@@ -23,6 +24,7 @@ from tailrace.scheduler.membership.cohorts import Communicators, Origin, Roll
 
 MOST_LOBBIES = 256
 """Ranks are told of this many workers. With 65,536 ranks, each of those then has as many links as that."""
+RUN_BEFORE = "the end of the run before it"
 _OTHER_LAUNCH = f"(if those that were launched apart belong to it, give all the same {m.SIMULATION_VARIABLE})"
 
 
@@ -78,6 +80,15 @@ class _Cohort:
     verdict: Run | m.Wait | None = None
     """None while the declarations are being checked."""
     changed_at: int = 0
+    is_queued: bool = False
+    """Whether it has met another run, and its turn has yet to come."""
+
+    def watch_turn(self, obstacle: str, ticks: int) -> None:
+        """The coming of its turn counts as a change."""
+        if obstacle == RUN_BEFORE:
+            self.is_queued = True
+        elif self.is_queued and not obstacle:
+            self.is_queued, self.changed_at = False, ticks
 
     def judge(self, machine: Machine) -> None:
         """The declarations are checked in the background, since each decomposition takes its time."""
@@ -202,6 +213,7 @@ class Rendezvous:
         self.state = m.Wait("a simulation")
         # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
         for origin, cohort in sorted(self._cohorts.items(), key=lambda item: item[0].run, reverse=True):
+            cohort.watch_turn(obstacle, self._machine.ticks)
             verdict, unconfirmed = cohort.verdict, cohort.unconfirmed()
             if verdict and not unconfirmed and cohort.joins[0].leg_end is not None:
                 verdict = next_leg(cohort.joins, verdict)
