@@ -424,12 +424,12 @@ def test_a_rollback_without_a_step_leaves_no_doubt():
 
 def test_the_run_after_an_undecided_restart_goes_on_from_it():
     rivals = [timed("a", 0, range(50), (10, 30, 40, 50)), timed("b", 10, range(10, 20), (20,), "a")]
-    assert parent([*rivals, replace(timed("c", 30, range(30, 40), (40,)), is_orphan=True)], 40, 40) == "c"
+    assert parent([*rivals, replace(timed("d", 30, range(30, 40), (40,)), is_orphan=True)], 40, 40) == "d"
 
 
 def test_a_run_that_began_at_the_step_is_a_rival_of_a_later_trial():
     production = [timed("a", 0, range(20), (20,)), timed("b", 30, range(30, 35), follows="a")]
-    assert parent([*production, timed("c", 20, range(20, 23), follows="a")], 30, 30) != "c"
+    assert parent([*production, timed("d", 20, range(20, 23), follows="a")], 30, 30) == ""
 
 
 @pytest.mark.parametrize(("time", "follows"), [(40, "a"), (25, "b")])

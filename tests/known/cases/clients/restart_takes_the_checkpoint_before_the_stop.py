@@ -22,7 +22,8 @@ for iteration in map(int, sys.stdin):
     io.define_attribute("/openPMD", "1.1.0")
     io.define_attribute(f"/data/{iteration}/time", np.array([iteration], float))
     io.define_attribute(f"{mesh}/axisLabels", "z")
-    for name, numbers in dict(gridGlobalOffset=[0], gridSpacing=[1], gridUnitSI=[1], unitDimension=[0] * 7).items():  # noqa: E501
+    grid = dict(gridGlobalOffset=[0], gridSpacing=[1], gridUnitSI=[1], unitDimension=[0] * 7)
+    for name, numbers in grid.items():
         io.define_attribute(f"{mesh}/{name}", np.array(numbers, float))
     with adios2.Stream(io, "unused", "w") as stream:
         stream.write(mesh, np.full(2, float(iteration)), [2], [0], [2])

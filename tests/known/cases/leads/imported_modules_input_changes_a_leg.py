@@ -1,4 +1,5 @@
-"""A module of `import_on_workers` reads its gain as it is imported. That file is edited for the next batch job.
+"""A module of `import_on_workers` reads its gain as it is imported. That file is edited for the next batch
+job.
 
 A redistribution must leave the running jobs and their states as they are (G7, X3). The control edits the file
 too, but does not redistribute.

@@ -1,8 +1,8 @@
 """A blown-up run's state comes back in silence if the time step changes in an unrecorded batch job.
 
-The simulation always halves its time step at step 22. A run puts steps 0 to 39, and blows up at 15. The rollback
-puts 10 to 19, and 20 to 29 have no cluster. The restart at 30 has the time that both runs had there, yet it
-follows the abandoned one (G7, K6). The control keeps one time step.
+The simulation always halves its time step at step 22. A run puts steps 0 to 39, and blows up at 15. The
+rollback puts 10 to 19, and 20 to 29 have no cluster. The restart at 30 has the time that both runs had there,
+yet it follows the abandoned one (G7, K6). The control keeps one time step.
 """
 
 import time
