@@ -1,4 +1,4 @@
-# What the fixes of 0.6.0 cost
+# What the fixes cost
 
 ## Problem
 
@@ -68,3 +68,15 @@ The first comparison once more, with `48b7b82f`. Every answer was right, and no 
 | `48b7b82f` | 0.59, 0.59, 0.61 | 33.5, 34.4, 35.6 | 9.5, 9.6, 10.2 | 8.1, 7.0, 7.8 |
 
 The stalls' ranges overlap, though the new code was slower on L in every pair, by 0.7 to 2.1 ms. The alert is 1.2 to 2.0 ms later on S, and 0.1 to 1.5 ms on L. The cause was not looked for.
+
+## The fixes after `b4ebbfcf`
+
+`b4ebbfcf` and `0412d708` ran alternately on one idle machine of 32 cores, three times each, with the steps and periods of [the manual's method](../docs/performance.md#method).
+No run was left out. Every answer was right, and no step was skipped. The last result's delay was not kept.
+
+| | Stall on S | Stall on L | Alert on S | Alert on L | Workers on S, MB | Workers on L, MB |
+|---|---|---|---|---|---|---|
+| `b4ebbfcf` | 0.68, 0.55, 0.62 | 33.0, 31.8, 35.4 | 7.9, 7.9, 8.1 | 7.8, 7.1, 7.7 | 1,170, 1,170, 1,170 | 4,986, 5,142, 4,991 |
+| `0412d708` | 0.56, 0.57, 0.64 | 35.1, 30.3, 33.7 | 8.2, 8.4, 8.9 | 7.6, 7.1, 7.8 | 1,189, 1,186, 1,189 | 5,004, 5,058, 5,036 |
+
+The stalls' ranges overlap. On S the alert was 0.3 to 0.8 ms later in each pair, and the workers held under 2% more. The ranks of S held 575 MB, against 1,108.

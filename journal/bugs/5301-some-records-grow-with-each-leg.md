@@ -31,4 +31,4 @@ None has been tried.
 
 ## Test
 
-There is none yet.
+`test_the_logs_folder_does_not_gain_a_file_for_each_leg` in `tests/cluster/client/test_legs.py`, as an expected failure. The growth of `states.json` and of the placement has none.

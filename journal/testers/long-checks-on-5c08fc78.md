@@ -27,3 +27,7 @@ The lead ran both beside seven other models' tests, at a load of 50 to 160 on 32
 | 131 | The case stops the scheduler and removes its file, while stand-ins live on. Since the fix of 4506 a living cluster keeps its jobs, and only `tailrace stop` ends it. |
 | 326, form `d` | It gave 0 of 20 captures, and did so in 1 of 16 reruns. The case gives the second recorder 10 s. In 24 more runs with 25 s, one had killed the first recorder as it made its lease. Its successor began after 12 s more, and saved all 20. |
 | 335 | The case's own mount was busy. |
+
+## The cases of `b4ebbfcf`, on `194d68c4`
+
+214 of 223 passed, beside eight other models' tests. Those of 4129, 4213, 4415, 4508, 4521 (two), 4531 and 4613 failed, and those bugs were open then. That of 4131 gave no verdict, since the higher plan refuses its job.

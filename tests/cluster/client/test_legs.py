@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -511,3 +512,14 @@ def test_each_reader_gets_each_step_once_whatever_analysts_do_at_the_borders(cli
     for name, results in (by_name | {"stream": streamed.result()}).items():
         assert name.startswith("late") or results[0].step == 0
         check_growth(results, rank.step)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5301")
+def test_the_logs_folder_does_not_gain_a_file_for_each_leg(cluster, client, rank):
+    client.submit(first)
+    before = len([*Path(cluster.address).parent.rglob("*")])
+    for _ in range(60):
+        rank.put()
+        rank.redistribute()
+    assert len([*Path(cluster.address).parent.rglob("*")]) - before < 50
