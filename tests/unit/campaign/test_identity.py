@@ -177,6 +177,9 @@ EDITS = {
 @pytest.mark.filterwarnings("ignore:the matrix subclass")
 @pytest.mark.parametrize("edit", EDITS)
 def test_an_edit_starts_a_state_afresh_and_the_same_text_goes_on_elsewhere(tmp_path, edit):
+    if "Numba" in edit:
+        pytest.importorskip("numba")
+
     def version(name, gain, cluster):
         return submitted(tmp_path / name, *(text.replace("#", gain) for text in EDITS[edit]), cluster)
 
@@ -202,6 +205,7 @@ def test_a_module_that_a_function_imports_when_it_runs_counts_too(tmp_path, monk
 
 
 def test_a_comment_does_not_count_above_a_function_that_numba_vectorises(tmp_path):
+    pytest.importorskip("numba")
     head = "import numba\ng = numba.vectorize(lambda v: 2 * v)\ndef f(x): return g(x).sum()"
     assert restart(submitted(tmp_path / "old", head), submitted(tmp_path / "new", f"# New.\n{head}")).origin
 
@@ -551,8 +555,7 @@ def test_a_submodule_that_a_function_looks_up_is_copied_whole(tmp_path, monkeypa
 
 
 def test_a_function_with_a_signature_for_numba_can_be_opened_twice():
-    import numba
-
+    numba = pytest.importorskip("numba")
     pickled = pickle.dumps(Copy([numba.njit("f8(f8)")(lambda x: 2 * x)], "f"))
     for _ in range(2):
         with (opened := pickle.loads(pickled)).entered():

@@ -11,7 +11,7 @@ import threading
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
-from functools import cached_property
+from functools import cached_property, partialmethod
 from math import inf
 from operator import attrgetter
 from types import CellType, FunctionType, MemberDescriptorType, ModuleType
@@ -149,6 +149,9 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         for name, member in vars(kind).items():
             if isinstance(member, MemberDescriptorType):  # Cloudpickle misses a slot whose name is private.
                 members[0].pop(name, None)
+        if "__annotate_func__" in vars(kind):  # From Python 3.14 on, cloudpickle leaves the annotations out.
+            with suppress(NameError):
+                members[0]["__annotations__"] = kind.__annotations__
         is_importable = is_in_own_module and kind.__module__ != "__main__"
         self.holders.append(Holder(kind.__qualname__, kind.__module__ if is_importable else None, True))
         pythons.note_sent(kind)
@@ -174,6 +177,8 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (), None, None, iter(list(item.items()))
         if issubclass(kind, dict) and kind.__dictoffset__ and vars(item) is item:
             return rebuilding.new_attribute_dict, (kind,), None, None, iter(item.items())
+        if kind is partialmethod:  # From Python 3.14 on, it cannot be made without its function.
+            return kind, (item.func,), vars(item)
         if kind is cached_property:
             return kind, (item.func,), {"attrname": item.attrname}
         if kind is caches.CACHE:
