@@ -53,6 +53,12 @@ def test_a_spectrum_of_large_pieces(tmp_path):
     assert_runs_within_its_plan(tmp_path, spectrum, (366, 256, 256), [((2, 1), 2)], workers=2, most_mb=625)
 
 
+@pytest.mark.parametrize("transform", ["np.fft.rfft(u)", "u.map(np.fft.rfft)"])
+def test_a_transform_of_long_lines_whose_length_is_prime(tmp_path, transform):
+    peak = f"abs({transform}).max(axis=(1, 2))"
+    assert_runs_within_its_plan(tmp_path, peak, (2, 4_000_037), [((2, 1), 1)], workers=2, most_mb=3410)
+
+
 def test_concurrent_calls_on_a_joined_step(tmp_path):
     calls = "u.apply(np.max, shape=(), dtype='f4', concurrent=4)"
     assert_runs_within_its_plan(tmp_path, calls, (480, 128, 128), [((8, 1), 8)], workers=4, most_mb=735)

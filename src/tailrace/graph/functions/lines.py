@@ -10,7 +10,7 @@ import numpy as np
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.functions.axes import one_spatial_axis
 from tailrace.graph.ir.expressions import Expression
-from tailrace.graph.ir.fields import Along, joins_at_once
+from tailrace.graph.ir.fields import Along, Transform, joins_at_once
 from tailrace.graph.rules.calls import USE_APPLY, implements, signature_of
 
 
@@ -18,7 +18,8 @@ from tailrace.graph.rules.calls import USE_APPLY, implements, signature_of
 @implements(np.sort, np.argsort, np.unwrap)
 def _along_one_axis(function: Any, x: VirtualArray, axis: Any = -1, **options: Any) -> Any:
     x, spatial = one_spatial_axis(x, axis, function.__name__)
-    step = Along(x.expression, partial(function, axis=spatial, **deepcopy(options)), [spatial]).view()
+    kind = Transform if function.__name__.endswith("fft") else Along
+    step = kind(x.expression, partial(function, axis=spatial, **deepcopy(options)), [spatial]).view()
     return x.derive(step, x.axes) if function is np.unwrap else x.without(step, [spatial], keepdims=True)
 
 
@@ -34,7 +35,7 @@ def _transform(function: Any, x: VirtualArray, s: Any = None, norm: Any = None, 
             x.expression.shape[axis] if length == -1 else length for axis, length in zip(axes, s, strict=True)
         ]
     if joins_at_once(x.expression, axes):
-        step: Expression = Along(x.expression, partial(function, s=s, axes=axes, norm=norm), axes).view()
+        step: Expression = Transform(x.expression, partial(function, s=s, axes=axes, norm=norm), axes).view()
     else:
         step = _in_pencils(function.__name__[:-1], x.expression, axes, s, norm)
     return x.without(step, axes, keepdims=True)
@@ -47,7 +48,7 @@ def _in_pencils(name: str, step: Expression, axes: Sequence[int], s: Any, norm: 
     while stages:
         stage, axis, length = stages.pop(0 if name == "irfft" else -1)
         function = partial(getattr(np.fft, stage), n=length, axis=axis, norm=norm)
-        step = Along(step, function, [axis], [later for _, later, _ in stages]).view()
+        step = Transform(step, function, [axis], [later for _, later, _ in stages]).view()
     return step
 
 
