@@ -1,6 +1,6 @@
 # 5464: Removing old output folders, or an editor's swap file, resets states
 
-State: partly fixed. Harm: lost. Found by the tester `recipes`, a model.
+State: fixed. Harm: lost. Found by the tester `recipes`, a model.
 
 ## How it showed
 
@@ -20,12 +20,17 @@ By reading: since the fix of 5264 a folder's presence counts, and `Watcher._fing
 
 The fixes of 5264 and 5265 had caused this. A folder that was made during the run is data, as such a file is. Once a function opens some of the names that it lists, a hidden name counts only if it has one of their endings.
 
-The second form stays. A function that only asks about an older folder makes the same calls as that of 5264, whose state must start afresh. The `reason` names the folder, and the state can be adopted.
+The second form makes the same calls as the function of 5264, whose state must start afresh, so no observation can tell them apart. A second fixer looked at the bytecode after the question (`executor/reads/branches.py`).
+If the answer is only tested, and both branches meet again after nothing but `mkdir`, `makedirs` or `print`, it cannot change a value, and the folder does not count.
 
 ## Test
 
-The lines with `.swp` and `os.mkdir('7')` in the table of `tests/unit/executor/test_reads.py`.
+The lines with `.swp`, `os.mkdir('7')` and `if not` in the table of `tests/unit/executor/test_reads.py`, and the tester's case.
 
 ## Cost
 
-None.
+A question in any other form still counts, such as one whose answer is first kept in a variable. The `reason` then names the folder, and the state can be adopted.
+
+## What else was weighed
+
+Leaving out every question of a function that names `makedirs` would bring 5264 back for a function that also saves plots.

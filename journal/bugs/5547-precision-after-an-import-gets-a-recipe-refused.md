@@ -1,6 +1,6 @@
 # 5547: A recipe is refused if an import in it sets a precision, and it raises that later (rest of 5481; rare; works in b4ebbfcf)
 
-State: open. Harm: stops. Found by the tester `launches`, a model.
+State: fixed. Harm: stops. Found by the tester `launches`, a model.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ By reading: `Tracer.trace` keeps only the options that the second run does not s
 
 ## Fix
 
-None has landed.
+Each trace also notes the options that its calls took. If the recipe sets an option again, the first value that a call had only in the first run is the import's, and it stays (`set_by_imports` in `executor/copies/installed/library_options.py`).
 
 ## Test
 
-`tests/known/cases/leads/precision_after_an_import_gets_a_recipe_refused.py`, as an expected failure.
+The last row of `test_a_recipe_that_sets_a_precision_is_the_same_each_time_it_runs` in `tests/unit/executor/copies/test_settings.py`, and the tester's case.
+
+## Cost
+
+None. The limit in the entry of 5481 stays.
+
+## What else was weighed
+
+Reading the options at the end of each import would be exact. But Python has no hook there, and a wrapper's frame would hide from the observer of reads whose import it is.

@@ -57,6 +57,16 @@ COMPARED = {
     "os.path.isdir('tables')": ["presence tables"],
     "Path('tables').exists()": ["presence tables"],
     "Path('tables').mkdir(exist_ok=True)": [],
+    "if not os.path.exists('tables'): os.makedirs('tables')": [],
+    "if not Path('tables').is_dir(): print('new'); Path('tables').mkdir(parents=True)\nx = 1": [],
+    "for x in ['tables']:\n if not os.path.isdir(x): os.mkdir(f'./{x}')": [],
+    "def f():\n if not os.path.isdir('tables'): os.mkdir('tables')\n return 1\nf()": [],
+    "def f():\n if not os.path.isdir('tables'): os.mkdir('tables'); return 2\n return 1\nf()": [
+        "presence tables"
+    ],
+    "if not os.path.exists('tables'): os.makedirs('tables'); x = 2": ["presence tables"],
+    "if not os.path.exists('tables'): os.makedirs('tables')\nelse: x = 2": ["presence tables"],
+    "if os.path.exists('tables'): [].append(2)": ["presence tables"],
     "os.path.isdir('pictures') or os.mkdir('pictures')": [],
     "os.path.isdir('pictures') and open('pictures/1', 'w')": [],
     "[*os.fwalk('pictures')]": ["entries START/./pictures/*", "file pictures"],

@@ -75,15 +75,15 @@ class Tracer:
         One that an import has set must, since the import is not repeated. A second run tells them apart.
         """
         modules_before = len(sys.modules)
-        trace, options = self._trace_once(copy, run, digests, may_write, notes_calls)
-        if options and len(sys.modules) > modules_before:
-            _, set_again = self._trace_once(copy, run, digests, may_write, notes_calls)
-            library_options.swap({key: value for key, value in options.items() if key not in set_again})
+        trace, first = self._trace_once(copy, run, digests, may_write, notes_calls)
+        if first.left and len(sys.modules) > modules_before:
+            _, second = self._trace_once(copy, run, digests, may_write, notes_calls)
+            library_options.swap(library_options.set_by_imports(first, second))
         return trace
 
     def _trace_once(
         self, copy: RecipeCopy, run: Run, digests: type[Digests], may_write: bool, notes_calls: bool
-    ) -> tuple[Trace, library_options.Options]:
+    ) -> tuple[Trace, library_options.Changes]:
         definitions = Definitions(
             digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
         )

@@ -62,7 +62,7 @@ class Copy:
         self._uncopied = written.uncopied
         self._undefined = set(_undefined(self._functions))
         reach = Reach(written.functions, written.by_name)
-        self._settings, self._options = settings_behind(reach), library_options.changed_in(reach.modules)
+        self._settings, self._options = settings_behind(reach), library_options.take(reach.modules)
         memo = written.memo.copy() if written.generators else {}
         self._generators = {memo[id(generator)][0]: generator for generator in written.generators}
         """By their places in the pickle's memo. Holding them keeps their ids from being used again."""

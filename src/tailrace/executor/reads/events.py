@@ -26,6 +26,7 @@ from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 from tailrace.executor.copies.ownership import is_library
+from tailrace.executor.reads.branches import only_decides_on_mkdir
 from tailrace.executor.replacements import replacement
 from tailrace.net.system.memfd import memfd
 from tailrace.protocol.restarts.reads import VARIABLE_NAMES
@@ -150,7 +151,9 @@ class EventLog:
             testers = [*takewhile(lambda frame: _package_of(frame) in _PATH_TESTERS, frames)]
             is_question = not testers or testers[-1].f_code.co_name in _QUESTIONS
             if (is_question or str(path).endswith(".py")) and self._is_analysts(start, _PATH_TESTERS):
-                self._note_path(Kind.OWN_EXISTS, path)
+                asker = _first_outside(_PATH_TESTERS, start) or start
+                if not only_decides_on_mkdir(asker.f_code, asker.f_lasti):
+                    self._note_path(Kind.OWN_EXISTS, path)
         return ask(path, *arguments, **options)
 
     def _is_analysts(self, call: FrameType, through: Set[str]) -> bool:

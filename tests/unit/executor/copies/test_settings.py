@@ -210,7 +210,13 @@ def test_a_precision_counts_in_no_digest_of_an_earlier_release(way):
 
 @pytest.mark.parametrize(
     ("first", "last"),
-    [("pass", "third(0)"), ("import own", "pass"), ("import plain", "third(0)"), ("third(0)", "pass")],
+    [
+        ("pass", "third(0)"),
+        ("import own", "pass"),
+        ("import plain", "third(0)"),
+        ("third(0)", "pass"),
+        ("import own", "decimal.getcontext().prec = 60"),
+    ],
 )
 def test_a_recipe_that_sets_a_precision_is_the_same_each_time_it_runs(module, first, last):
     text = f"""
@@ -231,6 +237,14 @@ def analyses(arrays):
         del sys.modules["own"], sys.modules["plain"]
         one, other = (analysis_of(packed).states.signature for _ in range(2))
     assert (one.scans, one.doubt) == (other.scans, other.doubt)
+
+
+def test_the_traps_of_decimal_go_along():
+    with decimal.localcontext() as context:
+        context.traps[decimal.DivisionByZero] = False
+        pickled = sent(lambda: decimal.Decimal(1) / 0)
+    assert pickle.loads(pickled)().is_infinite()
+    assert decimal.getcontext().traps[decimal.DivisionByZero]
 
 
 def test_a_copy_is_loaded_with_its_precision():

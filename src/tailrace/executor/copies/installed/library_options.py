@@ -7,8 +7,10 @@ import shutil
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from importlib import import_module
 from importlib.util import find_spec
+from itertools import zip_longest
 from typing import Any, NamedTuple, TypeAlias
 
 Options: TypeAlias = dict[tuple[str, str], Any]
@@ -21,6 +23,18 @@ class _Library(NamedTuple):
     defaults: Callable[[Any], Mapping[str, Any]]
     get: Callable[[Any, str], Any]
     set: Callable[[Any, str, Any], object]
+
+
+class Changes(NamedTuple):
+    """What a block of code has done with the options of arithmetic."""
+
+    left: Options
+    """What it had set by its end."""
+    taken: list[Options]
+    """For each copy that it has made, the changed options at that time."""
+
+
+_CHANGES = ContextVar[Changes | None]("changes", default=None)
 
 
 class _AddedColourMap(NamedTuple):
@@ -63,12 +77,25 @@ def _set_style(matplotlib: Any, name: str, value: Any) -> None:
             matplotlib.rcParams[name] = value
 
 
+def _default_context(_: Any) -> dict[str, Any]:
+    traps = "DivisionByZero", "InvalidOperation", "Overflow"
+    return {"prec": 28, "rounding": "ROUND_HALF_EVEN", "Emin": -999_999, "Emax": 999_999, "traps": traps}
+
+
+def _get_of_context(decimal: Any, name: str) -> Any:
+    """The traps are a live view, so the names of those that are set stand for them."""
+    value = getattr(decimal.getcontext(), name)
+    return tuple(sorted(trap.__name__ for trap in value if value[trap])) if name == "traps" else value
+
+
+def _set_in_context(decimal: Any, name: str, value: Any) -> None:
+    if name == "traps":
+        value = {trap: trap.__name__ in value for trap in decimal.getcontext().traps}
+    setattr(decimal.getcontext(), name, value)
+
+
 _LIBRARIES = {
-    "decimal": _Library(
-        lambda _: {"prec": 28, "rounding": "ROUND_HALF_EVEN", "Emin": -999_999, "Emax": 999_999},
-        lambda decimal, name: getattr(decimal.getcontext(), name),
-        lambda decimal, name, value: setattr(decimal.getcontext(), name, value),
-    ),
+    "decimal": _Library(_default_context, _get_of_context, _set_in_context),
     "jax": _Library(
         lambda _: {"jax_enable_x64": False},
         lambda jax, name: getattr(jax.config, name),
@@ -99,10 +126,31 @@ def changed_in(modules: Iterable[str]) -> Options:
     }
 
 
-def of_arithmetic(modules: Iterable[str]) -> list[tuple[tuple[str, str], str]]:
-    """Those of their changed options that count for a state. A style or a label does not."""
+def take(modules: Iterable[str]) -> Options:
+    """Those that go with a copy which uses these modules."""
     options = changed_in(modules)
-    kept = (key for key in options if key[0] != "matplotlib" and key[1] != "keep_attrs")
+    if options and (changes := _CHANGES.get()):
+        changes.taken.append(options)
+    return options
+
+
+def set_by_imports(first: Changes, second: Changes) -> Options:
+    """What imports have set in the first of two runs of the same code, which began with the same options.
+
+    If the code goes on to set such an option itself, the import's value shows only in the copies before that.
+    """
+    found = {key: value for key, value in first.left.items() if key not in second.left}
+    for key in second.left:
+        earlier, later = ([copy[key] for copy in run.taken if key in copy] for run in (first, second))
+        if lost := [value for value, again in zip_longest(earlier, later) if value not in (again, None)]:
+            found[key] = lost[0]
+    return found
+
+
+def of_arithmetic(modules: Iterable[str]) -> list[tuple[tuple[str, str], str]]:
+    """Those of their changed options that count for a state. A style, a label or a trap does not."""
+    options = changed_in(modules)
+    kept = (key for key in options if key[0] != "matplotlib" and key[1] not in ("keep_attrs", "traps"))
     return [(key, repr(options[key])) for key in kept]
 
 
@@ -117,13 +165,15 @@ def of_installed(options: Options) -> Options:
 
 
 @contextmanager
-def undone() -> Iterator[Options]:
-    """Puts back the options of arithmetic that the block changes. The dict then has what it had set."""
+def undone() -> Iterator[Changes]:
+    """Puts back the options of arithmetic that the block changes."""
     libraries, left = _LIBRARIES.keys() - {"matplotlib"}, Options()
     before = changed_in(libraries)
+    token = _CHANGES.set(changes := Changes(left, []))
     try:
-        yield left
+        yield changes
     finally:
+        _CHANGES.reset(token)
         after = changed_in(libraries)
         for library, name in before | after:
             if before.get(key := (library, name)) != after.get(key):
