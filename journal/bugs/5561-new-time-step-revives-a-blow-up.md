@@ -1,6 +1,6 @@
 # 5561: A blown-up state comes back in silence if the time step changes in an unrecorded batch job
 
-State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+State: fixed. Harm: wrong. Found by the tester `campaigns`, a model.
 
 ## How it showed
 
@@ -14,8 +14,18 @@ From reading: `parents._fits` gives the abandoned run `EXACT`, and the rollback 
 
 ## Fix
 
-None has landed.
+A run whose known times end before the checkpoint may have gone on like any run that is known further. So it is not ruled out beside that run, unless its last time is one that the other cannot have had (`run_times.may_pass_through`). The restart then starts afresh, and names both states.
+
+That also covers two relatives: the abandoned run's known end is before the checkpoint too, or the time step grows so much that it seemed to contradict the rollback.
 
 ## Test
 
-`tests/known/cases/operator/new_time_step_revives_a_blow_up.py`, as an expected failure.
+`test_a_rollback_may_have_changed_its_time_step_unrecorded` and the next in `tests/unit/campaign/test_lineage.py`, and the case `operator/new_time_step_revives_a_blow_up.py`.
+
+## Cost
+
+A return from an unnamed trial now needs `adopt` if production changed its time step after the trial's last step. It already did with one time step.
+
+## What did not work
+
+Never counting a miss past a run's known end was rejected on paper. A trial with another time step would then reset production.

@@ -438,8 +438,24 @@ def test_another_time_step_tells_the_two_apart(time, follows):
     assert parent(runs, 40, time) == follows
 
 
+@pytest.mark.parametrize("known_end", [28, 40])
+@pytest.mark.parametrize("new_pace", [0.5, 2, 100])
+@pytest.mark.parametrize(("rollbacks_pace", "follows"), [(1, ""), (0.5, "a")])
+def test_a_rollback_may_have_changed_its_time_step_unrecorded(known_end, new_pace, rollbacks_pace, follows):
+    times = [min(step, 22) + new_pace * max(0, step - 22) for step in range(40)]
+    abandoned = timed("a", 0, times[:known_end], (20, min(known_end, 30)))
+    rollback = timed("b", 10, [10 + rollbacks_pace * n for n in range(10)], (20,), "a")
+    assert parent([abandoned, rollback], 30, times[30]) == follows
+
+
+def test_that_holds_where_the_abandoned_runs_time_at_the_rollbacks_end_is_forgotten():
+    times = [min(step, 11 + step / 2) for step in range(40)]
+    runs = [timed("a", 0, times, (30, 40)), timed("b", 10, times[10:20], (20,), "a")]
+    assert parent(runs, 30, times[30]) == ""
+
+
 @pytest.mark.parametrize("name", "AB")
-def test_so_does_a_name(name):
+def test_a_name_tells_a_trial_from_a_rollback(name):
     runs = [named("A", "a", 0, range(40), (30, 40)), named("B", "b", 10, range(10, 13), follows="a")]
     assert parent(runs, 40, 40, simulation=name) == name.lower()
 

@@ -12,9 +12,10 @@ the last word. If that leaves none or several, the restart is an orphan, and its
 
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from itertools import permutations
 from typing import NamedTuple
 
-from tailrace.protocol.state.run_times import Fit, fit, is_even, moments_of
+from tailrace.protocol.state.run_times import Fit, fit, is_even, may_pass_through, moments_of
 from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
 
 
@@ -79,6 +80,9 @@ def _fits(history: History, runs: Sequence[str], step: int, first: Moment) -> di
     With uneven time steps, a pace misses or fits by chance. A miss then counts only beside an exact fit of a
     run that is known to have had another time at the checkpoint. So an uneven run whose own time there is
     forgotten is never ruled out by a miss.
+
+    A run that went on unrecorded may have changed its time step just as one that is known further. So it is
+    not ruled out beside that one, unless their times had already parted.
     """
     moments = {run: moments_of(history, run) for run in runs}
     fits = {run: fit(moments[run], step, first) for run in runs}
@@ -91,6 +95,11 @@ def _fits(history: History, runs: Sequence[str], step: int, first: Moment) -> di
         has_rival = any({run, other} <= even or times[other] not in (None, times[run]) for other in exact)
         if fits[run] is Fit.DIFFERS and not (is_time_known and has_rival):
             fits[run] = Fit.UNKNOWN
+    last = {run: moments[run][-1] for run in runs if moments[run]}
+    for run, other in permutations(last, 2):
+        is_known_further = last[run].step < min(last[other].step, step - 1)
+        if is_known_further and may_pass_through(moments[other], last[run]):
+            fits[run] = max(fits[run], min(fits[other], Fit.UNKNOWN))
     return fits
 
 

@@ -49,6 +49,20 @@ def is_even(moments: Sequence[Moment]) -> bool:
     return not paces or max(paces) - min(paces) <= ROUNDING * max(paces)
 
 
+def may_pass_through(moments: Sequence[Moment], moment: Moment) -> bool:
+    """Whether a run with these times may have had that one too."""
+    before = [known for known in moments if known.step <= moment.step][-2:]
+    after = [known for known in moments if known.step > moment.step][:2]
+    if not (before and after):
+        return True
+    (pace,) = _paces([before[-1], after[0]])
+    beside = [three for three in ([*before, after[0]], [before[-1], *after]) if len(three) == 3]
+    if before[-1].step == moment.step or any(map(is_even, beside)):
+        expected = before[-1].time + pace * (moment.step - before[-1].step)
+        return abs(expected - moment.time) <= ROUNDING * abs(pace)
+    return before[-1].time <= moment.time <= after[0].time
+
+
 def _paces(moments: Sequence[Moment]) -> list[float]:
     return [(b.time - a.time) / (b.step - a.step) for a, b in pairwise(moments)]
 
