@@ -116,7 +116,9 @@ class Segment:
         return self.guard_priority if analysis in GUARD else 0
 
     def used(self, analysis: str) -> list[int]:
-        return [result.step for result in self.results[analysis] if result.status in ("ok", "warmup")]
+        """A lag counts a lost step too, although it reaches across a skipped one."""
+        counted = ("ok", "warmup", "lost") if analysis == "rise" else ("ok", "warmup")
+        return [result.step for result in self.results[analysis] if result.status in counted]
 
 
 def history(segments: list[Segment], analysis: str, last_step: int) -> list[tuple[int, int]]:
