@@ -1,6 +1,6 @@
 # 5323: An unnamed member of a scan follows another
 
-State: open. Harm: wrong. Found by the lead, a model, among the manual's known issues.
+State: partly fixed. Harm: wrong. Found by the lead, a model, among the manual's known issues.
 
 ## How it showed
 
@@ -12,8 +12,29 @@ A run that has ended at the restart's step goes before one that has passed it wi
 
 ## Fix
 
-None has landed.
+A run that marks no checkpoints may have one at any step. It now contends with the run that the steps prefer, if it began at about the same time, then had other times, and may have had the restart's first one (`state/contenders.py`). The restart starts afresh, and names the state to adopt. An exact fit still decides.
+
+Two runs seldom kept the times of the same steps, so nothing showed whether their clocks differ. Each now also keeps its *landmarks*, which include the times of the steps that are powers of two.
+
+**No fix is possible for members with the same times.** These two stories make the same calls, without names, times or marks: one run puts steps 0 to 19, the next 0 to 24, and the third begins at 20.
+
+| What happened | The right answer |
+|---|---|
+| The second run forgot its `first_step`, and the third corrects that. | The first run's state. |
+| The second run is another member, and the third is its restart. | Anything but the first run's state. |
+
+Starting afresh is wrong for the first story, since K6 promises that the right `first_step` brings the states back. It would also reset the usual check of a restart, in which a whole run is followed by its two halves.
 
 ## Test
 
-`test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_other` in `tests/unit/campaign/test_lineage.py`, as an expected failure. It was not repeated on real processes.
+`test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_other` in `tests/unit/campaign/test_lineage.py`. `test_an_unmarked_uneven_run_goes_on_beside_a_longer_copy_or_a_forgotten_first_step` guards the other side, and the members with the same times are an expected failure there.
+
+## Cost
+
+The member that did end at that step starts afresh too, since its restart makes the same calls. A name or a mark avoids that.
+`states.json` lists up to about 20 more times for a run. The key is optional, and a run without landmarks contends with none.
+
+## What did not work
+
+Two ways were rejected on paper. Dropping the preference for a run that has ended at the step resets the two stories above, whenever the time steps are uneven.
+Adding the landmarks to the times from which paces are worked out would let one stray time among them hide every contradiction.

@@ -29,6 +29,8 @@ _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
 """The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
+_MOMENTS = ("times", "landmarks")
+"""The fields of a run's clock that list steps with their times."""
 
 
 class Parts(NamedTuple):
@@ -55,6 +57,7 @@ class _Run(Struct):
     grid: tuple[int, ...] = ()
     is_orphan: bool = False
     is_dismissed: bool = False
+    landmarks: tuple[tuple[int, float], ...] = ()
 
 
 class _Identity(Struct):
@@ -156,7 +159,7 @@ def _fields_of(stored: Struct, *left_out: str) -> dict[str, Any]:
 def encode_history(history: History) -> bytes:
     """Folders are stored by their names alone, so that the directory can be moved."""
     runs = [
-        _stored(_Run, run, checkpoints=run.clock.checkpoints, times=run.clock.times)
+        _stored(_Run, run, **{name: getattr(run.clock, name) for name in ("checkpoints", *_MOMENTS)})
         for run in history.segments
     ]
     states = [
@@ -178,10 +181,7 @@ def encode_history(history: History) -> bytes:
 def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
     manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
-        Segment(
-            **_fields_of(run, "checkpoints", "times"),
-            clock=Clock(run.checkpoints, tuple(map(Moment._make, run.times))),
-        )
+        Segment(**_fields_of(run, "checkpoints", *_MOMENTS), clock=_clock(run))
         for run in manifest.history.segments
     ]
     states = [
@@ -214,6 +214,11 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
         if stored.signature.coverage or manifest.format == 1
     }
     return with_kept_elements(history, may_be_padded, read_map) if may_be_padded else history
+
+
+def _clock(run: _Run) -> Clock:
+    moments: dict[str, Any] = {name: tuple(map(Moment._make, getattr(run, name))) for name in _MOMENTS}
+    return Clock(run.checkpoints, **moments)
 
 
 def _signature(stored: _Identity) -> Signature:

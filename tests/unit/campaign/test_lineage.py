@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tailrace.campaign import retention
 from tailrace.protocol.restarts import adoption
 from tailrace.protocol.state import lineage, side_states, snapshots
+from tailrace.protocol.state.contenders import contenders
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Snapshot
 
 
@@ -531,13 +532,87 @@ def test_a_return_to_an_abandoned_run_with_uneven_times_does_not_follow_the_roll
     assert parent([timed("a", 0, times[:40], (30, 40)), rollback], 40, times[40]) != "b"
 
 
+@pytest.mark.parametrize("seed", range(1, 6))
+@pytest.mark.parametrize("repeats_checkpoint", [False, True])
+def test_a_return_that_repeats_the_abandoned_runs_time_does_not_follow_the_rollback(seed, repeats_checkpoint):
+    times = uneven_times(0, 0, 45)
+    rollback = timed("b", 10, uneven_times(seed, times[10], 30), (30, 40), "a")
+    assert parent([timed("a", 0, times, (30, 40)), rollback], 40, times[40 - repeats_checkpoint]) != "b"
+
+
+def test_a_return_that_is_far_from_the_rollbacks_time_does_not_follow_it():
+    times = uneven_times(0, 0, 41)
+    slower = [times[10] + 0.7 * time for time in uneven_times(1, 0, 30)]
+    runs = [timed("a", 0, times[:40], (30, 40)), timed("b", 10, slower, (30, 40), "a")]
+    assert parent(runs, 40, times[40]) == ""
+
+
+@pytest.mark.parametrize(
+    "time_step",
+    [
+        lambda random: random.uniform(0.9, 1.1),
+        lambda random: random.uniform(0.1, 2),
+        lambda random: random.choice([0.1, 0.2, 0.4]),
+    ],
+)
+def test_a_rollbacks_own_restart_finds_no_contender(time_step):
+    for random in map(Random, range(300)):
+        old = [*accumulate(time_step(random) for _ in range(45))]
+        new = [*accumulate((time_step(random) for _ in range(31)), initial=old[9])][1:]
+        runs = [timed("a", 0, old, (30, 40)), timed("b", 10, new[:30], (30, 40), "a")]
+        history = restarted(History(runs), 40)
+        assert history.segments[-1].long_shots == ("a",)
+        assert not contenders(history, history.segments[-1], Moment(40, new[30]), "b")
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_an_unmarked_uneven_run_goes_on_beside_a_longer_copy_or_a_forgotten_first_step(seed):
+    times = uneven_times(seed, 0, 400)
+    first, forgetful = timed("a", 0, times[:20]), timed("b", 0, times[20:])
+    assert parent([timed("b", 0, times), first], 20, times[20]) == "a"
+    assert parent([first, forgetful], 20, times[20]) == "a"
+    assert parent([first, forgetful, timed("d", 20, times[20:100], follows="a")], 100, times[100]) == "d"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5323")
+def test_an_unnamed_member_with_the_same_times_and_no_marks_follows_no_other():
+    assert parent([timed("a", 0, range(20)), timed("b", 0, range(25))], 20, 20) != "a"
+
+
 def test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_other():
     times = uneven_times(0, 0, 25)
     assert parent([timed("a", 0, times), timed("b", 0, uneven_times(1, 0, 20))], 20, times[20]) != "b"
 
 
+def kept_after(runs):
+    """The states in memory, which is pruned after each run."""
+    states = []
+    for count, run in enumerate(runs, 1):
+        times = dict(run.clock.times)
+        for step in run.clock.checkpoints:
+            span = snapshots.Times(times[0], times[step - 1])
+            states.append(replace(checkpoint(run.run, step), since=0, times=span))
+        states = side_states.worth_keeping(History(runs[:count], states), "x", 2)
+    return {(state.run, state.step) for state in states}
+
+
+@pytest.mark.parametrize("step", [10, 20])
+def test_the_times_keep_the_true_state_through_any_number_of_longer_mistakes(step):
+    runs = [timed("t", 0, [n / 7 for n in range(30)], (20, 30)), timed("a", 0, range(20), (10, 20))]
+    runs += [timed(run, 0, range(step, 70 + n), (30, 40)) for n, run in enumerate("bdefgh")]
+    assert ("a", step) in kept_after(runs)
+
+
+def test_without_times_the_first_run_keeps_its_state_through_any_number_of_mistakes():
+    runs = [timed(run, 0, range(20), (10, 20)) for run in "abdefgh"]
+    assert ("a", 20) in kept_after(runs)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5324")
+def test_without_times_a_run_between_a_trial_and_many_mistakes_keeps_its_state():
+    assert ("a", 20) in kept_after([timed(run, 0, range(20), (20,)) for run in "tabdef"])
+
+
 def test_runs_that_forget_their_first_step_leave_the_true_state_in_memory():
     runs = [timed(run, 0, range(20), (20,)) for run in "abdef"]
     history = History(runs, [checkpoint(run.run, 20) for run in runs])

@@ -15,6 +15,7 @@ from functools import partial
 from itertools import permutations
 from typing import NamedTuple
 
+from tailrace.protocol.state.contenders import contenders
 from tailrace.protocol.state.run_times import Fit, fit, is_even, may_pass_through, moments_of
 from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
 
@@ -71,6 +72,8 @@ def choose(history: History, new: Segment, first: Moment | None) -> str:
             # A pace that is carried on past a run's known end may fit by chance. So it rules out no run
             # that is known to have got there.
             found += [run for run in new.candidates if run in reached and fits[run] >= Fit.DIFFERS]
+        if len(found) == 1 and fits[found[0]] is not Fit.EXACT:
+            found += contenders(history, new, first, found[0])
     return found[0] if len(found) == 1 else ""
 
 

@@ -24,7 +24,7 @@ class Fit(IntEnum):
 
 def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
     """`moments` are the earlier run's, and `first` is the first that is known of the restart."""
-    paces = _paces(moments)
+    paces = paces_of(moments)
     before = [moment for moment in moments if moment.step < first_step]
     if not before or min(paces, default=0) < 0:  # A clock that runs backwards tells nothing.
         return Fit.UNKNOWN
@@ -45,7 +45,7 @@ def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
 
 def is_even(moments: Sequence[Moment]) -> bool:
     """Whether one time step leads through all of these."""
-    paces = _paces(moments)
+    paces = paces_of(moments)
     return not paces or max(paces) - min(paces) <= ROUNDING * max(paces)
 
 
@@ -55,7 +55,7 @@ def may_pass_through(moments: Sequence[Moment], moment: Moment) -> bool:
     after = [known for known in moments if known.step > moment.step][:2]
     if not (before and after):
         return True
-    (pace,) = _paces([before[-1], after[0]])
+    (pace,) = paces_of([before[-1], after[0]])
     beside = [three for three in ([*before, after[0]], [before[-1], *after]) if len(three) == 3]
     if before[-1].step == moment.step or any(map(is_even, beside)):
         expected = before[-1].time + pace * (moment.step - before[-1].step)
@@ -63,7 +63,7 @@ def may_pass_through(moments: Sequence[Moment], moment: Moment) -> bool:
     return before[-1].time <= moment.time <= after[0].time
 
 
-def _paces(moments: Sequence[Moment]) -> list[float]:
+def paces_of(moments: Sequence[Moment]) -> list[float]:
     return [(b.time - a.time) / (b.step - a.step) for a, b in pairwise(moments)]
 
 

@@ -4,9 +4,10 @@ Memory has room for a few of them, and a directory keeps them all.
 """
 
 from collections.abc import Sequence, Set
-from operator import attrgetter
+from itertools import takewhile
+from operator import attrgetter, itemgetter
 
-from tailrace.protocol.state import parents
+from tailrace.protocol.state import legs, parents
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     Clock,
@@ -50,6 +51,7 @@ def wanted(history: History) -> list[Snapshot]:
     return [
         *(state for run in orphans if run in stops for state in candidates_of(history, run)),
         *_true_origins(history),
+        *_forgotten_origins(history),
         *_last_states(history, _heads(history.segments)),
         *(state for run in orphans if run not in stops for state in candidates_of(history, run)),
     ]
@@ -109,7 +111,7 @@ def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
     """The last states in the ancestry of each of these runs. Their last checkpoints come first."""
     segments = history.segments
     ranked: list[tuple[int, Snapshot]] = []
-    for head in (segment.run for segment in reversed(segments) if segment.run in heads):
+    for head in _in_turn(history, heads):
         stops = surviving_in(segments, head)
         own = _ascending(
             [state for state in history.snapshots if state.state_version < stops.get(state.run, 0)]
@@ -123,6 +125,21 @@ def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
                     (-1, state) for state in (end, *reversed(marked)) if state.is_checkpoint or len(stops) > 1
                 ]
     return [*{id(state): state for _, state in sorted(ranked, key=lambda pair: pair[0])}.values()]
+
+
+def _in_turn(history: History, heads: Set[str]) -> list[str]:
+    """These runs, the latest first. The last place in memory goes to the latest run's oldest namesake.
+
+    A batch script that forgets `first_step` does so every time, and then only its first run is true.
+    """
+    runs = [segment for segment in reversed(history.segments) if segment.run in heads]
+    with_states = {state.run for state in history.snapshots}
+    namesakes = [
+        run
+        for run in runs[KEPT_CHECKPOINTS:]
+        if run.simulation == history.segments[-1].simulation and run.run in with_states
+    ]
+    return [*dict.fromkeys(run.run for run in (*runs[:KEPT_CHECKPOINTS], *namesakes[-1:], *runs))]
 
 
 def _is_furthest(run: str, heads: Sequence[Segment]) -> bool:
@@ -152,6 +169,23 @@ def _true_origins(history: History) -> list[Snapshot]:
             if state.state_version >= first.step or ends.get(state.run, 0) < segment.first_step
         ]
     return found
+
+
+def _forgotten_origins(history: History) -> list[Snapshot]:
+    """The states that the latest runs should have gone on from, if only their steps count from 0."""
+    latest = takewhile(
+        lambda run: not run.first_step or legs.is_later_leg(run.run), reversed(history.segments)
+    )
+    for first in (run.clock.times[0] for run in latest if run.clock.times and not run.first_step):
+        passed = [
+            (last, state)
+            for state in history.snapshots
+            if (began := state.times.first) is not None and (last := state.times.last) is not None
+            if began < last <= first.time and state.state_version > first.step
+        ]
+        if passed:
+            return [*{state.analysis: state for _, state in sorted(passed, key=itemgetter(0))}.values()]
+    return []
 
 
 def _ascending(states: list[Snapshot]) -> list[Snapshot]:

@@ -2,6 +2,8 @@
 
 from math import isfinite
 
+from msgspec.structs import replace
+
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.control.run_state import Schedule
@@ -35,7 +37,7 @@ class Timestamps:
         self._by_step[timestamp.step] = timestamp
         times = (Moment(timestamp.step, timestamp.time),) if isfinite(timestamp.time) else ()
         clock = self.clock.merge(Clock(tuple(step + 1 for step in timestamp.checkpoints), times))
-        self.clock = Clock(clock.checkpoints, clock.times, is_blank=not clock.times)
+        self.clock = replace(clock, is_blank=not clock.times)
 
     def clear(self, *, new_run: bool) -> None:
         """Forgets the timestamps, which the root sends again in each epoch."""
