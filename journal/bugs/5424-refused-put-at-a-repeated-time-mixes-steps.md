@@ -1,6 +1,6 @@
 # 5424: A refused put just before the clock first repeats still mixes every later step
 
-State: open. Harm: wrong. Found by the tester `steps`, a model.
+State: fixed. Harm: wrong. Found by the tester `steps`, a model.
 
 ## How it showed
 
@@ -16,15 +16,22 @@ From the step after it, though, the ranks give different times for one step numb
 
 ## Fix
 
-None has been built. The manual no longer says that every repeated time is caught.
+The mistake has a sign that the *other* ranks see alone: their clock first stands still at the very step that this rank has tried twice. So each rank reports the step of its first repeat, and no time has to travel.
+A rank that has tried again withholds its later steps until the schedule says that all ranks have put the next one (`bridge/second_tries.py`). If one of them repeated the time there, it drops those steps and aborts the run, with the reason of 5148.
+
+The one step that joins two puts of the same time is what is left of [5148](5148-refused-put-without-a-time-mixes-steps.md), and stays open there.
 
 ## Test
 
-`tests/known/cases/clients/refused_put_at_a_repeated_time_mixes_steps.py`, as an expected failure.
+`test_a_rank_that_took_a_repeated_time_for_a_second_try_sends_no_later_step` in `tests/cluster/bridge/test_refused_puts.py`. The test after it guards ranks that try every step twice.
 
-## What did not work
+## Cost
 
-Two ways were weighed on paper only. Refusing every second try on several ranks closes the gap, but ends a documented use for the sake of a clock that the manual advises against.
+Three messages have more fields. After a second try, a rank's next step is not accepted before the slowest rank has put it, nor while there is no scheduler. `put` itself does no more.
 
-Comparing the ranks' times is left to try. Only rank 0's time travels now. A rank that has tried again could send its own with each later tile, and a worker could hold the tile until rank 0's timestamp agrees.
-If rank 0 is the one in doubt, all other ranks must send theirs, and they do not know. Ranks may also give different times today, so only those that agreed before can be compared.
+## What else was tried or weighed
+
+Refusing every second try on several ranks was rejected on paper: it ends a documented use for the sake of a clock that the manual advises against.
+
+So was sending each rank's time with its tiles. Ranks may give different times today, so only those that agreed before could be compared, and skipped steps would break that history.
+Aborting without withholding would leave the steps mixed that are admitted already. The report's `low` cannot say how far the ranks have come, since a withheld step that was skipped keeps it back for good.

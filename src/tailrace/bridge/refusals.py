@@ -10,6 +10,7 @@ from math import isnan, nan
 from typing import Any, NoReturn
 
 from tailrace.bridge.state_machine import Rank
+from tailrace.protocol.control import endings
 
 
 class Refusals:
@@ -23,10 +24,7 @@ class Refusals:
         """The time of a step that a redistribution has given up, until a put has another."""
         self._good_time = nan
         """The time of the latest step that was put or given up."""
-        self._repeats_times = False
-        """Whether two steps in a row have had the same time."""
-        self._doubt = ""
-        """Why this rank no longer knows which step the simulation is at."""
+        self._tries = machine.second_tries
 
     @property
     def is_pending(self) -> bool:
@@ -36,7 +34,8 @@ class Refusals:
     def note_step(self, time: float) -> None:
         """A put has passed its checks."""
         if time == self._good_time:
-            self._repeats_times = True
+            if self._tries.first_repeat is None:
+                self._tries.first_repeat = self._machine.handoff.position - 1
             if self._latest[:2] == (self._machine.handoff.position - 1, time) and self._machine.join.size > 1:
                 self._lose_count()  # The put before this one was taken for another try, by its equal time.
         self._good_time = time
@@ -54,8 +53,8 @@ class Refusals:
 
     def move_on(self, time: Any) -> bool:
         """Gives up the next step if it was refused, and its time has passed. Returns whether it did."""
-        if self._doubt:
-            raise ValueError(self._doubt)
+        if self._tries.mistaken is not None:
+            raise ValueError(endings.lost_count(self._tries.mistaken))
         if self._closed_time is not None:
             if self._is_another_try(self._closed_time, _number(time)):
                 raise ValueError(
@@ -69,23 +68,21 @@ class Refusals:
         if before == 0 or before * after < 0:  # It was either a step on an odd clock, or a stray call.
             self._lose_count()
         if self._is_another_try(refused_time, _number(time)):
+            self._tries.note(self._latest[0])
             return False
         self._give_up_step(checkpoint)
         self._good_time = refused_time
         return True
 
     def _is_another_try(self, refused_time: float, time: float) -> bool:
-        if isnan(time - refused_time) or (time == refused_time and self._repeats_times):
+        if isnan(time - refused_time) or (time == refused_time and self._tries.first_repeat is not None):
             self._lose_count()
         return time == refused_time
 
     def _lose_count(self) -> NoReturn:
-        self._doubt = (
-            f"the put of step {self._latest[0]} was refused, and the next put's time does not show whether "
-            "it is another try or the next step. Give each step its own rising `time`, on every rank"
-        )
-        self._abort(self._doubt)
-        raise ValueError(self._doubt)
+        self._tries.mistaken = self._latest[0]
+        self._abort(failure := endings.lost_count(self._latest[0]))
+        raise ValueError(failure)
 
 
 def _number(time: Any) -> float:

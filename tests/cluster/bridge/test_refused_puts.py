@@ -48,6 +48,43 @@ def test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run(careless_r
     assert good == {0: [0, 0]}
 
 
+@pytest.mark.parametrize("careless_rank", [0, 1])
+@pytest.mark.parametrize("times", [(0, 0, 1, 2), (0, 1, 2, 2, 3, 4)])
+def test_a_rank_that_took_a_repeated_time_for_a_second_try_sends_no_later_step(
+    careless_rank, times, cluster, client
+):
+    refused_step = len(times) - 4
+    with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
+        job = client.submit({"u": client.array("u", timeout=PATIENCE_S) + 0})
+        careless, careful = ranks.bridges[careless_rank], ranks.bridges[1 - careless_rank]
+        for step, time in enumerate(times):
+            # The careless rank goes ahead, so the other one cannot have warned it in time.
+            for bridge in careless, careful:
+                if step <= refused_step + (2 if bridge is careless else 0):
+                    assert bridge.wait_for_analysis(PATIENCE_S)
+                    length = 7 if (step, bridge) == (refused_step, careless) else 1
+                    with suppress(ValueError):
+                        bridge.put({"u": np.full(length, float(time))}, time)
+        for time in times[refused_step + 1 :]:
+            careful.put({"u": np.full(1, float(time))}, time)
+    good = {result.step: result.value.tolist() for result in published(job)["u"] if result.status == "ok"}
+    assert good == {step: [times[step]] * 2 for step in range(refused_step + 1)}
+    assert f"the put of step {refused_step} was refused" in job.aborted
+
+
+def test_ranks_that_try_every_step_twice_lose_none(cluster, client):
+    with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
+        job = client.submit({"u": client.array("u", timeout=PATIENCE_S) + 0})
+        for step in range(8):
+            assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in ranks.bridges)
+            for bridge in ranks.bridges:
+                with pytest.raises(ValueError, match="shape"):
+                    bridge.put({"u": np.zeros(7)}, step)
+            receipts = [bridge.put({"u": np.full(1, float(step))}, step) for bridge in ranks.bridges]
+            assert [receipt.wait(PATIENCE_S) for receipt in receipts] == ["accepted"] * 2
+    assert [result.value.tolist() for result in published(job)["u"]] == [[step] * 2 for step in range(8)]
+
+
 @pytest.mark.parametrize(
     ("good_times", "refused_time", "next_time"),
     [

@@ -12,6 +12,7 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
+from tailrace.bridge.second_tries import SecondTries
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
@@ -38,6 +39,7 @@ class SolverState(NamedTuple):
     failure: str
     stall_s: float
     awaits_commit: bool
+    second_tries: SecondTries
 
 
 class RunSession:
@@ -251,6 +253,8 @@ class RunSession:
             self._admitted_before,
             self.buffers.slots if self.buffers.contract.largest.particles else MOST_STEPS,
             self._room_votes(solver.position),
+            solver.second_tries.first_repeat,
+            bool(solver.second_tries.unchecked),
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)

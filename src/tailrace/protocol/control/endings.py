@@ -31,6 +31,14 @@ def last_words(rank: int, failure: str | None) -> str:
     return failure and f"rank {rank} failed: {failure}"
 
 
+def lost_count(step: int) -> str:
+    """The failure of a rank that no longer knows which step the simulation is at."""
+    return (
+        f"the put of step {step} was refused, and the next put's time does not show whether "
+        "it is another try or the next step. Give each step its own rising `time`, on every rank"
+    )
+
+
 def left_behind(step: int) -> str:
     """The reason of a job that ends at a redistribution, although its run goes on."""
     return (
