@@ -19,7 +19,7 @@ The rank then aborts the run with the reason, and all its later puts raise. The 
 Three relatives were wrong in the same way, by reading: a C rank that always passes 0, a refused step that repeats the time before it, and a rollback just after a refused step.
 
 Still open: a rank with a constant clock whose very first put is refused, and which goes on. Its second put looks like the second try that the manual documents, so that one step is mixed.
-Its next put shows that the clock stands still, and aborts the run. [5424](5424-refused-put-at-a-repeated-time-mixes-steps.md) is a relative that no later put shows.
+Its next put shows that the clock stands still, and aborts the run. [5424](5424-refused-put-at-a-repeated-time-mixes-steps.md) is a relative that only the other ranks can show. There too, one step joins two puts of the same time before the run is aborted.
 
 ## Test
 
@@ -35,3 +35,6 @@ In a run of several ranks, a second try without a time now aborts the run. So do
 
 These were rejected on paper. Comparing the arrays or the line of the two calls is a guess. Comparing the ranks' counts of refusals in the cluster would spare a mistake that all ranks share, but cannot tell a second try on one rank from its next step.
 Withholding a second try at the very first step would close the last gap, but would lose that step in plain, documented use.
+
+That was later built, on top of the fix of 5424: the second try itself waited until all ranks had put the next step. Ranks that wait for each receipt then never got one, and the test of them hung until it was stopped after 200 s.
+No fix is left. Until the other ranks put again, every call of every rank is that of a documented second try, whose receipt must come.
