@@ -1,6 +1,6 @@
 # 5508: A restart through the engine loses the last regular output, if a checkpoint came just before it
 
-State: partly fixed. Harm: lost. Found by the tester `connectors`, a model.
+State: fixed. Harm: lost. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -16,17 +16,20 @@ By reading, the restart joins at step 5, which is 47 / 10 rounded up. `_put_firs
 
 A rank's `Join` now has the time of its first output. If that is exactly the time of an earlier run's irregular last output, which was one step later there, the restart is from that stop. The recipe then begins with the next step, whatever other states there are.
 
-**Still open:** a restart that repeats the output of a signalled checkpoint after which the run went on, as in 45, 47, 55 and then 47, 55, 65, with another checkpoint at 40. That 47 was never a step, so the campaign does not know its time. An exact rule needs the earlier run's iterations in the stored states.
+That left a restart which repeats the output of a signalled checkpoint, as in 45, 47, 55 and then 47, 55, 65. That 47 was never a step, so the campaign did not know its time.
+Rank 0 now reports the time of each such output as it is written, and the run's `Clock.extras` keeps the last 32, also in `states.json`. They travel in the rank's status, so they arrive even if the run is killed before its next step.
 
 ## Test
 
 The stories "a stop soon after a checkpoint" and "the same at a multiple" in `tests/cluster/engine/test_engine_restarts.py`. "Back to the checkpoint before that" guards the other choice.
+The stories with a signal show the second part, and so does `test_a_run_that_is_killed_after_a_signalled_checkpoint_loses_no_output`.
 
 ## Cost
 
-`Join` and `Run` have one more field.
+`Join` and `Run` have one more field, and so have a rank's status and the progress report. An output whose time stands still cannot be known again.
 
 ## What did not work
 
 The engine first closed its bridge and joined anew at step 6, once 65 had shown the beat. The empty run at step 5 then counted as a rival parent, so the sum started afresh and ended at 120.
 Taking any time later than step 5's for a later checkpoint was rejected on paper. A rollback to 40 with a longer time step would keep the old 45.
+Storing the earlier run's beat was rejected too. A code that counts its outputs from the restart writes 50 after a rollback to 40, which would pass for a repeat.

@@ -29,7 +29,7 @@ _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
 """The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
-_MOMENTS = ("times", "landmarks")
+_MOMENTS = ("times", "landmarks", "extras")
 """The fields of a run's clock that list steps with their times."""
 
 
@@ -58,6 +58,7 @@ class _Run(Struct):
     is_orphan: bool = False
     is_dismissed: bool = False
     landmarks: tuple[tuple[int, float], ...] = ()
+    extras: tuple[tuple[int, float], ...] = ()
 
 
 class _Identity(Struct):

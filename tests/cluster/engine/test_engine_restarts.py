@@ -28,6 +28,15 @@ STORIES = {
     "the same off the multiples": (50, [[5, 15, 18], [18, 25, 35]], [5, 15, 25, 35]),
     "a stop soon after a checkpoint": (40, [[25, 35, 45, 47], [47, 55, 65, 68]], [25, 35, 45, 55, 65, 68]),
     "the same at a multiple": (40, [[25, 35, 45, 50], [50, 55, 65]], range(25, 66, 10)),
+    "a signal soon after a checkpoint": (40, [[25, 35, 45, 47, 55], [47, 55, 65]], range(25, 66, 10)),
+    "the first of two signals": (40, [[25, 35, 45, 47, 50, 55], [47, 55, 65]], range(25, 66, 10)),
+    "a signal soon after a restart": (
+        40,
+        [[25, 35, 45, 47], [47, 48, 55, 65], [48, 55, 65]],
+        range(25, 66, 10),
+    ),
+    "back to before a signal": (40, [[25, 35, 45, 47, 55], [45, 55]], [25, 35, 45, 55]),
+    "the same with a new beat": (40, [[25, 35, 45, 47, 55], [50, 60]], [25, 35, 50, 60]),
     "back to the checkpoint before that": (40, [[25, 35, 45, 47], [45, 55]], [25, 35, 45, 55]),
     "a repeated stop and a checkpoint": (50, [[0, 10, 20, 25], [25, 30, 36, 40]], range(0, 41, 10)),
     "stops an interval apart": (50, [[0, 10, 20, 25], [25, 30, 35], [35, 40, 50]], range(0, 51, 10)),
@@ -70,6 +79,37 @@ def test_an_output_after_a_pause_never_arrives_without_its_values(write, client)
         results = list(islice(job.results("rho", timeout=PATIENCE_S), 4))
     good = {result.step: result.value for result in results if result.status == "ok"}
     assert good == {step: 10 * step for step in {0, 6, *good}}
+
+
+SIGNALLED = """
+import gc, json, sys, time, adios2, tailrace
+from adios2_outputs import write
+adios = adios2.Adios()
+for iteration in 25, 35, 45, 47:
+    write(adios, json.loads(sys.argv[1]), iteration)
+(bridge,) = [found for found in gc.get_objects() if issubclass(type(found), tailrace.Bridge)]
+while not getattr(bridge._machine.session._told, "extras", ()):
+    time.sleep(0.05)
+bridge._loop.call_soon_threadsafe(lambda: print("it has reported", flush=True))
+input()
+"""
+
+
+def test_a_run_that_is_killed_after_a_signalled_checkpoint_loses_no_output(
+    write, cluster, client, environment
+):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    parameters = {"Address": cluster.address, "Interval": 10, "CheckpointInterval": 40}
+    command = python_command(["-B", "-c", SIGNALLED], 1, parameters)
+    with submitted(client, recipe, "killed") as job:
+        with subprocess.Popen(command, env=environment, cwd=HERE, **pipes) as program:
+            try:
+                assert program.stdout.readline()
+                assert any(result.time == 45 for result in job.latest().results("sum", timeout=PATIENCE_S))
+            finally:
+                program.terminate()
+        write([47, 55, 65], {"cells": 1}, CheckpointInterval=40)
+        assert published(job.latest())["sum"][-1].value == sum(range(25, 66, 10))
 
 
 OUTLIVING = """

@@ -3,6 +3,7 @@
 from typing import Any
 
 from tailrace.bridge import Bridge
+from tailrace.protocol.state.snapshots import MOST_EXTRAS, Moment
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 
@@ -33,6 +34,15 @@ class EngineBridge(Bridge):
         machine, step = self._machine, self.position - 1
         if step not in machine.checkpoints:
             machine.checkpoints = (*machine.checkpoints[-1:], step)
+
+    def note_extra(self, next_step: int, time: float) -> None:
+        """Tells the cluster at once that a restart which begins at this time goes on with that step."""
+        machine = self._machine
+        with self._lock:
+            if machine.join.rank or machine.closing:
+                return
+            machine.extras = (*machine.extras, Moment(next_step, time))[-MOST_EXTRAS:]
+        self._loop.call_soon_threadsafe(self._shell.flush)
 
     def redistribute_and_skip(self, arrays: dict[str, Any], steps: int) -> None:
         """A redistribution voids the ranks' votes, so steps that pass right after it are never admitted."""

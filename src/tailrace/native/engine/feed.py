@@ -3,6 +3,7 @@
 import signal
 from collections.abc import Callable
 from dataclasses import replace
+from math import isfinite
 from typing import Any
 
 from tailrace.bridge.particles.cutting import TalliedColumns
@@ -36,6 +37,7 @@ class Feed:
         self._settings, self._report = settings, report
         self._regular_iteration = number if first.iteration is None else first.iteration
         """That of the latest output which was a step, or else of the first."""
+        self._regular_time = first.time
         self._first_outputs: dict[int, Step] = {}
         """By iteration: the run's first outputs, while they do not show which are regular."""
         self._extras: dict[int, tuple[Step, int]] = {}
@@ -138,8 +140,11 @@ class Feed:
 
     def _put_first_outputs(self, place: int, is_patient: bool) -> None:
         """Begins with the one at this place."""
-        (latest, first), *later = [*self._first_outputs.items()][place:]
+        outputs = [*self._first_outputs.items()]
+        (latest, first), *later = outputs[place:]
         self._first_outputs, interval = {}, self._settings.interval or 1
+        for iteration, step in outputs[:place]:
+            self._note_extra(step, iteration, number_of(latest, interval), first.time)
         for _ in range(number_of(self._regular_iteration, interval), number_of(latest, interval)):
             self.bridge.give_up_step()  # The run before has had this step, so a recipe takes it for a repeat.
         is_new_leg = self._go_to(first, latest, 0)
@@ -157,8 +162,15 @@ class Feed:
             self._put_regular(step, iteration, latest, is_patient)
             return
         self._extras[iteration] = step, latest
+        self._note_extra(step, iteration, self.bridge.position, self._regular_time)
         if len(self._extras) > MOST_HELD:
             self._settle(min(self._extras), is_on_beat=False, is_patient=False)
+
+    def _note_extra(self, extra: Step, iteration: int, next_step: int, regular_time: float | None) -> None:
+        """A restart that repeats this output may join a step too early, which its own time shows."""
+        is_early = number_of(iteration, self._settings.interval or 1) == next_step - 1
+        if is_early and extra.time is not None and isfinite(extra.time) and extra.time != regular_time:
+            self.bridge.note_extra(next_step, float(extra.time))
 
     def _settle(self, extra: int, is_on_beat: bool, is_patient: bool) -> None:
         """Puts the held output of this iteration if it is on the beat and its step is free, or drops it."""
@@ -192,7 +204,7 @@ class Feed:
     def _go_to(self, step: Step, iteration: int, skipped_steps: int) -> bool:
         """Brings the bridge to the output's step and blocks. Returns whether that has begun a new leg."""
         may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
-        self._regular_iteration = iteration
+        self._regular_iteration, self._regular_time = iteration, step.time
         if may_have_moved:
             self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)
         self._check_declared(step)

@@ -12,7 +12,7 @@ from tailrace.protocol.control.room_votes import RoomVotes
 from tailrace.protocol.control.run_state import Repeats
 from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
-from tailrace.protocol.state.snapshots import Clock
+from tailrace.protocol.state.snapshots import Clock, Moment
 from tailrace.protocol.state_machine import Message
 
 NO_REVISION = -1
@@ -228,6 +228,8 @@ class ProgressReport(Message):
     """The run's checkpoints and times. Only the root reports them."""
     serial: int = FOREVER
     """The serial of the latest run state that every worker has, and that no fault can therefore undo."""
+    extras: tuple[Moment, ...] = ()
+    """Rank 0's `Clock.extras`. No timestamp can carry those, since the run may have no further step."""
 
     @property
     def present(self) -> bool:
@@ -253,6 +255,7 @@ class ProgressReport(Message):
             timings=self.timings.merge(other.timings),
             clock=self.clock or other.clock,
             serial=min(self.serial, other.serial),
+            extras=self.extras or other.extras,
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:

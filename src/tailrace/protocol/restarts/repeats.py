@@ -2,7 +2,7 @@
 
 The campaign's states can. If they are from just after the run's first step, and not from just before it, they
 hold that step already. The recipe then begins with the next. If there are both, the time of its first
-output shows whether that is the one with which an earlier run has stopped.
+output shows whether that is one that an earlier run has written between two steps.
 """
 
 from msgspec.structs import replace
@@ -27,8 +27,11 @@ def first_new_step(run: Run, history: History) -> int:
         return {name for name in names if any(state.is_exact_for(step) for state in usable(restarted, name))}
 
     before, after = analyses_that_go_on(run.first_step), analyses_that_go_on(run.first_step + 1)
-    repeats_a_stop = any(_repeats_the_stop(run, segment) for segment in history.segments)
-    return run.first_step + (repeats_a_stop or after > before)
+    repeats_an_extra = any(
+        (run.first_step + 1, run.first_time) in segment.clock.extras or _repeats_the_stop(run, segment)
+        for segment in history.segments
+    )
+    return run.first_step + (repeats_an_extra or after > before)
 
 
 def _repeats_the_stop(run: Run, earlier: Segment) -> bool:

@@ -136,7 +136,9 @@ class Histories:
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress = self._registry.admission.progress
-        clock = progress.clock if reached and progress and progress.clock else Clock()
+        clock = (
+            replace(progress.clock or Clock(), extras=progress.extras) if reached and progress else Clock()
+        )
         segments = [
             replace(segment, end=max(segment.end, reached), clock=segment.clock.merge(clock))
             if run and segment.run == run.id

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.room_votes import RoomVotes
+from tailrace.protocol.state.snapshots import Moment
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.bounds import (
     RankNumber,
@@ -112,6 +113,7 @@ class RankStatus(Message):
     first_repeat: Step | None = None
     """As in `Repeats.steps`."""
     wants_repeats: bool = False
+    extras: tuple[Moment, ...] = ()
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -122,7 +124,7 @@ class RankStatus(Message):
             return True
         return any(
             getattr(self, name) != getattr(told, name)
-            for name in ("position", "low", "adopted", "phase", "slots", "room", "wants_repeats")
+            for name in ("position", "low", "adopted", "phase", "slots", "room", "wants_repeats", "extras")
         )
 
     def only_moves_on_from(self, told: "RankStatus") -> bool:
