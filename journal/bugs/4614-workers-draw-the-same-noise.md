@@ -23,6 +23,8 @@ That left two analyses with the same numbers, and a copy that started again when
 - A NumPy generator without a seed promises only fresh noise. So such a copy is seeded anew between the two calls, and keeps that seed only if the second call draws. A table from the first call is still the same everywhere. This also holds for later runs, and for later jobs of one process.
 - A `SeedSequence` is watched too, so spawning counts as drawing.
 
+Since 5523, such a copy is [seeded before each call](../noise-by-step.md), and not once.
+
 ## Test
 
 `tests/unit/executor/copies/test_generators.py`, and `tests/cluster/own_code/test_noise.py` for a killed executor, a redistribution and a second run. The tester's case passes. `concurrent=` has no test.

@@ -17,6 +17,8 @@ By reading: `Watcher` voids every claim after earlier steps (`executor/copies/no
 A call that stays on its executor keeps its numbers ([5421](5421-particle-job-ends-a-higher-jobs-generator.md)). One that moves keeps its right, and its generator is seeded anew from its state and the number of the step.
 As without a seed, a first call comes before that, so a table that the function fills is the same as before the move.
 
+Since 5523, such a copy is [seeded before each call](../noise-by-step.md), and not once.
+
 ## Test
 
 `test_noise_is_not_repeated_after_a_move` in `tests/cluster/own_code/test_noise.py`, which had demanded the failure, and `test_a_seeds_numbers_go_on_in_a_new_epoch_or_else_a_new_stream_does` in `tests/unit/executor/copies/test_generators.py`.

@@ -1,6 +1,6 @@
 # 5522: Noise that is drawn for several steps at a time repeats after a move
 
-State: open. Harm: wrong. Found by the tester `memory`, a model.
+State: fixed. Harm: wrong. Found by the tester `memory`, a model.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ Such a copy never sets `Watcher.partition`, so `Keeper` drops it at the next epo
 
 ## Fix
 
-None has landed.
+If the second call draws nothing but gives another answer, and a new copy gives the first answer, the function has stored noise. A new copy takes over, whose generator is seeded before each call. It is kept across epochs. See [the rule](../noise-by-step.md).
 
 ## Test
 
-`tests/known/cases/leads/batched_noise_repeats_after_a_move.py`, as an expected failure.
+`test_noise_that_is_drawn_for_several_steps_is_not_repeated_after_a_move` and `test_seeded_noise_that_two_calls_store_fails_on_every_step` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+
+## Cost
+
+Such a function is called four times on its first step after a move. One that gives the same draw for several steps cannot be told from one that fills a table, and repeats its first two draws.

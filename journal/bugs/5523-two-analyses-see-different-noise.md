@@ -1,6 +1,6 @@
 # 5523: After a worker's crash, two analyses of one random sample see different samples
 
-State: open. Harm: wrong. Found by the tester `memory`, a model.
+State: fixed. Harm: wrong. Found by the tester `memory`, a model.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ From reading, they also differ if both move at different steps, and always after
 
 ## Fix
 
-None has landed.
+A call that several pipelines make is seeded before each step, from the seed and the step's number. See [the rule](../noise-by-step.md).
 
 ## Test
 
-`tests/known/cases/leads/two_analyses_see_different_noise.py`, as an expected failure.
+`test_two_pipelines_see_the_same_noise_whenever_either_moves` and the two tests after it in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+
+## Cost
+
+Such a call does not get the seed's own sequence, even with no fault. Two analyses still differ after a move if their function stores noise for later steps.

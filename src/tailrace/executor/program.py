@@ -25,7 +25,7 @@ from msgspec import msgpack
 from zstandard import ZstdCompressor, decompress
 
 from tailrace.executor import bytecode, own_modules, remote_calls, templates
-from tailrace.executor.copies.noise.generators import Claim
+from tailrace.executor.copies.noise.generators import Claim, Right
 from tailrace.executor.copies.noise.rights import REPEATED, Rights
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.tables import Table, number_for
@@ -60,7 +60,7 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 """A task's number, kind, details and inputs, the other partitions that use it, and its estimated bytes."""
 
 DASK_VERSION = version("dask")
-_APART = Copy, Opened, Table, Claim
+_APART = Copy, Opened, Table, Claim, Right
 _IN_PAGE = slice, range, Varying, Several, IntegerTuples, Slices
 """Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""
 
@@ -167,7 +167,7 @@ class _SharedObjects:
             pickled, needs = self._pickle(value)
             # A copy is numbered by its contents, so that equal pickles still mean equal values.
             # A claim is not, since a peek has other claims than the job whose state it borrows.
-            contents = b"claim" if isinstance(value, Claim) else pickled
+            contents = type(value).__name__.encode() if isinstance(value, Claim | Right) else pickled
             number = number_for(contents) if isinstance(value, _APART) else len(self.pickles)
             while number in self.pickles:  # Two calls have a copy each, however alike those are.
                 number += 1

@@ -3,7 +3,7 @@
 import io
 import pickle
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from types import FunctionType, ModuleType
@@ -78,6 +78,8 @@ class Opened:
         self.watcher = (
             generators.Watcher([(memo[place], claim) for place, claim in claims]) if claims else None
         )
+        self.successor: Opened | None = None
+        """The copy that makes the calls once the watcher has started again."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Opened, self._packed
@@ -100,12 +102,19 @@ class Opened:
 
     def call(self, function: Callable[..., Any], constants: int, /, *arguments: Any) -> Any:
         """The first `constants` arguments are this call's own. The others may come from other calls."""
+        if self.watcher:
+            call = _WatchedCall(self, partial(function, *arguments[:constants]))
+            return self.watcher.call(call, arguments[constants:])
+        return self.call_unwatched(function, constants, *arguments)
+
+    def call_unwatched(self, function: Callable[..., Any], constants: int, /, *arguments: Any) -> Any:
         if self._classes:
             arguments = (*arguments[:constants], *map(self._adopted, arguments[constants:]))
         with self.entered():
-            if self.watcher:
-                return self.watcher.call(partial(function, *arguments[:constants]), arguments[constants:])
             return function(*arguments)
+
+    def reopened(self) -> "Opened":
+        return Opened(*self._packed)
 
     def _swap_fortran_variables(self) -> None:
         """A process can load a compiled module only once, so its calls must take turns."""
@@ -186,19 +195,46 @@ class Opened:
         return value
 
 
+class _WatchedCall:
+    """See `generators.Call`."""
+
+    def __init__(self, opened: Opened, function: Callable[..., Any]) -> None:
+        self._opened, self._function = opened, function
+
+    def __call__(self, *arguments: Any) -> Any:
+        return self._make(self._opened.successor or self._opened, arguments)
+
+    def on_new_copy(self, *arguments: Any) -> Any:
+        return self._make(self._opened.reopened(), arguments)
+
+    def start_again(self) -> list[Any]:
+        self._opened.successor = successor = self._opened.reopened()
+        assert successor.watcher
+        return successor.watcher.generators
+
+    def _make(self, copy: Opened, arguments: tuple[Any, ...]) -> Any:
+        function = self._function
+        if copy is not self._opened:
+            counterparts = dict(zip(map(id, self._opened.values), copy.values, strict=True))
+            _Splitter(file := io.BytesIO(), kept := list[Any](), counterparts).dump(function)
+            function = _Joiner(io.BytesIO(file.getvalue()), [counterparts.get(id(x), x) for x in kept]).load()
+        return copy.call_unwatched(function, 0, *arguments)
+
+
 def _is_numbers(value: Any) -> bool:
     return type(value) is np.ndarray and not value.dtype.hasobject
 
 
 class _Splitter(pickle.Pickler):
-    """Pickles objects, and sets their code and their arrays aside in a list."""
+    """Pickles objects, and sets their code, their arrays and any that are named by id aside in a list."""
 
-    def __init__(self, file: io.BytesIO, kept: list[Any]) -> None:
+    def __init__(self, file: io.BytesIO, kept: list[Any], other_ids: Container[int] = ()) -> None:
         super().__init__(file)
-        self._kept = kept
+        self._kept, self._other_ids = kept, other_ids
 
     def persistent_id(self, item: Any) -> int | None:
-        if not (_is_numbers(item) or isinstance(item, type | FunctionType | ModuleType | caches.CACHE)):
+        is_code = isinstance(item, type | FunctionType | ModuleType | caches.CACHE)
+        if not (is_code or _is_numbers(item) or id(item) in self._other_ids):
             return None
         self._kept.append(item)
         return len(self._kept) - 1

@@ -19,7 +19,7 @@ from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.installed_code import Reach
 from tailrace.executor.copies.installed.settings import settings_behind
 from tailrace.executor.copies.names import names_in
-from tailrace.executor.copies.noise import generators
+from tailrace.executor.copies.noise import generators, kinds
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.ownership import is_own
 from tailrace.executor.copies.pickler import Holder, importable_from
@@ -66,7 +66,7 @@ class Copy:
         memo = written.memo.copy() if written.generators else {}
         self._generators = {memo[id(generator)][0]: generator for generator in written.generators}
         """By their places in the pickle's memo. Holding them keeps their ids from being used again."""
-        self.origins = [*map(generators.Origin.of, self._generators.values())]
+        self.origins = [*map(kinds.Origin.of, self._generators.values())]
         """Which random generators it has copied."""
         self.claims: Sequence[generators.Claim] = ()
         """Those that it travels with outside a program."""
@@ -194,7 +194,7 @@ class _Writer(bytecode.Pickler):
         if kind is _Postponed:
             variables, self._postponed = self._postponed, []
             return len, ([*variables, _Postponed()] if variables else [],)
-        if issubclass(kind, generators.KINDS) and not singletons.name_of(item):
+        if issubclass(kind, kinds.KINDS) and not singletons.name_of(item):
             self.generators.append(item)
         if not issubclass(kind, np.ndarray):
             return super()._reduce_object(item)

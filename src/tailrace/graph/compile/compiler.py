@@ -81,10 +81,12 @@ def compile_job(
         if goes_on := is_recipe or is_dict:
             reactions = {label: _with_carried_trigger(reaction) for label, reaction in reactions.items()}
         resumed = {n for n, x in reactions.items() if goes_on and resumable.has_past_to_keep(x.expressions)}
-        pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
+        groups = sharing.pipelines(reactions, alone=resumed)
+        pipelines = groups if share else [[label] for label in reactions]
         rights = Rights()
 
         def compiled(names: list[str]) -> AnalysisSpec:
+            rights.pipeline = next(group[0] for group in groups if names[0] in group)
             return _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws(), rights)
 
         specs = [*map(compiled, pipelines)]

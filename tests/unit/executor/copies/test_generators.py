@@ -2,7 +2,11 @@
 
 import pickle
 import random
+from functools import partial
+from types import SimpleNamespace
 
+import dask
+import dask.array as da
 import numpy as np
 import pytest
 
@@ -53,6 +57,18 @@ def test_a_table_that_is_drawn_once_is_the_same_for_all_blocks():
 
 def each_step(x, function):
     return x.apply(function, shape=(), dtype=float)
+
+
+def run_epoch(runner, packed, epoch, steps, coordinator=0, **past):
+    runner.receive(tasks.Load(epoch, 0, [0, coordinator], -1, **past), packed)
+    runner.receive(tasks.Retain(steps.start, []))
+    emitted = []
+    for step in steps:
+        runner.receive(Timestamp(step, step))
+        runner.receive(tasks.Begin(step, []))
+        while runner.next_step() is not None:
+            emitted += runner.work()
+    return [said.reason or pickle.loads(value) for said, value in emitted if isinstance(said, tasks.Outcome)]
 
 
 def evaluated(**functions):
@@ -134,19 +150,7 @@ def test_a_seeds_numbers_go_on_in_a_new_epoch_or_else_a_new_stream_does(make, be
     noisy = each_step(two_blocks()["x"].time, lambda _: rng.random())
     packed = compile_job("job", {"noisy": noisy}, None).analyses[0].program.pack()
 
-    def in_epoch(epoch, steps, coordinator=0, **past):
-        runner.receive(tasks.Load(epoch, 0, [0, coordinator], -1, **past), packed)
-        runner.receive(tasks.Retain(steps.start, []))
-        emitted = []
-        for step in steps:
-            runner.receive(Timestamp(step, step))
-            runner.receive(tasks.Begin(step, []))
-            while runner.next_step() is not None:
-                emitted += runner.work()
-        return [
-            said.reason or pickle.loads(value) for said, value in emitted if isinstance(said, tasks.Outcome)
-        ]
-
+    in_epoch = partial(run_epoch, runner, packed)
     expected = [rng.random() for _ in range(6)]
     assert in_epoch(1, range(4)) == expected[:4]
     if between == "another coordinator":
@@ -169,3 +173,115 @@ def test_a_function_that_adds_noise_in_place_is_applied_once():
 
     one, other = ((sim["x"] + n).apply(detector, shape=(8,), dtype=float) for n in (1, 2))
     np.testing.assert_allclose(sim.values(one + other), 30, rtol=1e-4)
+
+
+def programs_of(**analyses):
+    return [spec.program.pack() for spec in compile_job("job", analyses, None).analyses]
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
+@pytest.mark.parametrize("seed", [None, 1])
+def test_two_pipelines_see_the_same_noise_whenever_either_moves(make, seed):
+    rng = make(seed)
+    drawn = each_step(two_blocks()["x"].time, lambda _: rng.random())
+    one, other = programs_of(drawn=drawn, fitted=each_step(drawn, lambda x: x))
+    noise = run_epoch(Runner(), one, 1, range(6))
+    assert len({*map(float, noise)}) == 6
+    assert run_epoch(Runner(), other, 1, range(6)) == noise
+    assert run_epoch(Runner(), other, 2, range(3, 6), has_earlier_steps=True) == noise[3:]
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+def test_an_analysis_of_every_other_step_sees_the_noise_of_those_steps(seed):
+    rng = np.random.default_rng(seed)
+
+    def recipe(arrays):
+        noisy = each_step(arrays["x"], lambda _: rng.random())
+        return {"all": noisy, "some": noisy[::2]}
+
+    results = tailrace.evaluate(recipe, {"x": np.zeros(6)})
+    assert [result.value for result in results["some"]] == [result.value for result in results["all"]][::2]
+
+
+def test_two_pipelines_see_the_same_noise_on_blocks():
+    sim, rng = two_blocks(), np.random.default_rng()
+    noisy = sim["x"].map_blocks(lambda block: block + rng.random(block.shape), dtype=float)
+    job = compile_job("job", {"a": noisy, "b": noisy.apply(lambda x: x, shape=8, dtype=float)}, None)
+    one, other = (np.array(sim.values(spec, seed=n)) for n, spec in enumerate(job.analyses))
+    assert len(np.unique(one)) == one.size
+    np.testing.assert_array_equal(one, other)
+
+
+def in_batches(rng, size):
+    batch = []
+
+    def noise(_):
+        if not batch:
+            batch.extend(rng.random(size))
+        return batch.pop()
+
+    return noise
+
+
+@pytest.mark.parametrize("size", [2, 4, 1000])
+@pytest.mark.parametrize("seed", [None, 1])
+def test_noise_that_is_drawn_for_several_steps_is_not_repeated_after_a_move(seed, size):
+    (packed,) = programs_of(
+        a=each_step(two_blocks()["x"].time, in_batches(np.random.default_rng(seed), size))
+    )
+    noise = [
+        float(value)
+        for first in (0, 10, 20)
+        for value in run_epoch(Runner(), packed, 1, range(first, first + 10), has_earlier_steps=first > 0)
+    ]
+    assert len(set(noise)) == 30
+
+
+def test_seeded_noise_that_two_calls_store_fails_on_every_step():
+    rng = np.random.default_rng(1)
+    _, other = evaluated(a=in_batches(rng, 100), b=in_batches(rng, 100))
+    assert all("every copy would give the same numbers" in str(reason) for reason in other)
+
+
+@pytest.mark.parametrize("jitter", [0, 1e-3])
+def test_tables_that_are_first_needed_on_different_steps_are_the_same_after_a_move(jitter):
+    rng, tables = np.random.default_rng(1), []
+
+    def lookup(time):
+        while len(tables) < 1 + (time >= 4):
+            tables.append(rng.random())
+        return sum(tables) + jitter * np.random.default_rng().random()
+
+    (packed,) = programs_of(a=each_step(two_blocks()["x"].time, lookup))
+    moved = run_epoch(Runner(), packed, 1, range(2, 6), has_earlier_steps=True)
+    np.testing.assert_allclose(moved, rng.random(2).cumsum().repeat(2), atol=jitter)
+
+
+def scanned_twice(update, initial):
+    """The values of two analyses of one scan, whose state is an object."""
+
+    def step(state, _):
+        state, output = dask.delayed(update, nout=2)(state)
+        return state, da.from_delayed(output, (), float)
+
+    def recipe(arrays):
+        scanned = tailrace.scan(step, initial, arrays["x"])
+        return {"a": scanned, "b": scanned + 0}
+
+    results = tailrace.evaluate(recipe, {"x": np.zeros(4)})
+    return [[result.value for result in results[name]] for name in "ab"]
+
+
+def test_a_state_that_a_drawing_function_changes_in_place_is_changed_once():
+    rng = np.random.default_rng(1)
+
+    def counted(tally):
+        tally.count += 1
+        return tally, tally.count + (tally.count > 2 and 0 * rng.random())
+
+    assert scanned_twice(counted, SimpleNamespace(count=0)) == [[1, 2, 3, 4]] * 2
+
+
+def test_a_generator_in_a_state_gives_every_analysis_the_seeds_own_numbers():
+    rng = np.random.default_rng(1)
+    assert scanned_twice(lambda rng: (rng, rng.random()), rng) == [list(rng.random(4))] * 2

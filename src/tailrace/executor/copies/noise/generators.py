@@ -1,69 +1,78 @@
 """Keeps two copies of a random generator from passing the same numbers off as noise.
 
-One call of a job has the right to a generator's numbers. If it moves, it goes on with a new stream. Any other
-copy that takes noise is seeded anew if the generator had no seed, and otherwise fails. A copy that only fills
-a table must keep its numbers, so that all agree on the table. See journal/bugs/4614-*.md.
+A generator's own numbers serve as noise in one copy only, which runs in one place from the job's first step.
+Any other copy that takes noise is seeded before each call, from the step and the block. So its noise depends
+neither on where it runs nor on the steps that it has seen. With a seed, only one call of the job may do so.
+A copy that only fills a table must keep its numbers, so that all agree on the table.
+See journal/noise-by-step.md.
 """
 
 import pickle
-import random
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any, Protocol
 
 import numpy as np
 
-from tailrace.executor import nested
+from tailrace.executor.copies.noise import repeats
+from tailrace.executor.copies.noise.kinds import Origin, reseed, set_state, state_of
+from tailrace.executor.copies.tables import number_for
 from tailrace.protocol.wire.tasks import Load
 
-KINDS = (
-    random.Random,
-    np.random.RandomState,
-    np.random.Generator,
-    np.random.BitGenerator,
-    np.random.SeedSequence,
-)
 REFUSAL = (
     "this function draws from a random generator that was copied for several blocks, workers or calls, and "
     "every copy would give the same numbers. For noise, call "
     "np.random.default_rng() inside the function, with a seed from the step's time if it must be repeatable. "
     "For fixed numbers, draw them before the call"
 )
-_ENTROPY_BITS = range(97, 129)
-"""NumPy takes 128 bits from the system if it is given no seed. A seed of that size passes for none."""
 
 
-class Origin(NamedTuple):
-    """Which of the analyst's generators a copy holds."""
+@dataclass(eq=False)
+class Right:
+    """The right to a generator, which the first call in an executor to draw from it takes."""
 
-    identity: int
-    seed: Hashable
-    """Its state, if it does not know its seed."""
-    is_unseeded: bool
-
-    @classmethod
-    def of(cls, generator: Any) -> "Origin":
-        seeds = _seeds_of(generator)
-        return cls(
-            id(generator), repr(seeds.entropy) if seeds else _state_of(generator), _is_unseeded(generator)
-        )
+    holder: object = None
 
 
 @dataclass(eq=False)
 class Claim:
-    """The right to a generator's own numbers, which its copies in an executor compete for."""
+    """What one call may do with one generator."""
 
-    is_void: bool
-    """Whether copies in other executors may draw too, so that none here can have the right."""
-    may_reseed: bool
-    holder: object = None
+    right: Right | None
+    """None if other calls or blocks may draw in other executors."""
+    is_unseeded: bool
+    """Whether the call may have noise without the right."""
+    salt: int = 0
+    """It sets apart the calls and jobs that use a generator without a seed."""
+    is_shared: bool = False
+    """Whether several pipelines make this call."""
+    is_spread: bool = False
+    """Whether it runs in several places of a pipeline."""
 
-    def take(self, generator: object) -> bool:
-        if self.holder is None and not self.is_void:
-            self.holder = generator
-        return self.holder is generator
+    @property
+    def is_open(self) -> bool:
+        """Whether it has the right, or may still take it."""
+        return self.right is not None and self.right.holder in (None, self)
+
+    def take(self) -> bool:
+        if self.right and self.is_open:
+            self.right.holder = self
+        return self.is_open
+
+
+class Call(Protocol):
+    """A call of a function in a copy."""
+
+    def __call__(self, *arguments: Any) -> Any: ...
+
+    def on_new_copy(self, *arguments: Any) -> Any:
+        """Makes it on a copy that has run nothing, and is then thrown away."""
+
+    def start_again(self) -> list[Any]:
+        """Has a new copy make this and all later calls. Returns the generators of that copy."""
 
 
 class Keeper:
@@ -99,137 +108,144 @@ class Keeper:
 _KEEPER = ContextVar[Keeper | None]("keeper", default=None)
 
 
+@dataclass(eq=False)
+class _Watched:
+    generator: Any
+    claim: Claim
+    seed: int
+    may_be_first: bool
+    """Whether no other copy of this call has had the generator's own numbers."""
+    has_drawn: bool = False
+    is_noise: bool = False
+    """Whether it has turned out to give noise, which cannot be its own numbers."""
+
+    @property
+    def may_be_seeded(self) -> bool:
+        return self.claim.take() or self.claim.is_unseeded
+
+
 class Watcher:
     """Watches the generators of one loaded copy."""
 
     def __init__(self, claims: Sequence[tuple[Any, Claim]]) -> None:
-        self._claims, self._keeper = dict(claims), _KEEPER.get() or Keeper()
+        self._keeper = _KEEPER.get() or Keeper()
         self._load = load = self._keeper.load
+        self._watched = []
+        for generator, claim in claims:
+            # A seed is meant to serve each run anew.
+            has_past = load.has_earlier_steps or (load.has_earlier_runs and claim.is_unseeded)
+            seed = number_for(state_of(generator)) + claim.salt
+            self._watched.append(_Watched(generator, claim, seed, not (has_past or claim.is_shared)))
         self.partition: int | None = None
         """Where it runs, once it has used a right."""
-        self._before: dict[int, dict[Any, bytes]] = {}
+        self._before: dict[int, dict[_Watched, bytes]] = {}
         """By open step, in the order in which those drew: the states that the generators had before."""
-        self._begun_elsewhere = {
-            generator
-            for generator, claim in claims
-            if load.has_earlier_steps or (load.has_earlier_runs and claim.may_reseed)
-        }
-        """An earlier copy may have used their first numbers. A seed is meant to serve each run anew."""
+        self._turns: dict[int, Counter[Hashable]] = {}
+        """By open step and block: how many seeded calls have drawn."""
+        self._is_refused = False
+
+    @property
+    def generators(self) -> list[Any]:
+        return [watched.generator for watched in self._watched]
 
     def spent_origins(self) -> list[Origin]:
         """Those whose own numbers have gone to another copy."""
-        return [Origin.of(generator) for generator, claim in self._claims.items() if claim.is_void]
+        return [Origin.of(watched.generator) for watched in self._watched if not watched.claim.right]
 
-    def call(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
-        """Makes the call. If it draws without the right, a second call tells whether that was noise.
-
-        A function that fills a memo then draws nothing, and one that sets a seed ends where it did before.
-        """
+    def call(self, call: Call, arguments: tuple[Any, ...]) -> Any:
+        """Makes the call. If it draws numbers that other copies have too, a second call shows what for."""
+        if self._is_refused:
+            raise RuntimeError(REFUSAL)
         self._rewind()
-        before = {generator: _state_of(generator) for generator in self._claims}
+        given = repeats.Arguments(arguments, saves_objects=self._awaits_first_repeat())
+        before = {watched: state_of(watched.generator) for watched in self._watched if not watched.is_noise}
+        turns = self._turns.get(self._keeper.step, Counter()).copy()
         try:
-            result = function(*(arguments if self._has_all_rights() else nested.apply(_own_copy, arguments)))
+            result, _ = self._seeded(call, given.first())
         finally:
             drawn = self._drawn_without_right(before)
         if not drawn:
             return result
-        may_reseed = all(
-            self._claims[found].may_reseed or self._claims[found].holder is found for found in drawn
-        )
-        for generator in drawn if may_reseed else ():
-            seed = None if self._claims[generator].may_reseed else [self._keeper.step, *drawn[generator]]
-            _reseed(generator, np.random.SeedSequence(seed))
-        restarted = {generator: _state_of(generator) for generator in drawn}
-        result = function(*arguments)
-        noisy = [found for found in drawn if _state_of(found) not in (drawn[found], restarted[found])]
-        if noisy and not may_reseed:
+        self._turns[self._keeper.step] = turns
+        return self._repeat(call, given, repeats.Answer(result), drawn)
+
+    def _repeat(
+        self, call: Call, given: repeats.Arguments, first: repeats.Answer, drawn: dict[_Watched, bytes]
+    ) -> Any:
+        """A function that has filled a table draws nothing now. One that sets a seed ends where it did."""
+        may_be_seeded, is_first = all(x.may_be_seeded for x in drawn), not any(x.has_drawn for x in drawn)
+        result, noisy = self._seeded(call, given.again(), [*drawn] if may_be_seeded else [])
+        if not may_be_seeded and any(state_of(x.generator) != state for x, state in drawn.items()):
             raise RuntimeError(REFUSAL)
-        for generator in drawn if may_reseed else ():
-            if generator in noisy:
-                del self._claims[generator]
-            else:
-                _set_state(generator, pickle.loads(drawn[generator]))
+        for watched, state in drawn.items():
+            watched.has_drawn, watched.is_noise = True, watched in noisy
+            set_state(watched.generator, pickle.loads(state))
+        if any(watched.is_noise for watched in drawn):
+            return result
+        if not is_first:
+            # A new copy would have drawn a further table too, but not the same refill of a store of noise.
+            if all(x.claim.take() for x in drawn) and not first.matches(call.on_new_copy(*given.again())):
+                for watched in drawn:
+                    watched.is_noise = True
+        elif not first.matches(result) and first.matches(call.on_new_copy(*given.again())):
+            return self._without_store(call, given, [*drawn])
         return result
 
-    def _has_all_rights(self) -> bool:
-        return self._begun_elsewhere.isdisjoint(self._claims) and all(
-            claim.holder is generator for generator, claim in self._claims.items()
-        )
+    def _without_store(self, call: Call, given: repeats.Arguments, drawn: list[_Watched]) -> Any:
+        """The function has stored noise for later calls, which only a new copy is rid of."""
+        if not all(watched.may_be_seeded for watched in drawn):
+            self._is_refused = True
+            raise RuntimeError(REFUSAL)
+        for watched, generator in zip(self._watched, call.start_again(), strict=True):
+            watched.generator, watched.is_noise = generator, watched.is_noise or watched in drawn
+        return self._seeded(call, given.again())[0]
 
-    def _drawn_without_right(self, before: dict[Any, bytes]) -> dict[Any, bytes]:
+    def _seeded(
+        self, call: Callable[..., Any], arguments: tuple[Any, ...], on_trial: Sequence[_Watched] = ()
+    ) -> tuple[Any, list[_Watched]]:
+        """Makes the call with the noise of this step and block. Also returns which generators gave any."""
+        if not (sources := [watched for watched in self._watched if watched.is_noise or watched in on_trial]):
+            return call(*arguments), []
+        step, is_spread = self._keeper.step, sources[0].claim.is_spread
+        # The blocks of one partition come in any order, so their values name them.
+        block = (self._keeper.partition, repeats.digest_of_arrays(arguments)) if is_spread else None
+        turns = self._turns.setdefault(step, Counter())
+        for watched in sources:
+            key = repr((watched.seed, int(step), block, turns[block])).encode()
+            reseed(watched.generator, np.random.SeedSequence(number_for(key)))
+        states = {watched: state_of(watched.generator) for watched in sources}
+        result = call(*arguments)
+        noisy = [watched for watched in sources if state_of(watched.generator) != states[watched]]
+        turns[block] += bool(noisy)
+        return result, noisy
+
+    def _awaits_first_repeat(self) -> bool:
+        lacks_own_numbers = any(not (x.claim.is_open and x.may_be_first) for x in self._watched)
+        return lacks_own_numbers and not any(watched.is_noise for watched in self._watched)
+
+    def _drawn_without_right(self, before: dict[_Watched, bytes]) -> dict[_Watched, bytes]:
         """Those generators, with their new states. The draws of the others are noted for `_rewind`."""
         drawn = {}
-        for generator, claim in self._claims.items():
-            if (after := _state_of(generator)) == before[generator]:
+        for watched, state in before.items():
+            if (after := state_of(watched.generator)) == state:
                 continue
-            if claim.take(generator) and generator not in self._begun_elsewhere:
+            if has_right := watched.claim.take():
                 self.partition = self._keeper.partition
-                self._before.setdefault(self._keeper.step, {}).setdefault(generator, before[generator])
+            if has_right and watched.may_be_first:
+                self._before.setdefault(self._keeper.step, {}).setdefault(watched, state)
             else:
-                drawn[generator] = after
+                drawn[watched] = after
         return drawn
 
     def _rewind(self) -> None:
         """After a new load the open steps run again, so their draws are taken back."""
-        keeper = self._keeper
+        keeper, is_new_load = self._keeper, self._load is not self._keeper.load
         self._before = {
             step: states for step, states in self._before.items() if step >= keeper.first_open_step
         }
-        while self._before and self._load is not keeper.load:
-            for generator, state in self._before.popitem()[1].items():
-                _set_state(generator, pickle.loads(state))
+        first = min(keeper.step, keeper.first_open_step)
+        self._turns = {} if is_new_load else {step: n for step, n in self._turns.items() if step >= first}
+        while self._before and is_new_load:
+            for watched, state in self._before.popitem()[1].items():
+                set_state(watched.generator, pickle.loads(state))
         self._load = keeper.load
-
-
-def _own_copy(value: Any) -> Any:
-    """A function may change its argument in place, which a second call must not see."""
-    return value.copy("K") if isinstance(value, np.ndarray) and value.flags.writeable else value
-
-
-def _bits_of(generator: Any) -> Any:
-    """NumPy's `BitGenerator` inside it, or else the generator itself."""
-    return getattr(generator, "_bit_generator", generator)
-
-
-def _seeds_of(generator: Any) -> np.random.SeedSequence | None:
-    seeds = getattr(_bits_of(generator), "seed_seq", None)
-    return seeds if isinstance(seeds, np.random.SeedSequence) else None
-
-
-def _is_unseeded(generator: Any) -> bool:
-    seeds = _seeds_of(generator)
-    return (
-        seeds is not None and isinstance(seeds.entropy, int) and seeds.entropy.bit_length() in _ENTROPY_BITS
-    )
-
-
-def _state_of(generator: Any) -> bytes:
-    if isinstance(generator, random.Random):
-        return pickle.dumps(generator.getstate())
-    if isinstance(generator, np.random.SeedSequence):
-        return pickle.dumps(generator.n_children_spawned)
-    if isinstance(generator, np.random.RandomState):
-        return pickle.dumps(generator.get_state(legacy=False))
-    return pickle.dumps(_bits_of(generator).state)
-
-
-def _set_state(generator: Any, state: Any) -> None:
-    """A `RandomState` may also hold a normal deviate for its next call."""
-    if isinstance(generator, np.random.RandomState):
-        generator.set_state(state)
-    elif isinstance(generator, random.Random):
-        generator.setstate(state)
-    elif isinstance(generator, np.random.SeedSequence):  # Only its constructor sets that count.
-        arguments: dict[str, Any] = {**generator.state, "n_children_spawned": state}
-        np.random.SeedSequence.__init__(generator, **arguments)
-    else:
-        _bits_of(generator).state = state
-
-
-def _reseed(generator: Any, seeds: np.random.SeedSequence) -> None:
-    if isinstance(generator, random.Random):
-        generator.seed(seeds.generate_state(4).tobytes())
-    elif isinstance(generator, np.random.SeedSequence):  # It goes on from some far child.
-        _set_state(generator, int(seeds.generate_state(1)[0]) // 2)
-    else:
-        _set_state(generator, type(_bits_of(generator))(seeds).state)

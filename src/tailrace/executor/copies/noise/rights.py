@@ -1,9 +1,12 @@
 """Decides, as a job is compiled, which calls may have a generator's own numbers. See `generators`."""
 
+import secrets
 from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import dataclass, field
 from weakref import WeakSet
 
-from tailrace.executor.copies.noise.generators import Claim, Origin
+from tailrace.executor.copies.noise.generators import Claim, Right
+from tailrace.executor.copies.noise.kinds import Origin
 from tailrace.executor.copies.taking import Copy
 
 REPEATED = "repeated"
@@ -12,16 +15,33 @@ _SUBMITTED: dict[Origin, WeakSet[Copy]] = {}
 """For each generator without a seed: the calls that got its own numbers in this process' first job."""
 
 
+@dataclass
+class _Use:
+    """What all pipelines must agree on about one call."""
+
+    salt: int = field(default_factory=lambda: secrets.randbits(63))
+    pipelines: set[str] = field(default_factory=set)
+    is_spread: bool = False
+
+
 class Rights:
     """Those of one job. Its pipelines cannot hear of each other's draws, so one of them gets each right."""
 
     def __init__(self) -> None:
         self._holders: dict[Origin, set[Copy]] = {}
+        self._uses: dict[Copy, _Use] = {}
+        self.pipeline = ""
+        """The name of the one that is being compiled."""
         self.has_changed = False
-        """Whether a right has passed to a later pipeline, so that the job must be compiled again."""
+        """Whether a later pipeline has changed an earlier one's claims, so that it must be compiled again."""
 
     def claims_for(self, places: Mapping[Copy, set[Hashable]]) -> dict[Copy, list[Claim]]:
         """For each of one pipeline's copies: a claim for each generator, from where the copy runs."""
+        for copy in places:
+            use = self._uses.setdefault(copy, _Use())
+            use.pipelines.add(self.pipeline)
+            use.is_spread |= len(places[copy]) > 1
+            self.has_changed |= len(use.pipelines) > 1
         confined = [copy for copy in places if len(places[copy]) == 1]
         shared = {}
         for origin in {origin for copy in confined for origin in copy.origins}:
@@ -30,12 +50,17 @@ class Rights:
             has_right = len(where) == 1 and self._grant(origin, rivals)
             may_reseed = origin.is_unseeded and REPEATED not in where
             is_spent = may_reseed and rivals.isdisjoint(_SUBMITTED.get(origin, rivals))
-            shared[origin] = Claim(is_spent or not has_right, may_reseed)
+            shared[origin] = Right() if has_right and not is_spent else None
 
         def claim(copy: Copy, origin: Origin) -> Claim:
-            if copy in confined and copy in self._holders.get(origin, ()):
-                return shared[origin]
-            return Claim(is_void=True, may_reseed=origin.is_unseeded and REPEATED not in places[copy])
+            use, is_rival = self._uses[copy], copy in confined and copy in self._holders.get(origin, ())
+            return Claim(
+                shared[origin] if is_rival else None,
+                origin.is_unseeded and REPEATED not in places[copy],
+                use.salt if origin.is_unseeded else 0,
+                len(use.pipelines) > 1,
+                use.is_spread,
+            )
 
         return {copy: [claim(copy, origin) for origin in copy.origins] for copy in places}
 
@@ -53,7 +78,9 @@ class Rights:
 
 def claims_of_recipe(recipe: Copy) -> list[Claim]:
     """Notes that a recipe is submitted. A claim is void if an earlier job has had the generator."""
-    claims = [Claim(origin in _SUBMITTED, origin.is_unseeded) for origin in recipe.origins]
+    claims = [
+        Claim(None if origin in _SUBMITTED else Right(), origin.is_unseeded) for origin in recipe.origins
+    ]
     note_spent(recipe.origins)
     return claims
 

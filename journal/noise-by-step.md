@@ -1,0 +1,44 @@
+# Noise that follows from the step
+
+Each worker has its own copy of a function's random generator, and so has each pipeline. Which numbers should a copy give?
+
+## The problem
+
+The fixes of [4614](bugs/4614-workers-draw-the-same-noise.md) and [5462](bugs/5462-seeded-scan-fails-after-a-fault.md) seeded a copy once, when it first took noise. From then on its numbers depended on its past: where it had started, and which steps it had seen.
+So two analyses of one noisy array disagreed after one had moved (5523). Tests that were written for this change showed the same with no fault, for `noisy[::2]` beside `noisy`, and for noise on blocks.
+
+## The rule
+
+A generator's own sequence serves as noise in one copy only, which is the job's only one that draws and has run since the first step.
+Every other copy that takes noise is seeded before each call, from the generator's state on the call's line and the number of the step.
+Without a seed, a random number of the compiler's sets the calls and jobs apart. On blocks, the partition and the block's values count too.
+
+So a copy needs to know nothing of the others, and a step that runs again gets the same noise.
+
+## What is still a guess
+
+Whether numbers are noise or a table cannot be seen from outside. A table must keep the generator's own numbers, or blocks would disagree on it. So the call is made again:
+
+| The second call | The numbers are |
+|---|---|
+| Draws again | Noise. |
+| Draws nothing, and gives the same answer | A table. |
+| Draws nothing and gives another answer, while a new copy gives the first | Stored noise (5522). A new copy takes over, which is seeded from its first call. |
+
+A later draw of a call in one place is noise if a new copy would not give the same answer. Three kinds of function are misjudged.
+One that holds a draw for several steps repeats its first two draws after a move. So does one whose stored numbers happen to give the same answer twice, as coin flips may.
+One that both fills a table and remembers its steps gets another table, or is refused if it has a seed and several blocks.
+
+## Cost
+
+A seeded call that feeds several pipelines no longer gets the seed's own sequence, and its function is called once more. A generator in a scan's state keeps the sequence.
+Each noisy call seeds its generator, and on blocks it hashes its arguments. Until a copy without the own sequence has taken noise, its arguments that are objects are pickled for each call. None of that was timed.
+
+## What else was weighed
+
+All of these were rejected on paper.
+
+- Seeding every copy by the step would need no rights at all. But the plainest use, one `apply` with a seed, would lose Python's numbers, which it has had in every release.
+- Pipelines could keep the own sequence until the first move. But one may be many steps ahead of another by then, and the one that moves cannot rebuild those steps' numbers.
+- Carrying the generator as a state is exact only while all pipelines use the same steps. It would also make each such analysis a scan, with a saved state and no shared pipeline.
+- Calling a function until its store is empty has no bound.
