@@ -1,6 +1,6 @@
 # 5566: A lag reaches across a leg in which its analysis has failed
 
-State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+State: fixed. Harm: wrong. Found by the tester `campaigns`, a model.
 
 ## How it showed
 
@@ -14,8 +14,17 @@ From reading: `transcripts.failing` stands in without a state, and the true stat
 
 ## Fix
 
-None has landed.
+The reading was right. A closed span now says from which step each analysis ran without its state (`Span.ran_from`). A state that is carried across that step lists it as failed, so its lags and windows fill up again. A restart at or before that step forgets this, as it does any failed step.
+An analysis that was suspended for lack of room has only skipped steps, and its lags still reach across them.
 
 ## Test
 
-`tests/known/cases/leads/lag_passes_over_a_failed_leg.py`, as an expected failure.
+`test_no_lag_reaches_across_a_leg_in_which_its_analysis_has_failed` in `tests/cluster/client/test_rebuilt_jobs.py`, for a recipe and a dict.
+
+## Cost
+
+After such a leg a lag warms up in full, even if the leg had a single step, or all of its steps were skipped.
+
+## What did not work
+
+We first meant to list the leg's first two steps. But the scheduler does not know which were skipped, and counting a skipped one would give `lag(2)` the wrong step.

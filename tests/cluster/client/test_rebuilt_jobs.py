@@ -111,6 +111,19 @@ def test_an_analysis_that_cannot_be_built_as_it_was_fails_and_keeps_its_state(
     assert (values(job, "sum"), values(job, "other")) == ([1, "failed", "failed", 5], [0, 1, 3, 6])
 
 
+@pytest.mark.parametrize("is_dict", [False, True])
+def test_no_lag_reaches_across_a_leg_in_which_its_analysis_has_failed(client, rank, gain, is_dict):
+    def analyses(arrays):
+        x = read_in_a_map(gain, arrays["u"])
+        return {"sum": running_sum(x), "rise": x - x.lag(1), "pair": x.window(2).sum(axis=1)}
+
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, *(partial(gain.write_text, text) for text in ("100", "1", "1")))
+    assert values(job, "rise") == ["warmup", "failed", "warmup", 1]
+    assert values(job, "pair") == ["warmup", "failed", "warmup", 7]
+    assert values(job, "sum") == [1, "failed", 4, 8]
+
+
 def test_a_recipe_that_counts_the_blocks_is_not_given_the_count_of_its_first_leg(client, rank, gain):
     def analyses(arrays):
         blocks = arrays["u"].map_blocks(lambda block: block[:1], chunks=(1,), dtype=float).shape[1]

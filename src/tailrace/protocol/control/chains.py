@@ -66,6 +66,7 @@ def over_gaps(states: Iterable[Snapshot], spans: Sequence[Span]) -> list[Snapsho
     """Carries each last state of a leg over the following legs in which its analysis had no program.
 
     Their steps are `skipped`, and a skipped step leaves a state as it is, with its lags and windows.
+    If the analysis ran there without its state, the lags and windows lack those steps, and fill up again.
     """
     gaps = sorted(
         (span for span in spans if span.is_closed and (span.left_out or not span.job)),
@@ -77,6 +78,8 @@ def over_gaps(states: Iterable[Snapshot], spans: Sequence[Span]) -> list[Snapsho
         for gap in (gap for gap in gaps if not gap.job or state.analysis in gap.left_out):
             if gap.first <= later.step < gap.end and legs.is_same_run(later.run, gap.run):
                 later = replace(later, run=gap.run, step=gap.end, is_checkpoint=False)
+                if (step := dict(gap.ran_from).get(state.analysis)) is not None:
+                    later = replace(later, coverage=later.coverage.without_lags_from(step))
         # A leg may end at a checkpoint, whose state must still serve a restart from there.
         carried += [state, later] if state.is_checkpoint and later is not state else [later]
     return [*dict.fromkeys(carried)]

@@ -345,6 +345,8 @@ class Span(Struct, frozen=True, array_like=True):
     """If the run or the job has ended with it: the reason, as in `endings`."""
     left_out: tuple[str, ...] = ()
     """The analyses whose states wait for a later leg, since they did not fit or could not be built."""
+    ran_from: tuple[tuple[str, int], ...] = ()
+    """Once it is closed: those of them that ran without their states, if only to fail, and from what step."""
 
     @property
     def is_closed(self) -> bool:

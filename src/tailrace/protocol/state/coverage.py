@@ -41,6 +41,10 @@ class Coverage(NamedTuple):
             return self
         return self._replace(failed=(*self.failed, *steps)[:MOST_FAILED])
 
+    def without_lags_from(self, step: int) -> "Coverage":
+        """No lag is to reach across this step. That is safe if it is not known which steps have failed."""
+        return self.with_failed([step] * MOST_FAILED)
+
     def without(self, steps: range) -> "Coverage":
         """Adds a gap for these steps, if there are any."""
         if not steps:

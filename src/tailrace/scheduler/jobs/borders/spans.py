@@ -63,7 +63,14 @@ def _present(
         return replace(span, first=end if owes_nothing else min(span.first, end), end=end)
     end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_retired else span.end
     first = max(run.first_step, min(run_state.first_of(pipeline) or 0 for pipeline in program.pipelines))
-    return replace(span, first=min(first, end), end=end)
+    ran_from = tuple(
+        (name, step)
+        for pipeline in program.pipelines
+        for name in pipeline.sharers or [pipeline.name]
+        if name in span.left_out and not pipeline.left_out
+        for step in pipeline.steps.between(first, end)[:1]
+    )
+    return replace(span, first=min(first, end), end=end, ran_from=ran_from)
 
 
 def _left_out(registry: JobRegistry, campaign: Campaign, span: Span, program: JobEntry) -> tuple[str, ...]:
