@@ -1,6 +1,6 @@
 # 5302: A state or a lag of one block's values mixes decompositions
 
-State: open. Harm: wrong. Found by the fixer `legs`, a model, from leads in [4208](4208-states-of-two-decompositions-are-mixed.md) and of the tester `redistribution`.
+State: fixed. Harm: wrong. Found by the fixer `legs`, a model, from leads in [4208](4208-states-of-two-decompositions-are-mixed.md) and of the tester `redistribution`.
 
 ## How it showed
 
@@ -15,8 +15,24 @@ From reading: `campaign/identity/decompositions.py` compares only the shapes of 
 
 ## Fix
 
-None has been tried. Lags could be compared by shape too. An index could be judged by the share of the elements that it picks, which differs on a single block only if it picks among the blocks.
+`campaign/identity/block_values.py` pairs each array behind an analysis with the one on a single block. An array has values for each block if the two shapes differ, and an index picks among the blocks if it takes another share of the elements there.
+A scan behind such an index starts afresh on other blocks, and says why. Lags and windows of either kind of array fill up again, while the analysis' scans go on.
+
+A dict's first leg had no digest of its blocks, so its first redistribution always counted as a change. It has one now. Otherwise the new rule would have reset states on blocks that had stayed the same.
+
+These limits remain, from reading:
+
+- A reduction over the blocks is trusted. No shape tells `sums.max(axis=1)`, which depends on the blocks, from `peaks.max(axis=1)`, which does not. So is an index after `sort` or `cumsum`, and one inside the analyst's function.
+- If the new decomposition is itself a single block, there is nothing to compare it with, and a sum of `sums[:, 0]` goes on.
 
 ## Test
 
-`test_a_sum_of_the_first_blocks_values_starts_afresh_on_other_blocks` in `tests/cluster/client/test_rebuilt_jobs.py`, as an expected failure.
+`test_no_state_or_lag_mixes_the_values_of_other_blocks` in `tests/cluster/client/test_rebuilt_jobs.py`. It replaces the expected failure, and also has five analyses that must go on.
+
+## Cost
+
+On new blocks, a job with lags and with a `map` or `map_blocks(chunks=)` is traced twice more, as one with scans already was. The digest covers all arrays, so new blocks of another array reset such a state too.
+
+## What did not work
+
+We dropped a rule that needed no second trace: to suspect any traced array with equal chunks, as many as its input has. It would have reset a state of `map(lambda a: a[::2])`.

@@ -166,18 +166,42 @@ def test_a_dict_of_copied_analyses_goes_on(client, rank, copied):
     assert (values(job, "sum"), values(job, "steered")) == ([0, 1, 3, 6], [0, 1, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5302")
-def test_a_sum_of_the_first_blocks_values_starts_afresh_on_other_blocks(client, rank):
+@pytest.mark.parametrize("is_dict", [False, True])
+@pytest.mark.parametrize("needs_two_blocks", [False, True])
+def test_no_state_or_lag_mixes_the_values_of_other_blocks(client, rank, is_dict, needs_two_blocks):
     def analyses(arrays):
-        sums = arrays["u"].map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
-        return {"sum": running_sum(sums[:, 0])}
+        u = arrays["u"]
+        sums = u.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
+        first, total = sums[:, 0], sums.sum(axis=1)
+        last = sums[:, 1 if needs_two_blocks else -1]
+        moments = u.map_blocks(lambda b: np.array([[b.sum(), 0]]), chunks=(1, 2), new_axis=1, dtype=float)
+        return {
+            "first": running_sum(2 * first),
+            "taken": running_sum(2 * np.take(sums, 0, axis=1)),
+            "change": abs(sums - sums.lag(1)).max(axis=1),
+            "change of last": last - last.lag(1),
+            "beside a sum": running_sum(total) + first - first.lag(1),
+            "change of total": total - total.lag(1),
+            "total": running_sum(total),
+            "moment": running_sum(moments[:, :, 0].sum(axis=1)),
+            "accumulated": running_sum(np.cumsum(sums, axis=1)[:, -1]),
+            "element": running_sum(u.map_blocks(lambda block: 8 * block)[:, 0]),
+        }
 
-    job = client.submit(analyses)
-    for edge in 1, 2, 3, 4:
-        rank.bridge.wait_for_analysis(60)
+    job = None
+    for edge in 1, 1, 3, 3:
+        assert rank.bridge.wait_for_analysis(60) if job else client.arrays()
         spans = (0, edge), (edge, LENGTH - edge)
-        blocks = [tailrace.Block((LENGTH,), (start,), (size,), float, dims=("r",)) for start, size in spans]
-        rank.bridge.redistribute({"u": blocks})
-        rank.bridge.wait_for_analysis(60)
+        rank.blocks["u"] = [
+            tailrace.Block((LENGTH,), (at,), (size,), float, dims=("r",)) for at, size in spans
+        ]
+        rank.redistribute(client)
+        job = job or client.submit(analyses(client.arrays()) if is_dict else analyses)
+        assert rank.bridge.wait_for_analysis(60)
         rank.bridge.put({"u": [np.ones(size) for _, size in spans]})
-    assert values(job, "sum") == [1, 2, 3, 4]
+    assert values(job, "first") == values(job, "taken") == [2, 4, 6, 12]
+    assert values(job, "change") == values(job, "change of last") == ["warmup", 0, "warmup", 0]
+    assert values(job, "beside a sum") == ["warmup", 16, "warmup", 32]
+    assert values(job, "change of total") == ["warmup", 0, 0, 0]
+    for name in "total", "moment", "accumulated", "element":
+        assert values(job, name) == [8, 16, 24, 32], name

@@ -1,19 +1,25 @@
 """Which states depend on the decomposition, although their shapes are as they were.
 
 Such a state has another shape on a single block, or cannot be made on one at all.
+Or it takes in the values of single blocks, which `block_values` finds.
 """
 
 from collections.abc import Mapping, Set
 from contextlib import suppress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tailrace.campaign.identity.block_values import BlockValues
+from tailrace.campaign.identity.definitions import LOOKING_BACK, WITH_STATE
 from tailrace.campaign.identity.recognition import Recognition
 from tailrace.campaign.identity.shadows import Shadows
+from tailrace.campaign.identity.tracing import Trace
 from tailrace.graph import Analysis
 from tailrace.graph.api.reactions import as_reaction
 from tailrace.graph.api.sources import sources
 from tailrace.graph.blockwise import scans
+from tailrace.graph.compile import resumable
 from tailrace.graph.compile.states import map_state
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.templates.tasks import Graph
@@ -25,20 +31,54 @@ def state_shapes(expressions: list[Expression]) -> str:
     return ", ".join(map_state(Graph(1, 0), expressions).arrays.values())
 
 
-def by_block(names: Set[str], recognition: Recognition, run: Run) -> set[str]:
-    """Those of the named analyses whose states are not shown to be the same on any blocks."""
-    with suppress(
-        Exception, SystemExit
-    ):  # A recipe may refuse a single block. Each call is then tried alone.
-        here, undivided = (recognition.traced_for(variant).analyses for variant in (run, _undivided(run)))
-        return {name for name in names if not _have_same_shapes(here[name], undivided[name])}
+class ByBlock(NamedTuple):
+    """Which parts of an analysis' state are not shown to be the same on any blocks."""
+
+    scans: bool = False
+    lags: bool = False
+
+
+def by_block(names: Set[str], recognition: Recognition, run: Run) -> dict[str, ByBlock]:
+    """Judges each of the named analyses."""
+    # A recipe may refuse a single block. Each call is then tried alone.
+    with suppress(Exception, SystemExit):
+        return _by_traces(names, recognition.traced_for(run), recognition.traced_for(_undivided(run)))
     shadows = Shadows(*(sources(run.id, variant.layouts) for variant in (run, _undivided(run))))
     analyses: Mapping[str, Analysis] = {}
     with suppress(Exception, SystemExit):  # If it cannot even run a second time, no state is shown to fit.
         analyses = shadows.run(recognition.submitted)
     alike = (array for array in shadows.with_state if _have_same_shapes(array, shadows.of(array)))
-    on_any_blocks = set[scans.Scan]().union(*map(_scans_behind, alike))
-    return {name for name in names if name not in analyses or _scans_behind(analyses[name]) - on_any_blocks}
+    on_any_blocks, values = set[scans.Scan]().union(*map(_scans_behind, alike)), shadows.as_block_values()
+    return {
+        name: _judged(analyses[name], values, _scans_behind(analyses[name]) <= on_any_blocks)
+        if name in analyses
+        else ByBlock(scans=True, lags=True)
+        for name in names
+    }
+
+
+def _by_traces(names: Set[str], here: Trace, undivided: Trace) -> dict[str, ByBlock]:
+    calls, other_calls, found = here.definitions.calls(), undivided.definitions.calls(), {}
+    for name in names:
+        own, other = here.analyses[name], undivided.analyses[name]
+        values = BlockValues.of_two_builds(own, calls, other, other_calls)
+        found[name] = _judged(own, values, _have_same_shapes(own, other))
+        # A transcript has a stand-in for what it cannot build.
+        if _looks_back(own) and not _looks_back(other):
+            found[name] = found[name]._replace(lags=True)
+    return found
+
+
+def _judged(analysis: Analysis, values: BlockValues, has_same_shapes: bool) -> ByBlock:
+    scanned, lagged = (values.inputs_of(names, analysis) for names in (WITH_STATE, LOOKING_BACK))
+    return ByBlock(
+        scans=not has_same_shapes or values.has_picked_blocks(scanned),
+        lags=any(map(values.is_for_each_block, lagged)) or values.has_picked_blocks(lagged),
+    )
+
+
+def _looks_back(analysis: Analysis) -> bool:
+    return resumable.looks_back(as_reaction(analysis).expressions)
 
 
 def _scans_behind(analysis: Analysis) -> set[scans.Scan]:

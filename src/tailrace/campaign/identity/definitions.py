@@ -12,6 +12,7 @@ from inspect import BoundArguments, Parameter
 from operator import attrgetter
 from typing import Any, NamedTuple
 
+from tailrace.campaign.identity import block_values
 from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.executor.copies.installed import library_options
 from tailrace.graph import VirtualArray
@@ -57,6 +58,8 @@ class Definition:
     """For a call, the virtual arrays that it was given, and for an array, the call that made it."""
     lags: tuple[str, ...] = ()
     """The exact digests of the calls behind it that look back, as they come in its expression."""
+    called: str = ""
+    """For an array, the name of its call, as in `block_values`."""
 
     def wiring(self) -> str:
         """A digest of where it uses which of several calls that are alike, which `exact` does not show."""
@@ -109,6 +112,14 @@ class Definitions:
     def of(self, x: VirtualArray | Reaction) -> Definition:
         return self._made[id(x)][1] if id(x) in self._made else self._unknown
 
+    def calls(self) -> block_values.Calls:
+        arrays = {id(definition): x for x, definition in self._made.values()}
+        return {
+            id(x): block_values.Call(made.called, [arrays[id(n)] for n in call.uses if id(n) in arrays])
+            for x, made in self._made.values()
+            for call in made.uses
+        }
+
     def after_recipe(self, x: VirtualArray | Reaction) -> Definition:
         """Its definition once the recipe has returned, which differs only in the ways of earlier releases."""
 
@@ -159,6 +170,7 @@ class Definitions:
                     states=states,
                     order=order,
                     uses=(made,),
+                    called=block_values.name_of(name, arguments),
                     is_versioned=False,
                     reads=made.reads | reads,
                 )

@@ -12,6 +12,7 @@ from functools import partial
 from inspect import BoundArguments
 from typing import Any
 
+from tailrace.campaign.identity import block_values
 from tailrace.campaign.identity.definitions import WITH_STATE
 from tailrace.campaign.submitted import Recipe
 from tailrace.executor import nested
@@ -28,6 +29,13 @@ class Shadows:
         """Each result, which is kept alive so that no other takes its id, and its shadow."""
         self.with_state: list[VirtualArray] = []
         """The results of the calls that carry state, on the ranks' own blocks."""
+        self._calls: dict[int, tuple[Any, block_values.Call]] = {}
+        """Each result, with or without a shadow, and the call that has made it."""
+
+    def as_block_values(self) -> block_values.BlockValues:
+        """The other blocks must be a single one."""
+        calls = {key: call for key, (_, call) in self._calls.items()}
+        return block_values.BlockValues(calls, {key: self.of(own) for key, (own, _) in self._calls.items()})
 
     def run(self, recipe: Recipe) -> Mapping[str, Analysis]:
         """Returns its analyses on the ranks' own blocks."""
@@ -42,6 +50,9 @@ class Shadows:
         assert isinstance(call, partial)
         with_holes, inputs = nested.split((call.args, call.keywords), VirtualArray)
         results = flattened(result := call())
+        made_by = block_values.Call(block_values.name_of(name, arguments), inputs)
+        for own in results:
+            self._calls.setdefault(id(own), (own, made_by))
         if name in WITH_STATE:
             self.with_state += [array for array in results if isinstance(array, VirtualArray)]
         if all(id(array) in self._by_id for array in inputs):

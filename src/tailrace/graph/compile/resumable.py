@@ -42,7 +42,7 @@ MOST_BYTES = 64 << 20
 
 def make_resumable(graph: Graph, expressions: Sequence[Expression]) -> None:
     graph.is_resumable, graph.leased_lag = True, 0
-    if not _looks_back(inputs := _inputs_of_scans(expressions)):
+    if not looks_back(inputs := _inputs_of_scans(expressions)):
         return
     graph.scanned_lags[TIME] = inf
     for view, lag in lagged_views(graph, inputs):
@@ -57,10 +57,10 @@ def has_past_to_keep(expressions: Sequence[Expression]) -> bool:
     """Whether the expressions look back in time for a scan, or can do so without leasing a piece."""
     trial = Graph(1, max((x.read_bytes for x in expressions), default=0))
     make_resumable(trial, expressions)
-    return _looks_back(expressions) and bool(trial.scanned_lags or not longest_leased_lag(trial, expressions))
+    return looks_back(expressions) and bool(trial.scanned_lags or not longest_leased_lag(trial, expressions))
 
 
-def _looks_back(expressions: Iterable[Expression]) -> bool:
+def looks_back(expressions: Iterable[Expression]) -> bool:
     return any(x.warmup.first or x.warmup.windowed for x in expressions)
 
 

@@ -1,0 +1,106 @@
+"""Finds the scans and lags that take in values of single blocks, although no shape of a state shows that.
+
+An array has values for each block if it has another shape on a single block. What an index picks among those
+belongs to one block too. A sum or another reduction over the blocks is trusted to be the same on any blocks.
+"""
+
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from inspect import BoundArguments
+from math import prod
+from typing import Any, NamedTuple, TypeAlias
+
+from tailrace.executor import nested
+from tailrace.graph import Analysis
+from tailrace.graph.api.reactions import as_reaction
+from tailrace.graph.ir.expressions import Expression
+
+PICKING = {"__getitem__", "isel", "sel", "take"}
+ACROSS_BLOCKS = {"sort", "partition", "cumsum", "nancumsum", "cumprod", "accumulate"}
+"""An element of what these give belongs to no one block: the last may be the total, or the greatest."""
+
+
+class Call(NamedTuple):
+    """The public call that has made a virtual array or a reaction."""
+
+    name: str
+    inputs: list[Any]
+    """The virtual arrays that it was given."""
+
+
+Calls: TypeAlias = Mapping[int, Call]
+"""By the `id` of each result."""
+_NO_CALL = Call("", [])
+
+
+def name_of(name: str, arguments: BoundArguments) -> str:
+    """That of a public call, or of the function or the ufunc's method that NumPy has passed on to it."""
+    if name == "__array_function__":
+        return str(arguments.args[1].__name__)
+    return str(arguments.args[2]) if name == "__array_ufunc__" else name
+
+
+class BlockValues:
+    def __init__(self, calls: Calls, undivided: Mapping[int, Analysis | None]) -> None:
+        """`undivided` has each result on a single block, where that is known. None could not be built."""
+        self._calls, self._undivided = calls, undivided
+
+    @classmethod
+    def of_two_builds(cls, own: Analysis, calls: Calls, other: Analysis, other_calls: Calls) -> "BlockValues":
+        """Pairs the arrays behind an analysis with those on a single block, as far as their calls agree."""
+        undivided, pairs = {}, [(own, other)]
+        while pairs:
+            own, other = pairs.pop()
+            if id(own) not in undivided:
+                undivided[id(own)] = other
+                call, other_call = calls.get(id(own), _NO_CALL), other_calls.get(id(other), _NO_CALL)
+                if (call.name, len(call.inputs)) == (other_call.name, len(other_call.inputs)):
+                    pairs += zip(call.inputs, other_call.inputs, strict=True)
+        return cls(calls, undivided)
+
+    def inputs_of(self, names: Iterable[str], analysis: Analysis) -> list[Analysis]:
+        """What the calls with these names were given, on the way to the analysis."""
+        calls = map(self._call_of, self._behind([analysis]))
+        return [array for call in calls if call.name in names for array in call.inputs]
+
+    def is_for_each_block(self, array: Analysis) -> bool:
+        other = self._undivided.get(id(array), array)
+        return other is None or _shapes(array) != _shapes(other)
+
+    def has_picked_blocks(self, arrays: list[Analysis]) -> bool:
+        """Whether an index has picked among the blocks, on the way to any of the arrays."""
+        return any(map(self._is_picked, self._behind(arrays)))
+
+    def _is_picked(self, array: Analysis) -> bool:
+        """An index along any other axis takes the same share of the elements on a single block."""
+        if (call := self._call_of(array)).name not in PICKING:
+            return False
+        both = call.inputs[0], array
+        shapes = [_shapes(x) for x in (*both, *(self._undivided.get(id(own)) for own in both))]
+        if any(len(own) != 1 for own in shapes):
+            return False
+        whole, part, other_whole, other_part = (prod(shape) for (shape,) in shapes)
+        return part * other_whole != other_part * whole and not any(
+            self._call_of(earlier).name in ACROSS_BLOCKS and self.is_for_each_block(earlier)
+            for earlier in self._behind(call.inputs)
+        )
+
+    def _call_of(self, result: Analysis) -> Call:
+        return self._calls.get(id(result), _NO_CALL)
+
+    def _behind(self, results: list[Analysis]) -> Iterable[Analysis]:
+        """Those, and all that they were made from."""
+        found, unvisited = {}, list(results)
+        while unvisited:
+            if id(result := unvisited.pop()) not in found:
+                found[id(result)] = result
+                unvisited += self._call_of(result).inputs
+        return found.values()
+
+
+def _shapes(result: Analysis | None) -> list[tuple[int, ...]]:
+    """Those of the arrays in one of its steps."""
+    with suppress(TypeError):  # Particles have no step of a fixed shape.
+        if result is not None:
+            return [x.shape for x in nested.split(as_reaction(result).array.step, Expression)[1]]
+    return []
