@@ -107,7 +107,6 @@ def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_roo
         assert not any(span.why_skipped for span in story.placement.campaigns[0].spans)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4111")
 def test_a_capture_is_kept_or_listed_as_dropped_after_a_very_uneven_redistribution():
     with data_room(55 * 8 * LENGTH):
         story = Borders(0)
@@ -115,8 +114,13 @@ def test_a_capture_is_kept_or_listed_as_dropped_after_a_very_uneven_redistributi
         story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 4, 8, LENGTH])
         put(story, 40)
         story.run.redistribute([0, LENGTH, LENGTH, LENGTH])
-        put(story, 2)
+        assert story.world.run(60, lambda: len(story.placement.campaigns[0].attempts) == 2)
+        put(story, 2, waits=False)
         assert any(2 in (step, *dropped) for step, _, dropped in captures(story))
+        assert story.placement.campaigns[0].spans[-1].refusal
+        story.run.redistribute([0, 4, 8, LENGTH])
+        put(story, 42)
+        assert captures(story) == [(52, 31, (2,))]
 
 
 @pytest.mark.parametrize("is_alone", [False, True])

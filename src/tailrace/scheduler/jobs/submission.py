@@ -181,9 +181,10 @@ def _make_room(
     if own and granted[1].shortfall:
         lodged |= {n: (found, registry.held_by(found)) for n, found in tenants.chosen(claims, own).items()}
         granted = grant(registry.jobs.values())
-    # A job that goes on in this run is not over to its analyst, so its captures go last.
+    # A job that goes on in this run is not over to its analyst, so only its saved captures go, and last.
     living = {c.id for c in registry.table.campaigns.values() if c.is_living}
     going_on = {job.id for job in dispensable if job.campaign in living and legs.is_same_run(job.run, run.id)}
+    dispensable = [job for job in dispensable if job.is_recorded or job.id not in going_on]
     dispensable.sort(key=lambda job: job.id in going_on)
     for job in [] if is_peek else quotas.emptied(dispensable):
         # They give way only to a job that has run before, and could otherwise not run at all.
