@@ -1,6 +1,6 @@
 # 5564: A redistribution takes up an edited file that a module reads as workers import it
 
-State: open. Harm: wrong. Found by the tester `campaigns`, a model.
+State: fixed. Harm: wrong. Found by the tester `campaigns`, a model.
 
 ## How it showed
 
@@ -14,8 +14,23 @@ From reading: `ImportedFiles` keeps a module's text, but nothing of what its imp
 
 ## Fix
 
-None has landed.
+Such an analysis is `failed` in that leg, names the file and keeps its state, as one does whose compiled module has been rebuilt. The job's other analyses go on.
+
+A later leg's compiler observes what each module reads as it is imported (`campaign/identity/import_inputs.py`). A module has changed if one of those files is newer than the job, and its variables are not shown to equal those at the job's start.
+So a plain table goes on after a `touch`, and once the file is put back. A write to a file that the module keeps open is data, as it is without legs.
+A recipe is checked in the same way, since no definition shows what a factorisation holds.
+
+From reading, these changes are still not noticed: a file that is removed where the module has a fallback, a changed listing, a folder that is exchanged for an older one, and anything that a compiled module or a worker's separate copy reads.
 
 ## Test
 
-`tests/known/cases/leads/imported_modules_input_changes_a_leg.py`, as an expected failure.
+`test_no_leg_takes_up_a_file_that_has_changed_since_a_modules_import` in `tests/cluster/client/test_rebuilt_jobs.py`, with four kinds of module.
+
+## Cost
+
+Each submit digests the variables of such modules. One with a variable that cannot be compared, such as a factorisation, fails in all later legs once its file has been written or touched, until the job is replaced.
+
+## What did not work
+
+We rejected three rules on paper. By dates alone, copying the same inputs again would stop an analysis for good. By variables alone, so would a memo that the analyst had filled before the submit.
+Keeping copies of the files would let the analysis go on, but HDF5 and others open theirs in C, and tables can have any size.

@@ -12,7 +12,7 @@ from functools import partial
 from typing import NamedTuple
 
 from tailrace.campaign import transcripts
-from tailrace.campaign.identity import sources
+from tailrace.campaign.identity import import_inputs, sources
 from tailrace.campaign.identity.recognition import Recognition, definition_in
 from tailrace.campaign.identity.tracing import Trace, Tracer
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
@@ -73,6 +73,7 @@ class FirstBuild(NamedTuple):
             return standing_in(partial(transcripts.replay_packed, self.transcript, documents.pack(first_leg)))
 
         if self.modules:
+            import_inputs.observe_imports()
             own_modules.install(self.modules)
         try:
             recognition = Recognition(submitted, leg, order)
@@ -86,7 +87,10 @@ class FirstBuild(NamedTuple):
         )
         if has_same_inputs and now == self.definitions:
             return recognition
-        if not (changed := self._changed_in(trace := on_first_blocks())):
+        changed = self._changed_in(trace := on_first_blocks())
+        # No definition shows a change of what cannot be copied, such as a module's factorisation.
+        changed += transcripts.with_changed_modules(self.transcript) if self.transcript else []
+        if not changed:
             return recognition
         # A transcript would hold on to the constants that a recipe has taken from its first blocks.
         if self.transcript and not _differ_by_blocks(now, _definitions(trace), on_first_blocks):

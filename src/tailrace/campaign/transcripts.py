@@ -156,6 +156,19 @@ def install_modules(transcript: bytes) -> None:
     pickle.loads(transcript)[0].install()
 
 
+def with_changed_modules(transcript: bytes) -> list[str]:
+    """The analyses that use a module which workers can no longer import as it was at first."""
+    files, packed = pickle.loads(transcript)
+    if not (changed := files.changed()):
+        return []
+    lines, results, _ = pickle.loads(zlib.decompress(packed))
+    affected: set[int] = set()
+    for line in lines:
+        if changed.keys() & line.imports or any(key[0] in affected for key in line.inputs):
+            affected.add(line.number)
+    return [name for name, (key, _) in results.items() if key[0] in affected]
+
+
 def rebuilt(analyses: Mapping[str, Analysis], run: Run) -> dict[str, Any]:
     """A client's analyses on the blocks of a later leg. Raises ValueError if one cannot be built again."""
     if not (transcript := transcript_of(analyses)):
@@ -181,8 +194,8 @@ def replay(
     files, packed = pickle.loads(transcript)
     lines, results, fixed = pickle.loads(zlib.decompress(packed))
     faults = {
-        line.number: f"it uses the module {module}, whose file has changed since the job began"
-        for name, module in files.changed().items()
+        line.number: f"it uses {cause} since the job began"
+        for name, cause in files.changed().items()
         for line in lines
         if name in line.imports
     }

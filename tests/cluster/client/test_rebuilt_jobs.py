@@ -158,6 +158,46 @@ def test_a_dict_keeps_the_text_of_a_module_that_workers_import(client, rank, tmp
     assert values(job, "sum") == [1, 3, 6, 10]
 
 
+MODEL = """
+import logging, pathlib, numpy, scipy.sparse.linalg
+LOG = logging.getLogger(__name__)
+FILE = pathlib.Path(__file__).with_name("gain")
+{}
+
+def heat(u):
+    return {} * (u[0] + 1)
+"""
+FACTORS = "LU = scipy.sparse.linalg.splu(scipy.sparse.csc_array([[1 / int(FILE.read_text())]]))"
+MODELS = {
+    "number": ("GAIN = int(FILE.read_text())", "GAIN", [1, 3, "failed", 7]),
+    "attribute": ("class Fit:\n    gain = numpy.loadtxt(FILE)", "Fit.gain", [1, 3, "failed", 7]),
+    "factors": (FACTORS, "LU.solve(numpy.ones(1))[0]", [1, 3, "failed", "failed"]),
+    "open": ("OPEN = open(FILE, 'rb', 0)", "int(OPEN.seek(0) or OPEN.read())", [1, 3, 303, 307]),
+}
+"""What a module makes of its file, how it gets the gain from that, and the sums that the test expects."""
+
+
+@pytest.mark.parametrize("is_dict", [False, True])
+@pytest.mark.parametrize("kind", MODELS)
+def test_no_leg_takes_up_a_file_that_has_changed_since_a_modules_import(
+    client, rank, gain, monkeypatch, request, kind, is_dict
+):
+    *code, sums = MODELS[kind]
+    (source := gain.with_name("reading_model.py")).write_text(MODEL.format(*code))
+    monkeypatch.syspath_prepend(gain.parent)
+    tailrace.import_on_workers(model := importlib.import_module(source.stem))
+    request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
+    request.addfinalizer(lambda: kind == "open" and model.OPEN.close())
+
+    def analyses(arrays):
+        heat = arrays["u"].apply(model.heat, shape=(), dtype=float)
+        return {"sum": running_sum(heat), "other": running_sum(arrays["u"][:, 0])}
+
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, tuple, partial(gain.write_text, "100"), partial(gain.write_text, "1"))
+    assert (values(job, "sum"), values(job, "other")) == (sums, [0, 1, 3, 6])
+
+
 @pytest.mark.parametrize("copied", [copy.copy, copy.deepcopy])
 def test_a_dict_of_copied_analyses_goes_on(client, rank, copied):
     x = copied(client.array("u"))[:, 0]

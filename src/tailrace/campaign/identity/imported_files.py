@@ -2,6 +2,7 @@
 
 Each leg has new executors, which would import whatever the files hold by then. So the texts go with the
 transcript. Of compiled modules and of very large texts only a digest goes, by which a change is noticed.
+The files that an import reads stay on the disk, and `import_inputs` notices a change of those.
 """
 
 import hashlib
@@ -10,7 +11,7 @@ from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from os.path import realpath
 
-from tailrace.campaign.identity import sources
+from tailrace.campaign.identity import import_inputs, sources
 from tailrace.executor import own_modules
 from tailrace.executor.copies.ownership import is_library
 
@@ -34,22 +35,28 @@ class ImportedFiles:
         self._digests = {
             name: (file, _digest(file)) for name, file in files.items() if name not in self._texts
         }
+        self._inputs = import_inputs.ImportInputs(self._texts)
 
     def install(self) -> None:
         """Makes this process import the texts in place of their files."""
+        import_inputs.observe_imports()
         if texts := {name: text for name, text in self._texts.items() if _comes_from(name, text.file)}:
             own_modules.install(texts)
 
     def changed(self) -> dict[str, str]:
-        """For each name whose import would now run other code: a module that has changed."""
+        """For each name whose import would now give something else: what has changed, in words."""
         changed = {
             module
             for module, (file, digest) in self._digests.items()
             if _comes_from(module, file) and _digest(file) != digest
         }
-        return {
-            name: module for name, behind in self._behind.items() for module in behind if module in changed
-        }
+        causes = {}
+        for name, behind in self._behind.items():
+            if modules := changed.intersection(behind):
+                causes[name] = f"the module {max(modules)}, whose file has changed"
+            elif file := self._inputs.changed_file(name, behind):
+                causes[name] = f"the module {name}, whose import reads {file}, which has changed"
+        return causes
 
 
 def _compiled(name: str, texts: dict[str, own_modules.Text]) -> Iterator[tuple[str, str]]:

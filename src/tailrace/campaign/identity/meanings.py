@@ -29,7 +29,7 @@ _ZEROING_LOCK = RLock()
 """Work arrays are zeroed by a change to NumPy's module, which all threads share."""
 
 
-class _TaskDigests(Digests):
+class TaskDigests(Digests):
     """Code counts by its name, since the transcript has a copy of it. Only its variables can have changed."""
 
     has_functions = True
@@ -78,7 +78,7 @@ def call_and_digest(call: Callable[[], VirtualArray], inputs: Sequence[VirtualAr
     def add(value: Any) -> None:
         places = {id(argument): place for place, argument in enumerate(arguments)}
         try:
-            found.append(_TaskDigests(places).of(value))
+            found.append(TaskDigests(places).of(value))
         except Exception:  # Digesting runs the analyst's code, which must not make the call fail.
             found.append(secrets.token_hex())  # What is unknown equals nothing else.
 

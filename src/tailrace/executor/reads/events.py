@@ -218,10 +218,14 @@ class EventLog:
 
     def take(self) -> list[Event]:
         """Empties the log."""
+        return self.read(empties=True)
+
+    def read(self, *, empties: bool = False) -> list[Event]:
         if not (size_bytes := os.lseek(self._file, 0, os.SEEK_END)):
             return []
         fields = os.fsdecode(os.pread(self._file, size_bytes, 0)).split("\0")
-        os.ftruncate(self._file, 0)
+        if empties:
+            os.ftruncate(self._file, 0)
         pairs = zip(fields[::2], fields[1::2], strict=False)
         return [Event(Kind(head[0]), head[1:], name) for head, name in pairs]
 

@@ -68,7 +68,7 @@ class Watcher:
         found: dict[Subject, str] = {}
         with self._log.turned(on=False):
             held, self._held = self._held, set()
-            for subject in sorted(observed.subjects.union(filter(_is_open, held))):
+            for subject in sorted(observed.subjects.union(filter(is_open, held))):
                 # While a disk fails, the analyst's code has not read the file either.
                 with suppress(OSError):
                     found |= self._entry(subject, self._fingerprint(subject, subject in observed.written))
@@ -113,13 +113,13 @@ class Watcher:
     def _was_made_in_run(self, path: str) -> bool:
         """For a file with a new date. Making it has given its folder one too, which a `touch` does not."""
         if os.path.isdir(path):  # Each new entry gives a folder a new date.
-            return self._began_ns < _birth_ns(path)
+            return self._began_ns < birth_ns(path)
         status, folder = os.stat(path), os.stat(os.path.dirname(os.path.realpath(path)))
         is_plausible = status.st_mtime_ns < time.time_ns() + MOST_SKEW_NS
         return is_plausible and self._began_ns < folder.st_mtime_ns and status.st_ino not in self._updatable
 
 
-def _birth_ns(path: str) -> int:
+def birth_ns(path: str) -> int:
     """It is 0 if the file system keeps no such date. Python has no call of its own for this on Linux."""
     status = ctypes.create_string_buffer(256)
     ctypes.CDLL(None).statx(0, os.fsencode(os.path.abspath(path)), 0, _STATX_BTIME, status)
@@ -127,7 +127,7 @@ def _birth_ns(path: str) -> int:
     return int(seconds * 10**9 + nanoseconds) if known & _STATX_BTIME else 0
 
 
-def _is_open(file: Subject) -> bool:
+def is_open(file: Subject) -> bool:
     for descriptor in os.listdir("/proc/self/fd"):
         with suppress(OSError):  # The listing's own descriptor is closed by now.
             if os.path.samefile(int(descriptor), locate(file.name)):
