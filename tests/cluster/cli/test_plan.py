@@ -17,6 +17,7 @@ from tailrace.protocol.control import memory
 from tailrace.protocol.state import formats
 from tests.cluster import batch_jobs, commands, playing
 from tests.cluster.commands import Command
+from tests.system import eventually
 
 FIELD = ("--array", "phi=float64:1000x1500", "--ranks", "2x2")
 RECIPES = {
@@ -228,3 +229,32 @@ def test_a_plan_refuses_a_directory_that_everybody_may_write_to(tmp_path, folder
         "plan", write_recipe(tmp_path, "lags"), *FIELD, "--keep", tmp_path / "kept"
     )
     assert code == 1 and "chmod -R o-w" in errors
+
+
+SUMS = """
+import tailrace
+def analyses(arrays):
+    return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, arrays["u"].mean(axis=1))}
+"""
+
+
+@pytest.mark.slow
+def test_it_finds_the_state_from_before_a_rollback_that_only_the_recording_lists(cluster, client, tmp_path):
+    file, kept = tmp_path / "sums.py", tmp_path / "kept"
+    file.write_text(SUMS)
+    for steps in range(8), range(4, 8):
+        with Command("submit", cluster.address, file, "--keep", kept) as recorder:
+            with batch_jobs.bridge_at(cluster.address, steps[0]) as bridge:
+                batch_jobs.put(bridge, steps[:4])
+                eventually(lambda: [*kept.glob("states/step-3-*/parts.json")])
+                batch_jobs.put(bridge, steps[4:])
+            assert recorder.wait() == 0
+        client.job("sums").cancel()
+        if steps[0] == 0:
+            shutil.copytree(kept / "states", tmp_path / "backup")
+    shutil.rmtree(kept / "states")
+    shutil.copytree(tmp_path / "backup", kept / "states")
+    (analysis,) = plan(file, "--keep", kept)["analyses"]
+    assert analysis["resumed"].startswith(
+        "goes on from its state after step 3, since it has none after step 7"
+    )

@@ -423,6 +423,16 @@ def test_a_rollback_without_a_step_leaves_no_doubt():
     assert parent([timed("a", 0, range(40), (30, 40)), timed("b", 10, [], follows="a")], 40, 40) == "b"
 
 
+@pytest.mark.parametrize(
+    ("rollback_steps", "adopted", "follows"), [(0, {"d": 29}, "d"), (0, {"a": 9}, "b"), (20, {"d": 29}, "b")]
+)
+def test_adopting_a_state_undoes_a_rollback_that_has_put_no_step(rollback_steps, adopted, follows):
+    runs = [timed("a", 0, range(20), (10, 20)), timed("d", 20, range(20, 30), (30,), "a")]
+    runs.append(timed("b", 10, range(10, 10 + rollback_steps), follows="a"))
+    history = History(lineage.adopting(restarted(History(runs), 30).segments, adopted))
+    assert lineage.decided(history, Moment(30, 30)).segments[-1].parent == follows
+
+
 def test_the_run_after_an_undecided_restart_goes_on_from_it():
     rivals = [timed("a", 0, range(50), (10, 30, 40, 50)), timed("b", 10, range(10, 20), (20,), "a")]
     assert parent([*rivals, replace(timed("d", 30, range(30, 40), (40,)), is_orphan=True)], 40, 40) == "d"

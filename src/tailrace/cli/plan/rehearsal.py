@@ -11,6 +11,7 @@ from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.identity.digests import RECURSION_LIMIT
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.placement import Member, Placement, recipe_document
+from tailrace.protocol.state.snapshots import Segment
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compile, Compiled, Propose
 from tailrace.protocol.wire.documents import Run
@@ -72,9 +73,12 @@ class Rehearsal(NamedTuple):
 
 
 def compile_recipes(
-    requests: Sequence[Propose], recipes: Sequence[bytes], run: Run, cluster: Cluster
+    requests: Sequence[Propose], recipes: Sequence[bytes], run: Run, cluster: Cluster, runs: list[Segment]
 ) -> list[CompiledRecipe]:
-    """It uses processes like a worker's helpers, since only there are a recipe's reads observed."""
+    """It uses processes like a worker's helpers, since only there are a recipe's reads observed.
+
+    `runs` are those that a recipe which resumes has beside its list of states.
+    """
     executors.prepare(__name__)
     packed_run, room_bytes = documents.pack(run), cluster.checkpoint_room()
     compiled: list[CompiledRecipe] = []
@@ -82,7 +86,15 @@ def compile_recipes(
     def start(request: Propose, recipe: bytes, ending: ExitStack) -> Connection:
         campaign = request.campaign
         order = Compile(
-            campaign, request.name, run.id, None, request.resume, room_bytes, campaign, adopt=request.adopt
+            campaign,
+            request.name,
+            run.id,
+            None,
+            request.resume,
+            room_bytes,
+            campaign,
+            adopt=request.adopt,
+            runs=runs if request.resume else [],
         )
         known = {recipe_document(campaign): recipe, run.id: packed_run}
         ours, theirs = starting.context.Pipe(duplex=False)

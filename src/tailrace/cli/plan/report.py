@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from rich.filesize import decimal
 
 from tailrace.campaign import submitted
-from tailrace.campaign.files import why_damaged
+from tailrace.campaign.files import read_history, why_damaged
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipes, rehearse
 from tailrace.cli.plan.sizing import least_limit, with_room_to_compile
@@ -24,8 +24,7 @@ from tailrace.graph.compile.traffic import Reader, Traffic
 from tailrace.graph.templates.tasks import without_collecting
 from tailrace.protocol import paths
 from tailrace.protocol.arrays.particles import GRANTED_ROWS
-from tailrace.protocol.state.formats import DamagedError
-from tailrace.protocol.state.snapshots import RestoreSource
+from tailrace.protocol.state.snapshots import RestoreSource, Segment
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording import manifest
@@ -105,18 +104,21 @@ def _compile_files(
     requests = [Propose(1, files[0].stem, resume=saved, adopt=state_names(adopt))]
     requests += [Propose(number, file.stem) for number, file in enumerate(files[1:], 2)]
     recipes = [submitted.pack(file.recipe) for file in load_recipes(files, kept)]
-    first, *others = compile_recipes(requests, recipes, run, cluster)
-    return [_with_recorded_runs(first, kept.expanduser()) if kept else first, *others]
+    runs = _with_recorded_runs(kept.expanduser()) if kept else []
+    first, *others = compile_recipes(requests, recipes, run, cluster, runs)
+    history = replace(first.compiled.saved, segments=runs or first.compiled.saved.segments)
+    return [first._replace(compiled=replace(first.compiled, saved=history)), *others]
 
 
-def _with_recorded_runs(recipe: CompiledRecipe, kept: Path) -> CompiledRecipe:
-    """Adds the runs that `tailrace submit` would enter in the list of states."""
+def _with_recorded_runs(kept: Path) -> list[Segment]:
+    """The runs in the list of states, and those that `tailrace submit` would enter there."""
     try:
-        runs, saved = manifest.read(kept).runs, recipe.compiled.saved
-    except (FileNotFoundError, DamagedError):  # The next recorder makes that file again from the list.
-        return recipe
-    saved = replace(saved, segments=manifest.with_lost_rollbacks(saved.segments, runs, {}))
-    return recipe._replace(compiled=replace(recipe.compiled, saved=saved))
+        return manifest.with_lost_rollbacks(
+            read_history(kept / STATES).segments, manifest.read(kept).runs, {}
+        )
+    except (OSError, ValueError):
+        # The next recorder makes the manifest again, and the compiler reports a list that cannot be read.
+        return []
 
 
 def _fate(past: RestoreSource) -> str:

@@ -114,18 +114,33 @@ def decided(history: History, first: Moment | None) -> History:
     history = with_parent(
         History([*earlier, timed], history.snapshots), parents.choose(history, latest, first)
     )
-    return History(adopting(history.segments, {latest.adopts_from}), history.snapshots)
+    return History(adopting(history.segments, dict([latest.adopts_from])), history.snapshots)
 
 
-def adopting(segments: Sequence[Segment], runs: Set[str]) -> list[Segment]:
-    """The runs, if the latest adopts states of these. One such run settles what nothing else has."""
+def adopting(segments: Sequence[Segment], last_steps: Mapping[str, int]) -> list[Segment]:
+    """The runs, if the latest adopts states of these, which hold the steps up to those.
+
+    One such run settles what nothing else has. It also undoes a rollback that has put no step.
+    """
     *earlier, latest = segments
-    if len(runs) != 1 or runs.isdisjoint(segment.run for segment in earlier):
+    if len(last_steps) != 1 or last_steps.keys().isdisjoint(segment.run for segment in earlier):
         return list(segments)
-    (run,) = runs
+    ((run, last_step),) = last_steps.items()
     if latest.is_orphan and not latest.awaits_time:
         return _dismissing_others([*earlier, replace(latest, follows=run)], latest.run)
-    return [*earlier, replace(latest, adopts_from=run)]
+    if latest.follows and not latest.awaits_time and _is_hidden_by_empty_runs(segments, run, last_step):
+        latest = replace(latest, follows=run)
+    return [*earlier, replace(latest, adopts_from=(run, last_step))]
+
+
+def _is_hidden_by_empty_runs(segments: Sequence[Segment], run: str, step: int) -> bool:
+    """Whether that run's step is superseded, and following that run would cost the latest no step."""
+    *earlier, latest = segments
+    now, then = surviving(segments), surviving([*earlier, replace(latest, follows=run)])
+    with_steps = (own for own in earlier if own.run in now and own.end > own.first_step)
+    return now.get(run, 0) <= step < latest.first_step and all(
+        then.get(own.run, 0) >= min(own.end, now[own.run]) for own in with_steps
+    )
 
 
 def _dismissing_others(segments: Sequence[Segment], run: str) -> list[Segment]:

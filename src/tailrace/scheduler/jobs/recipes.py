@@ -457,7 +457,8 @@ class Campaigns:
             segments = [
                 replace(segment, unserved=False) if segment.run == run.id else segment for segment in segments
             ]
-            segments = lineage.adopting(segments, {state.run for state in adopted.values()})
+            last_steps = dict(sorted((state.run, state.state_version) for state in adopted.values()))
+            segments = lineage.adopting(segments, last_steps)
             job = registry.jobs[job_id]
             if run.may_repeat:
                 job = repeats.beginning_at(job, first_step)
