@@ -1,6 +1,6 @@
 # 5501: Missing values are data in a crop of several files, or in a group
 
-State: partly fixed. Harm: wrong. Found by the tester `connectors`, a model.
+State: a limit that the manual states. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -14,12 +14,16 @@ It showed on every try, of two or more, and the control passes.
 
 ## Fix
 
-The fix of 5234 had caused this. An array is as stored, changed or unknown (datasets/provenance.py). One that is still lazy tells by itself. One in memory is looked for in all groups of its file, and counts as changed only if that file has all its labels. If it stays unknown and has values outside its range, it is refused with the way out.
+[The range no longer counts for xarray's arrays](../valid-ranges.md). So the answer is that of `np.nanmean` for the array that `evaluate` is given, and no longer depends on how it was opened, cropped or transposed. The dead cell stays data.
 
 ## Test
 
-`test_a_valid_range_counts_in_a_later_file_and_in_a_group` in `tests/unit/client/test_saved_formats.py`.
+None. The case demands another answer than the analyst's own Python gives.
 
 ## Cost
 
-A loaded array from a later file, from Zarr or from SciPy's reader may be refused. One whose file has since been written anew with the same labels still passes for changed.
+See that entry.
+
+## What else was tried or weighed
+
+A second rule looked for the values in all groups of the file, and refused an array that it could not place. It missed a file that was written anew, and left 5622 to 5624.

@@ -1,6 +1,6 @@
 # 5502: An array from Zarr, a group or SciPy that is scaled in place is still masked
 
-State: partly fixed. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -13,12 +13,16 @@ Where the file cannot be asked, `_is_as_stored` says yes. By reading, Zarr's and
 
 ## Fix
 
-That of 5501. An array from SciPy's reader names no file, so it is refused where the case demands a value.
+[The range no longer counts for xarray's arrays](../valid-ranges.md).
 
 ## Test
 
-`test_a_valid_range_does_not_count_for_a_zarr_array_that_was_scaled_in_place` in `tests/unit/client/test_saved_formats.py`.
+`test_an_xarray_array_with_a_valid_range_is_taken_as_xarray_shows_it` in `tests/unit/client/test_saved_formats.py`.
 
 ## Cost
 
-None.
+See that entry.
+
+## What else was tried or weighed
+
+A second rule asked all groups of the file, and refused an array from SciPy's reader, which names none. It left 5623.

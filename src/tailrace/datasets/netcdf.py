@@ -99,10 +99,8 @@ class Missing:
         encoding: Mapping[str, Any],
         unwritten: Any,
         attrs: Mapping[str, Any],
-        has_doubtful_range: bool,
     ) -> None:
         """`dtype` and `unwritten` are as they are stored."""
-        self._has_doubtful_range = has_doubtful_range
 
         def as_read(stored: Any) -> Any:
             return decoded(np.array([stored], dtype), encoding)[0]
@@ -124,11 +122,6 @@ class Missing:
         for test, number in (np.equal, self._unwritten), (np.less, self._low), (np.greater, self._high):
             if number is None or not (is_missing := test(values, number)).any():
                 continue
-            if self._has_doubtful_range and test is not np.equal:
-                raise ValueError(
-                    f"it holds {values[is_missing][0]}, which is outside its valid range, and may have been "
-                    "changed since it was read: mask such values with `where`, or delete that attribute"
-                )
             if values.dtype.kind != "f":
                 raise ValueError(
                     f"it holds {values[is_missing][0]}, which is its fill value or outside its valid range, "

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.datasets import netcdf, provenance
+from tailrace.datasets import netcdf
 from tailrace.datasets.groups import HDF5_ERRORS
 from tailrace.protocol.arrays import dlpack
 
@@ -75,7 +75,7 @@ class Stored:
         return self.decoded(tuple(0 if length else slice(0) for length in self.shape)).dtype
 
     def decoded(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
-        return provenance.computed(self.array[*key, ...])
+        return _computed(self.array[*key, ...])
 
     def marked(self, values: NDArray[Any]) -> NDArray[Any]:
         """Some decoded values, with NaN for those that are missing."""
@@ -89,11 +89,6 @@ class Described(Stored):
     """An array with attributes, which are read by the CF conventions. Its missing values are NaN."""
 
     is_netcdf = False
-
-    @property
-    def has_doubtful_range(self) -> bool:
-        """Whether it has a valid range that may no longer describe its values."""
-        return False
 
     @cached_property
     def encoding(self) -> dict[str, Any]:
@@ -115,9 +110,7 @@ class Described(Stored):
 
     @cached_property
     def _missing(self) -> netcdf.Missing:
-        return netcdf.Missing(
-            self.stored_dtype, self.encoding, self.unwritten, self.attrs, self.has_doubtful_range
-        )
+        return netcdf.Missing(self.stored_dtype, self.encoding, self.unwritten, self.attrs)
 
     def marked(self, values: NDArray[Any]) -> NDArray[Any]:
         return self._missing.as_nan(values) if values.dtype.kind in "iuf" else values
@@ -143,19 +136,8 @@ class _Xarray(Described):
 
     @cached_property
     def attrs(self) -> Mapping[str, Any]:
-        """xarray keeps a valid range through maths, though it holds only for the values that were stored."""
-        attrs = self.array.attrs
-        ranges = {key for key in attrs if str(key).startswith("valid_")}
-        is_void = ranges and self._is_as_stored is False
-        return {key: attrs[key] for key in attrs if not (is_void and key in ranges)}
-
-    @cached_property
-    def _is_as_stored(self) -> bool | None:
-        return provenance.is_as_stored(self.array)
-
-    @property
-    def has_doubtful_range(self) -> bool:
-        return any(str(key).startswith("valid_") for key in self.attrs) and self._is_as_stored is None
+        """xarray applies no valid range, and keeps one through maths and joins, after which it is untrue."""
+        return {key: value for key, value in self.array.attrs.items() if not str(key).startswith("valid_")}
 
     @cached_property
     def coords(self) -> Mapping[str, Stored]:
@@ -207,7 +189,7 @@ class _Xarray(Described):
         return dtype
 
     def decoded(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
-        return provenance.computed(self.array.variable[*key, ...].data)
+        return _computed(self.array.variable[*key, ...].data)
 
 
 class _NetCDF(Described):
@@ -260,6 +242,21 @@ class _NetCDF(Described):
             variable.set_auto_mask(masks)
             variable.set_auto_scale(scales)
         return np.asarray(values["r"] + 1j * values["i"]) if values.dtype.names == ("r", "i") else values
+
+
+class _NetCDFSeries(Stored):
+    """A variable of `netCDF4.MFDataset`, which decodes each file's values by that file's own attributes."""
+
+    @cached_property
+    def dims(self) -> tuple[str | None, ...]:
+        return tuple(self.array.dimensions)
+
+    @cached_property
+    def attrs(self) -> Mapping[str, Any]:
+        return {name: getattr(self.array, name) for name in self.array.ncattrs()}
+
+    def marked(self, values: NDArray[Any]) -> NDArray[Any]:
+        return np.ma.filled(values, np.nan) if values.dtype.kind == "f" else values
 
 
 class _SciPy(Described):
@@ -364,10 +361,22 @@ class _Zarr(Described):
 def describe(array: Any) -> Stored:
     if hasattr(array, "coords") and hasattr(array, "variable"):
         return _Xarray(array)
-    kinds = {"chunking": _NetCDF, "typecode": _SciPy, "is_scale": _HDF5, "store_path": _Zarr}
-    # Each library is known by a method of its arrays, since none of them need be installed.
-    known = (kind for method, kind in kinds.items() if hasattr(array, method) and hasattr(array, "shape"))
+    kinds = {
+        "chunking": _NetCDF,
+        "isrec": _SciPy,
+        "ncattrs": _NetCDFSeries,
+        "is_scale": _HDF5,
+        "store_path": _Zarr,
+    }
+    # Each library is known by an attribute of its arrays, since none of them need be installed.
+    known = (kind for name, kind in kinds.items() if hasattr(array, name) and hasattr(array, "shape"))
     return next(known, Stored)(array)
+
+
+def _computed(values: Any) -> NDArray[Any]:
+    """NumPy's own conversion of a Dask array would drop its mask."""
+    loaded: NDArray[Any] = np.asanyarray(values.compute() if hasattr(values, "compute") else values)
+    return loaded
 
 
 def _plain_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:

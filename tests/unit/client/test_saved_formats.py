@@ -131,7 +131,7 @@ def test_packed_values_are_unpacked_and_only_the_files_fill_value_is_missing(ope
     assert_array_equal(read(opener, tmp_path / "run.nc")[1], expected)
 
 
-@pytest.mark.parametrize("opener", NETCDF_OPENERS)
+@pytest.mark.parametrize("opener", [open_arrays, netCDF4.Dataset, h5py.File])
 def test_values_outside_the_valid_range_are_missing(opener, tmp_path):
     with write_netcdf(tmp_path / "run.nc") as file:
         file.createVariable("phi", "f8", ("time", "x"))[:] = PHI
@@ -252,46 +252,6 @@ def test_a_valid_range_counts_in_any_type_but_not_for_what_is_computed_from_it(t
     assert_array_equal(read(nullcontext, lower)[1], PHI - 273)
 
 
-@pytest.mark.parametrize("chunks", [None, {}])
-def test_a_valid_range_does_not_count_for_values_that_were_changed_in_place(chunks, tmp_path):
-    saved = xr.Dataset({"phi": (("time", "x"), PHI.astype("f4"), {"valid_range": [1, 20.0]})})
-    saved.to_netcdf(path := tmp_path / "run.nc")
-    with xr.open_dataset(path, chunks=chunks) as file:
-        loaded = file.load() if chunks is None else file
-        assert_array_equal(read(nullcontext, loaded.isel(x=[0, 2]))[1], np.where(PHI, PHI, np.nan)[:, ::2])
-        loaded["phi"] *= 10
-        assert_array_equal(read(nullcontext, loaded)[1], 10 * PHI)
-
-
-def with_a_dead_cell(start):
-    values = np.float32([[1 + step, 3 + step, -999] for step in (start, start + 1)])
-    variable = ("time", "x"), values, {"valid_range": [0.0, 100.0]}
-    return xr.Dataset({"phi": variable}, {"time": [start + 0.5, start + 1.5]})
-
-
-def test_a_valid_range_counts_in_a_later_file_and_in_a_group(tmp_path):
-    with_a_dead_cell(0).to_netcdf(first := tmp_path / "a.nc")
-    with_a_dead_cell(10).to_netcdf(second := tmp_path / "b.nc")
-    with_a_dead_cell(0).to_netcdf(with_group := tmp_path / "c.nc")
-    with_a_dead_cell(10).to_netcdf(with_group, mode="a", group="edge")
-    group = xr.load_dataset(with_group, group="edge")
-    with xr.open_mfdataset([first, second]) as both:
-        for dataset in both.sel(time=slice(5, None)), group:
-            assert_array_equal(read(nullcontext, dataset)[1][0], [11, 13, np.nan])
-        with pytest.raises(ValueError, match="may have been changed"):
-            read(nullcontext, both.sel(time=slice(5, None)).load())
-    group["phi"] *= 1000
-    assert_array_equal(read(nullcontext, group)[1], group["phi"])
-
-
-@pytest.mark.filterwarnings("ignore:Consolidated metadata")
-def test_a_valid_range_does_not_count_for_a_zarr_array_that_was_scaled_in_place(tmp_path):
-    with_a_dead_cell(0).to_zarr(tmp_path / "run.zarr")
-    dataset = xr.open_zarr(tmp_path / "run.zarr")
-    dataset["phi"] *= 1000
-    assert_array_equal(read(nullcontext, dataset)[1], dataset["phi"])
-
-
 @pytest.mark.parametrize("dim", ["t", "frame"])
 def test_declared_times_win_over_iterations_that_are_stored_as_floats(dim):
     times = dim, np.arange(4) / 8, {"units": "s", "standard_name": "time"}
@@ -306,3 +266,35 @@ def test_whole_times_with_any_unit_of_time_win_over_the_dates_of_writing(unit):
     dataset = xr.Dataset(variables, {"tau": ("tau", np.arange(4.0), {"units": unit})})
     results = tailrace.evaluate(lambda arrays: {"it": arrays["phi"]}, dataset, time_dim="tau")["it"]
     assert [result.time for result in results] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("options", [{}, {"chunks": {}}, {"engine": "scipy"}], ids=str)
+@pytest.mark.parametrize("cells", [np.s_[:], np.s_[1:], np.s_[:, 2]], ids=str)
+def test_an_xarray_array_with_a_valid_range_is_taken_as_xarray_shows_it(options, cells, tmp_path):
+    saved = xr.Dataset({"phi": (("time", "x"), PHI, {"valid_range": [1, 20.0]})})
+    saved.to_netcdf(path := tmp_path / "run.nc", format="NETCDF3_CLASSIC")
+    with xr.open_dataset(path, **options) as file:
+        file["phi"][cells] *= 1000
+        assert_array_equal(read(nullcontext, file)[1], file["phi"])
+
+
+def test_the_first_files_valid_range_masks_nothing_of_the_later_ones(tmp_path):
+    for number, scale in enumerate([1, 100]):
+        variable = ("time", "x"), PHI[1:2] * scale, {"valid_max": 20.0 * scale}
+        xr.Dataset({"phi": variable}, {"time": [number]}).to_netcdf(tmp_path / f"{number}.nc")
+    assert_array_equal(read(xr.open_mfdataset, f"{tmp_path}/*.nc")[1], [PHI[1], PHI[1] * 100])
+
+
+def test_a_series_of_files_from_netcdf4_is_read_with_its_times_and_fill_values(tmp_path):
+    for number in range(2):
+        with netCDF4.Dataset(tmp_path / f"{number}.nc", "w", format="NETCDF4_CLASSIC") as file:
+            file.createDimension("time", None)
+            file.createDimension("x", 2)
+            file.createVariable("time", "f8", ("time",))[:] = [number / 4]
+            file.createVariable("x", "f8", ("x",))[:] = [5, 6]
+            phi = file.createVariable("phi", "i2", ("time", "x"), fill_value=-1)
+            phi.scale_factor = 1.0 + number
+            phi[:] = np.ma.array([[2, 4]], mask=[[0, number]])
+    times, values = read(netCDF4.MFDataset, f"{tmp_path}/*.nc")
+    assert times == [0, 0.25]
+    assert_array_equal(values, [[2, 4], [2, np.nan]])
