@@ -63,6 +63,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [details-of-values.md](details-of-values.md) | Units, decorators and other details count for a state |
 | [offers.md](offers.md) | Offers that never change, one for each priority |
 | [noise-by-step.md](noise-by-step.md) | Noise that follows from the step |
+| [valid-ranges.md](valid-ranges.md) | Does a valid range count for xarray's arrays? |
 | [one-copy-for-each-call.md](one-copy-for-each-call.md) | One copy for each call |
 | [parent-runs.md](parent-runs.md) | Which run a restart follows |
 | [judging-what-a-value-covers.md](judging-what-a-value-covers.md) | A simulated campaign whose values list their steps |

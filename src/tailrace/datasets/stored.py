@@ -255,7 +255,14 @@ class _NetCDFSeries(Stored):
     def attrs(self) -> Mapping[str, Any]:
         return {name: getattr(self.array, name) for name in self.array.ncattrs()}
 
+    @cached_property
+    def dtype(self) -> np.dtype[Any]:
+        """A file whose scale is 1 gives integers, where the others give floats."""
+        packing = (self.attrs[key] for key in ("scale_factor", "add_offset") if key in self.attrs)
+        return np.result_type(super().dtype, *packing)
+
     def marked(self, values: NDArray[Any]) -> NDArray[Any]:
+        values = values.astype(self.dtype, casting="same_kind", copy=False)
         return np.ma.filled(values, np.nan) if values.dtype.kind == "f" else values
 
 
