@@ -44,7 +44,7 @@ def print_results(
         note(f"Waiting for results of {_listed(reading)}")
     history = _published(job, status) if was_there and start is None else {}
     command = AlertCommand(on_alert, reading, history) if on_alert else None
-    successors = _Successors(client, job, analyses, start)
+    successors = _Successors(client, job, analyses, reading, start)
     with suppress(ClusterStopped):  # The alerts that have come still get their command.
         for (source, analysis), result in merged(_streams(job, reading, start), successors.new_streams):
             if isinstance(result, ResultsMissed):
@@ -77,25 +77,44 @@ def ending_with_cluster(client: Client) -> Iterator[None]:
 
 
 class _Successors:
-    """Finds the jobs that replace the watched one. Each is read at once, since the old one may hang."""
+    """Finds the jobs that replace the watched one, and the analyses that its later runs add.
 
-    def __init__(self, client: Client, job: Job, analyses: list[str], start: int | None) -> None:
+    Each is read at once, since the old ones may hang.
+    """
+
+    def __init__(
+        self, client: Client, job: Job, analyses: list[str], reading: list[str], start: int | None
+    ) -> None:
         self._client, self._analyses, self._start = client, analyses, max(0, start or 0)
         self.followed = [job]
         self._seen = {job.id, *(job.id for job in self._namesakes() if not _is_coming(job))}
+        self._reading = {job: set(reading)}
+        self._earlier_runs = {run.run for run in job.runs()[:-1]}
 
     def new_streams(self, wait: bool) -> _Streams:
         """With `wait`, it waits for a recipe that has yet to have a run, and so has no analyses."""
         while True:
             with suppress(TimeoutError), deadlines.within(0):  # Results come without the scheduler too.
                 self._client.jobs()
-            if not self._is_replaced():
-                return {}
+            streams = {key: stream for job in self.followed for key, stream in self._added_to(job).items()}
+            if streams or not self._is_replaced():
+                return streams
             unseen = [job for job in self._namesakes() if job.id not in self._seen]
             streams = {key: stream for job in unseen for key, stream in self._follow(job).items()}
             if streams or not wait or not any(map(_is_coming, unseen)):
                 return streams
             time.sleep(POLL_S)
+
+    def _added_to(self, job: Job) -> _Streams:
+        if self._analyses or not isinstance(job, RecipeJob):
+            return {}
+        names = {
+            name for run in job.known_runs() if run.run not in self._earlier_runs for name in run.analyses
+        }
+        if added := sorted(names - self._reading[job]):
+            self._reading[job].update(added)
+            note(f"Waiting for results of {_listed(added)} too")
+        return _streams(job, added, self._start)
 
     def _follow(self, entry: JobEntry | Campaign) -> _Streams:
         job = open_job(self._client.directory, entry)
@@ -109,6 +128,7 @@ class _Successors:
         if not reading:
             raise ValueError(f"job {job.name!r} was replaced by one that has only {_listed(own)}")
         note(f"Job {job.name!r} is being replaced. Waiting for results of {_listed(reading)}")
+        self._reading[job] = set(reading)
         return _streams(job, reading, self._start)
 
     def _namesakes(self) -> list[JobEntry | Campaign]:
@@ -147,9 +167,10 @@ def fail_if_aborted(job: Job) -> None:
 
 def _published(job: Job, status: JobStatus) -> dict[tuple[str, str], int]:
     """By run and analysis: the step before which the results were there when the status was taken."""
-    runs = [run.run for run in job.runs()]
-    earlier = runs[: runs.index(status.run)] if status.run in runs else []
-    ends = {(run, analysis): FOREVER for run in earlier for analysis in job.analyses}
+    programs = job.runs()
+    runs = [program.run for program in programs]
+    earlier = programs[: runs.index(status.run)] if status.run in runs else []
+    ends = {(program.run, analysis): FOREVER for program in earlier for analysis in program.analyses}
     return ends | {(status.run, analysis.name): analysis.committed for analysis in status.analyses}
 
 

@@ -296,3 +296,36 @@ def test_a_cluster_without_workers_is_not_said_to_lack_its_scheduler(tmp_path):
             pytest.raises(tailrace.ClusterError, match="still waiting for a worker"),
         ):
             client.submit(lambda arrays: {"u": arrays["u"]})
+
+
+def an_alert_for_each_array(arrays):
+    return {name: tailrace.alert(arrays[name], above=1) for name in arrays}
+
+
+def put_one_step(cluster, step, **levels):
+    arrays = dict.fromkeys(levels, tailrace.Block((2,), (0,), (2,), float))
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=step) as bridge:
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        bridge.put({name: np.full(2, float(level)) for name, level in levels.items()})
+
+
+def test_readers_pass_over_a_run_that_lacks_their_analysis(cluster, client):
+    job = client.submit(an_alert_for_each_array)
+    misspelt = job.results("V", timeout=PATIENCE_S)
+    for step, names in enumerate(["u", "uv", "u", "uv"]):
+        put_one_step(cluster, step, **dict.fromkeys(names, 0))
+    assert list(job.results("v", timeout=PATIENCE_S).to_pandas().index) == [1, 3]
+    with pytest.raises(KeyError, match="has no analysis 'V'"):
+        next(misspelt)
+
+
+def test_watch_takes_up_the_alert_that_a_later_run_adds(cluster, client, tmp_path):
+    job = client.submit(an_alert_for_each_array, name="job")
+    with Command("watch", cluster.address, "job", "--on-alert", f"cat >> {tmp_path / 'mail'}") as watch:
+        put_one_step(cluster, 0, u=0)
+        watch.line("quiet")
+        put_one_step(cluster, 1, v=5)
+        watch.line("FIRED")
+        job.cancel()
+        assert watch.wait() == 0
+    assert json.loads((tmp_path / "mail").read_text())["analysis"] == "v"

@@ -255,8 +255,11 @@ class ChainResults(Results):
             self._unread.remove(unread)
         elif program := self._job.program(span.job):
             self._leg, self._refusal = span.run, None
-            if analysis not in program.analyses:  # The next line raises, and the reader can go on after that.
+            if analysis not in program.analyses:
                 self._unread.remove(unread)
+                if self._opened or self._job.program_with(analysis):
+                    return None
+            # This raises for a name that no run has had, and the reader can go on after that.
             unread.results = program.results(analysis, unread.start, self._timeout_s)
             self._opened[legs.whole_run(span.run)] = program
         else:
