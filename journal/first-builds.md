@@ -8,7 +8,7 @@ A job is built again for each leg. Bugs 5162 to 5164 and 5167 came from building
    Each later leg runs the recipe. If its inputs or definitions differ, it is run once more on the first blocks, which tells a changed file from a changed decomposition. If it has changed, the transcript serves, as a dict's does.
 2. **What cannot be built as it was fails alone**, for that leg.
 3. **A state waits while its analysis has none in a leg.** `Span.left_out` names those, whether they did not fit, failed to build, or were absent. Pruning and carrying across gaps both read it.
-4. **A transcript has the texts of the modules that workers import** (`campaign/identity/imported_files.py`). It has digests in place of compiled modules, and of texts of over 1 MiB in all.
+4. **A transcript has the texts of the modules that workers import** (`campaign/imports/imported_files.py`). It has digests in place of compiled modules, and of texts of over 1 MiB in all.
 
 ## What we decided against
 

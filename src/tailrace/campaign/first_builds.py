@@ -12,9 +12,10 @@ from functools import partial
 from typing import NamedTuple
 
 from tailrace.campaign import transcripts
-from tailrace.campaign.identity import import_inputs, sources
+from tailrace.campaign.identity import sources
 from tailrace.campaign.identity.recognition import Recognition, definition_in
 from tailrace.campaign.identity.tracing import Trace, Tracer
+from tailrace.campaign.imports import import_inputs
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.campaign.submitted import Recipe, RecipeCopy, Submitted
 from tailrace.executor import own_modules

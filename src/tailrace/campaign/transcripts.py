@@ -26,7 +26,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.campaign.identity import meanings
-from tailrace.campaign.identity.imported_files import ImportedFiles
+from tailrace.campaign.imports.imported_files import ImportedFiles
 from tailrace.executor import failures, nested
 from tailrace.executor.copies.taking import Copy
 from tailrace.graph import Analysis, VirtualArray, compile_job

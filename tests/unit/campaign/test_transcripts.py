@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import submitted, transcripts
-from tailrace.campaign.identity.imported_files import MOST_TEXT_BYTES
+from tailrace.campaign.imports.imported_files import MOST_TEXT_BYTES
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation

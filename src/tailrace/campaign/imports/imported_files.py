@@ -11,7 +11,8 @@ from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from os.path import realpath
 
-from tailrace.campaign.identity import import_inputs, sources
+from tailrace.campaign.identity import sources
+from tailrace.campaign.imports import import_inputs
 from tailrace.executor import own_modules
 from tailrace.executor.copies.ownership import is_library
 

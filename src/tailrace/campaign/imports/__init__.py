@@ -1,0 +1,1 @@
+"""What keeps the modules that workers import as they were when their job began."""
