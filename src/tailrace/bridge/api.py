@@ -19,6 +19,7 @@ from tailrace.bridge import exits
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import blocks_of, checked_declaration, owned_blocks
 from tailrace.bridge.arrays.statics import Statics, check_copy_time
+from tailrace.bridge.late_puts import late_from
 from tailrace.bridge.launch import is_named, place_in_launch, simulation_name
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
@@ -237,6 +238,8 @@ class Bridge:
             self._refusals.note(step, time, checkpoint)
             raise
         finally:
+            if self in late_from:  # After a call such as `pop`, a signal could leave the collector off.
+                del late_from[self]
             if is_collecting:
                 gc.enable()
 
@@ -245,6 +248,7 @@ class Bridge:
     ) -> Receipt:
         # The solver has emptied the caches, so each call here costs microseconds. Leave work to the shell.
         began = perf_counter()
+        late_from[self] = began + WAIT_SHARE * self.put_timeout
         machine, shell = self._machine, self._shell
         self._check_process()
         step, promise = machine.handoff.position, machine.promise

@@ -12,7 +12,7 @@ from contextlib import suppress
 from math import inf
 from time import perf_counter
 
-from tailrace.bridge import _copy
+from tailrace.bridge import _copy, late_puts
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays, Orders
 from tailrace.bridge.state_machine import Rank
@@ -176,6 +176,7 @@ class RankShell(Shell[Rank]):
         return self._starvation.late_s(perf_counter(), self._due) > TICK_S
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
+        late_puts.give_way()
         if type(message) is Beat and self.machine.may_rest(link):
             self._rest(link, message)
             return
@@ -204,6 +205,7 @@ class RankShell(Shell[Rank]):
             to.drain(0.0 if is_awaited else max(0.0, self._quiet_until - perf_counter()))
 
     def flush(self) -> None:
+        late_puts.give_way()
         if self._alarm_set and perf_counter() < self._alarm_due:
             return
         if self._is_resting and not self.machine.may_rest():
@@ -358,6 +360,7 @@ class RankShell(Shell[Rank]):
             self._waiting.note(self.waiting_for)
 
     def _ring(self) -> None:
+        late_puts.give_way()
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
             self._starvation.woke(perf_counter(), self._due)
