@@ -255,13 +255,13 @@ class Calls:
         return 0
 
     def close_all(self, exit_status: int) -> int:
+        """The handles stay valid, since the host's later exit handlers and destructors may close them too."""
         failure = f"it exited with status {exit_status}" if exit_status else ""
         if self._engines:
             self._engines.close_all(failure)
         summaries = [opened.bridge.close(failure=opened.failure or failure) for opened in self._open.values()]
         if undelivered := [step for summary in summaries for step in summary.undelivered]:
             self._report(f"at exit: steps {undelivered} were not delivered")
-        self._open.clear()
         return len(undelivered)
 
     def _find(self, handle: int) -> OpenBridge:

@@ -146,6 +146,11 @@ def test_a_staged_array_is_copied_at_once_and_outlives_a_failed_put(tmp_path):
     assert got == [[[1], [4], [7]], [[2, 3], [5, 6], [8, 9]]]
 
 
+def test_an_exit_handler_from_before_the_bridge_can_still_close_it_and_read_its_verdicts(tmp_path):
+    output = run(build(HERE / "late_close.c", tmp_path, *STRICT), tmp_path / "late.json", env=BARE)
+    assert facts(output) == {"is_skipped": "1", "undelivered": "0", "skipped": "1"}
+
+
 @pytest.mark.xfail(strict=True, reason="bug 881")
 def test_an_exit_handler_from_before_the_bridge_can_still_put(tmp_path):
     output = run(build(HERE / "farewell.c", tmp_path, *STRICT), tmp_path / "late.json", env=BARE)
