@@ -19,11 +19,23 @@ Otherwise it marks the open offers in the run state (`doubted_before`), so that 
 
 The first fix doubted all offers of an earlier scheduler. A stand-in replaces even one that pauses for a few seconds, so `tests.promises.endings` still failed once, with its seed 750012.
 
+The second fix doubted all open offers as soon as any worker was missing. The third uses two things that the remaining workers know (`Sealing.doubted_before`).
+Every verdict passes through the root of the relay tree, so nothing is in doubt if the root ran until this seal and the log has no later epoch.
+And an admission takes every serving worker's yes, so an offer is not in doubt if a remaining worker never passed one up. A paused rank's primary is such a worker.
+
+## Cost
+
+A worker's report has two more fields.
+
 ## What is left
 
-If the scheduler is lost together with a worker while a rank is paused, `close` still waits its 30 s. That rank alone may have heard that a step was admitted, so declining it could give the ranks different verdicts.
+`close` still waits its 30 s if the scheduler, the root and the paused rank's primary are all lost together. It also does if the scheduler is lost in the middle of that primary's failover.
+That rank alone may then have heard that a step was admitted, so declining it could give the ranks different verdicts.
+
+The root could keep an admission from the ranks until a second worker has it. That was not built, since every step's verdict would take another round trip.
 
 ## Test
 
 `test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either` in `tests/simulated/recovery/test_stories.py`, and `test_only_doubted_offers_wait_for_an_absent_rank_once_another_leaves`. The former has what is left as an expected failure.
+`test_no_closing_rank_skips_a_step_whose_admission_only_a_paused_rank_has_heard` fails if nothing is ever doubted.
 After the first fix, none of 44 runs failed with `python -m tests.promises.endings DIRECTORY --endings close-beside-a-paused-rank --faults kill cut-with-ranks`, with the two faults repeated 15 times.

@@ -109,6 +109,8 @@ class Store(Machine):
         )
         self.pipelines = Pipelines(services, self._results, self.view)
         self._relay: Relay | None = None
+        self._voted_before = 0
+        """As in the latest relay that a seal has ended."""
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
         self._flushed = (0, 0.0)
         """The epoch and the time of the latest flush, by which the next one times an install."""
@@ -319,8 +321,9 @@ class Store(Machine):
                 self._follow(message)
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
                 reach = self._reachability.measured(has_able_stand_in=self.stand_in.is_able)
+                was_running = self.running
                 self._seal(message.epoch)
-                self._scheduler_link.report(self._report(message, reach))
+                self._scheduler_link.report(self._report(message, reach, was_running=was_running))
             case m.Difference() if message.base in ("", self.view.placement.name):
                 self._take_placement(message, payload)
             case m.Echo():
@@ -355,7 +358,7 @@ class Store(Machine):
                 self._encoded_placement = encoded
                 self._amend(placement)
 
-    def _report(self, seal: m.Seal, reach: m.Reach) -> m.Report:
+    def _report(self, seal: m.Seal, reach: m.Reach, *, was_running: bool) -> m.Report:
         placement, run_state = self.view.placement.heading, self.view.run_state
         if placement.name == seal.placement and run_state.schedule.serial <= seal.serial:
             run_state = RunState()
@@ -374,6 +377,8 @@ class Store(Machine):
             closed,
             sent_bytes=self.pipelines.bytes_by_rank(),
             particle_bytes=self.pipelines.particle_bytes(),
+            voted_before=self._voted_before,
+            was_running=was_running,
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
@@ -508,6 +513,8 @@ class Store(Machine):
                 self._helpers.lend(message, payload)
 
     def _seal(self, epoch: int) -> None:
+        if self._relay:
+            self._voted_before = self._relay.voted_before
         self._sealed, self._relay = epoch, None
         self.view.seal()
         self.pipelines.seal()

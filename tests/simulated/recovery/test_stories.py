@@ -390,22 +390,25 @@ def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
 
 
 @pytest.mark.parametrize(
-    ("is_replaced", "loses_worker"),
+    ("is_replaced", "lost_worker", "paused"),
     [
-        (False, False),
-        (True, False),
+        (False, None, 2),
+        (True, None, 2),
+        (True, 1, 2),
+        (True, 1, 1),
+        (True, 0, 1),
         pytest.param(
-            True, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3522")
+            True, 0, 0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3522")
         ),
     ],
 )
-def test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either(is_replaced, loses_worker):
+def test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either(is_replaced, lost_worker, paused):
     story = Story()
     world, simulation = story.world, story.simulation
-    simulation.halted, simulation.nodes[2].paused = {2}, True
+    simulation.halted, simulation.nodes[paused].paused = {paused}, True
     world.run(10)
-    if loses_worker:
-        world.kill(story.cluster.workers[1])
+    if lost_worker is not None:
+        world.kill(story.cluster.workers[lost_worker])
     if is_replaced:
         world.kill(story.cluster.scheduler)
         story.cluster.restart_scheduler()
@@ -413,6 +416,32 @@ def test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either(is_r
     simulation.last_step = simulation.position + 1
     assert world.run(15, lambda: sum(map(bool, simulation.closed)) == SIZE - 1)
     assert not any(closed.undelivered for closed in simulation.closed if closed)
+
+
+def test_no_closing_rank_skips_a_step_whose_admission_only_a_paused_rank_has_heard():
+    story = Story(period_s=1.0)
+    world, simulation, admission = story.world, story.simulation, story.scheduler.registry.admission
+    root, other = story.primary(0), story.primary(1)
+    step = max(admission.run_state.schedule.admitted) + 1
+
+    def hide_the_verdict(node):
+        if step in admission.run_state.schedule.admitted:
+            world.cuts.add((root, other))
+        if step in root.machine.view.run_state.schedule.admitted and story.cluster.scheduler.alive:
+            world.kill(story.cluster.scheduler)
+
+    with mock.patch.object(world, "check", hide_the_verdict):
+        assert world.run(60, lambda: step in simulation.nodes[0].machine.session.schedule.admitted)
+    for rank in 0, 2, 3:
+        assert story.primary(rank) is root
+        simulation.halted.add(rank)
+        simulation.nodes[rank].paused = True
+    assert step not in other.machine.view.run_state.schedule.admitted
+    world.kill(root)
+    story.cluster.restart_scheduler()
+    simulation.last_step = step + 1
+    assert world.run(60, lambda: simulation.closed[1])
+    assert step in simulation.closed[1].undelivered
 
 
 @pytest.mark.parametrize(

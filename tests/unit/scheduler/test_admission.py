@@ -463,7 +463,7 @@ def test_a_peek_hangs_with_the_pipeline_whose_state_it_waits_for():
 def test_only_doubted_offers_wait_for_an_absent_rank_once_another_leaves():
     first = Driven(job(1))
     successor = Driven(job(1), run_state=first.run_state)
-    successor.admission.doubt_offers()
+    successor.admission.doubt_offers(first.run_state.next_offer)
     for driven in first, successor:
         driven.hear(adopted=NO_REVISION, ranks=RankSummary(putting=True, active=True, left=True))
     assert (first.offered, successor.offered) == ({}, {0: [1], 1: [1]})

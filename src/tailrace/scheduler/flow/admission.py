@@ -110,8 +110,9 @@ class Admission:
         if steps != self.run_state.overdue:
             self._run_state = replace(self.run_state, overdue=steps)
 
-    def doubt_offers(self) -> None:
-        self._run_state = replace(self.run_state, doubted_before=self.run_state.next_offer)
+    def doubt_offers(self, before: int) -> None:
+        doubted_before = max(self.run_state.doubted_before, min(before, self.run_state.next_offer))
+        self._run_state = replace(self.run_state, doubted_before=doubted_before)
 
     def inherit_offers(self, delivered: Set[int]) -> None:
         self._steps.take_over(delivered)

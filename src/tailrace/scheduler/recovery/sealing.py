@@ -9,6 +9,7 @@ A minority waits for `Timeouts.minority`, and until a rank or a new worker shows
 
 from collections.abc import Set
 
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -144,9 +145,25 @@ class Sealing:
         """Whether steps may have been decided that no report tells of. Only serving workers vote on each."""
         return bool(self._ahead_of(placement)) or self._missing(placement.members) == placement.members
 
-    def misses_a_voter(self, placement: Placement) -> bool:
-        """Whether a worker is missing from which a rank may have heard a verdict that no other knows."""
-        return bool(self._missing(placement.members + self._log.latest.roster.members))
+    def doubted_before(self, placement: Placement) -> int:
+        """A missing worker may have told a rank that an open offer with a lower id was agreed to.
+
+        That takes a yes from every serving worker. And until a seal, every verdict passes through the root.
+        """
+        roster, reports = self._log.latest.roster, self._membership.reports()
+        if self.may_miss_verdicts(placement):
+            return FOREVER
+        if not self._missing(placement.members + roster.members):
+            return 0
+        voters = {
+            worker: report
+            for worker, member in enumerate(placement.members)
+            if (report := reports.get(member.id)) and report.placement.epoch == placement.epoch
+        }
+        root = voters.get(placement.root)
+        if root and root.was_running and roster.epoch <= placement.epoch:
+            return 0
+        return min((report.voted_before for report in voters.values()), default=FOREVER)
 
     @property
     def _quiet_ticks(self) -> int:

@@ -120,8 +120,7 @@ class Takeover:
         admission, may_miss_verdicts = self._registry.admission, seal.may_miss_verdicts(placement)
         if self._is_inherited:
             admission.reasons.interruption = skips.TAKEOVER
-            if may_miss_verdicts or seal.misses_a_voter(placement):
-                admission.doubt_offers()
+            admission.doubt_offers(seal.doubted_before(placement))
         if self._is_inherited and placement.run and may_miss_verdicts and not admission.run_state.vacated:
             admission.forget_verdicts()
         elif self._is_inherited and placement.run:  # Even if the root is here, an earlier root may not be.

@@ -24,6 +24,8 @@ class Relay:
         """None until every child has been heard in this epoch."""
         self.is_merged = True
         """False while `pass_up` has yet to look at a new report."""
+        self.voted_before = 0
+        """It has passed up no yes for an offer with this id or a higher one."""
         self._machine, self._view = machine, view
         count, root = len(view.placement.members), view.placement.root
         place = (view.me - root) % count
@@ -60,6 +62,8 @@ class Relay:
         ):
             known = self._parent is None and self._sent and self._sent.timings == self.merged.timings
             self._sent, self._sent_at = self.merged, self._machine.ticks
+            if yes := self.merged.votes.yes:
+                self.voted_before = max(self.voted_before, max(yes) + 1)
             self._machine.send(link, replace(self.merged, timings=TimingSummary()) if known else self.merged)
         elif self._parent is None and quiet_ticks >= TIMEOUTS.root_beat:
             # Other workers watch the root too, so the scheduler can do with fewer heartbeats than they.

@@ -4,7 +4,7 @@ from typing import NamedTuple, TypeAlias
 
 from msgspec import msgpack
 
-from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.jobs import FOREVER, Timestamp
 from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Message
@@ -91,6 +91,10 @@ class Report(Message):
     """By priority and rank: what a step has lately needed of the room for particles."""
     sent_bytes: dict[int, int] = {}
     """By rank of its own: what that has lately sent for a step."""
+    voted_before: int = FOREVER
+    """If it has served under that placement: no offer with this id or a higher one has had its yes there."""
+    was_running: bool = False
+    """Whether it is this seal that has stopped it, and not an earlier one."""
 
 
 class Install(Message):
