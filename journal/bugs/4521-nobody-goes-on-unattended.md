@@ -36,4 +36,12 @@ If the scheduler and most machines pause for over 20 s, the rest now replace the
 No safe rule keeps the promise in every such cut. When half of the machines fall silent, the scheduler's half must publish the accepted steps that it still has, since the others may be dead.
 It cannot know which half the next simulation will reach. And once one half has published, the other cannot until they meet: `test_a_machine_that_goes_on_alone_stops_the_other_for_as_long_as_they_are_apart` in `tests/model` shows that.
 
-The case's own cluster is idle, so that argument does not cover it. An idle half could put off its entry until a rank or an analyst needs it. That was not built: the first submit or cancel would bring the bug back, and until then the states would get no new second copies.
+The case's own cluster is idle, so that argument does not cover it. An idle half could put off its entry until a rank or an analyst needs it. A prototype did that, and in the simulator it broke two commoner stories.
+
+| Between runs | Today | The prototype |
+|---|---|---|
+| Either of two machines loses power, and an analyst then reads the finished job | All 6 results | None in 60 s |
+| Four machines are cut into halves for 120 s | 1 scheduler | 6 in turn |
+
+A sealed worker serves no reader, and a half that installs nothing is deposed by the other's stand-in. Counting a reader as a need would mend the first, but any dashboard or recorder would then bring the bug back, as a submit or a cancel does.
+Until then the states would also get no new second copies, so a later fault could lose them. The prototype was dropped.
