@@ -142,3 +142,13 @@ def test_a_restart_revives_no_new_clock_that_has_gone_back_in_its_turn(cluster, 
     job = submit(client, tailrace.time_average, resume=tmp_path, adopt={"x": state})
     first, second = results_of(cluster, job, range(4, 6), time=time)
     assert (first.status, second.since) == ("failed", 0)
+
+
+def test_an_average_goes_on_from_the_true_run_though_the_likelier_ones_clock_is_ahead(cluster, client):
+    job = submit(client, tailrace.time_average)
+    results_of(cluster, job, range(10), time=float)
+    results_of(
+        cluster, job, range(5, 10), time=lambda step: step + 5.0
+    )  # Its first step should have been 10.
+    last = results_of(cluster, job, range(10, 13), time=float)[-1]
+    assert (last.value, last.since, last.reason) == (pytest.approx(6), 0, "")

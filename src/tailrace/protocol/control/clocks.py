@@ -70,9 +70,9 @@ def starting_state(
 ) -> tuple[int | None, list[int]]:
     """The state that a step at this time starts from: its version, and the slots to leave out of it.
 
-    The version of the initial state is None.
+    The version of the initial state is None. Until a pipeline's origin is settled, no step is behind it.
     """
-    if not (states.follows_clock and is_behind(watermark, past, time)):
+    if (past and past.awaits) or not (states.follows_clock and is_behind(watermark, past, time)):
         return watermark.state_version, []
     if states.clock_slots:
         return watermark.state_version, states.clock_slots
