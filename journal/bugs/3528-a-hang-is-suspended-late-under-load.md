@@ -1,6 +1,6 @@
 # 3528: On a busy machine, a hung analysis holds its equals back for over 25 s
 
-State: open. Harm: promise. Found by `tests.promises.neighbours --cases hangs-beside`.
+State: partly fixed. Harm: promise. Found by `tests.promises.neighbours --cases hangs-beside`.
 
 ## How it showed
 
@@ -12,7 +12,23 @@ In seven runs at a load of 50 to 90, the last skip came after 23.4 to about 27 s
 A hung step is tried on another worker before its analysis is suspended, which takes about 10 s on each. The runs that failed were those whose first move came latest, after 14.5 s or more.
 We suspect slow starts of executors, but did not trace that.
 
+## Fix
+
+A step that was moved for a hang may keep steps from its equals until 10 s after the hang was first reported. So neither a slow move nor a slow second start adds to their wait.
+
+## What is left
+
+A slow first start, or a late first report, still does.
+
 ## Test
 
-`test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds` in `tests/simulated/placement/test_capacity.py` is an expected failure if each worker takes 4 s to begin the task, and passes if it begins at once.
-So slow starts are enough to cause this. That does not prove that they caused it in those runs.
+`test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds` in `tests/simulated/placement/test_capacity.py`. With a second start of 6 s it fails without the fix.
+With two starts of 4 s it is still an expected failure: the suspension comes after 25.9 s, of which 1.9 s are the delay of the model's gauges. The runs at a load of 50 to 90 were not repeated.
+
+## Cost
+
+An analysis that has left a sick machine, and has not finished its step 10 s after the report, is suspended if others are skipping for it. It resumes when that step ends.
+
+## What did not work
+
+Counting the 10 s from the move left the move's own delay in. Calling such a pipeline hung for all purposes was undone: a replacement would no longer have waited for its state.

@@ -1,6 +1,6 @@
 # 5528: A second hung analysis of particles is never suspended, and its equals skip every step
 
-State: open. Harm: stops. Found by the tester `memory`, a model.
+State: partly fixed. Harm: stops. Found by the tester `memory`, a model.
 
 ## How it showed
 
@@ -11,14 +11,24 @@ The entry of 5422 admits that hung readers can cut into the others' room, but no
 
 ## Cause
 
-It was not traced. After 42 steps the status says that the hung step "has taken 6 s so far", and that the second fit "is catching up after a change of the placement".
-So new epochs seem to begin the hung tasks again before 20 s have passed. They may come from moving the rank in search of room for the next tile (`Excess._crowded`).
-Behind that, `_may_overdraw` excuses only one room of suspended tiles.
+Longer runs showed that the second fit is suspended after all, at step 46. The two hangs come one after the other: step 4 has no room until the first fit is suspended at step 21, and only then does the second begin its own 20 s.
+With 40 MB a step, all went on from step 47. With 52 MB, every later step was skipped, for the alert too. The two fits then hold more than the second room, the sum's tile is refused, and a whole priority skips with any of its readers.
 
 ## Fix
 
-None has landed.
+If only suspended pipelines are in a tile's way, its readers skip the step alone, as the healthy analyses of a job do whose hung ones hold its memory. The reason begins with `suspended`, and says to cancel those jobs.
+
+## What is left
+
+The sum still skips such steps. Each hung reader keeps a step that was accepted for it, so going on needs a room for each, of 13% of the limit. Six readers would then fit no limit at all. The workers' memory comes before no skips.
+
+Two hangs still cost their equals up to twice the time of one. Giving the next step the second room before the first suspension was rejected on paper: equals get their tiles together, so one hung reader would then hold both rooms.
 
 ## Test
 
-`tests/known/cases/leads/two_hung_readers_blind_an_alert.py`, as an expected failure.
+`test_hung_readers_that_hold_more_than_their_reservation_cost_the_others_no_step` in `tests/simulated/jobs/test_excess.py`. For a reader of fields it fails without the fix, and for one of particles it is an expected failure.
+On real processes with 52 MB a step, the alert goes on. The tester's case passed in our one run, but that depends on timing: it ends after 45 steps, and we saw the second suspension at steps 34 to 46.
+
+## What did not work
+
+The tester guessed that moves in search of room begin the hung tasks again. The scheduler's log showed only the two trials on another worker.

@@ -131,7 +131,7 @@ class Balance:
         trials, stages, admission = self._trials, self._timings.stages, self._registry.admission
         trials.follow_restarts(stages, admission.run_state.cursors, placement, ticks)
         trials.judge(stages, self._stragglers(placement), placement, ticks, is_measured=self._is_measured)
-        admission.tried_elsewhere = trials.hanging_again
+        admission.tried_elsewhere, admission.out_of_time = trials.hanging_again, trials.out_of_time(ticks)
         self._judge_fitness(placement)
         if admission.progress:
             overruns = admission.progress.pipelines.overruns

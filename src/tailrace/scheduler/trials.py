@@ -45,6 +45,8 @@ class _Restart:
 
     step: int
     first_moved_at: int
+    reported_at: int
+    """When it was first said to hang, or was first moved if that came before."""
     moved_at: int = 0
     patience_s: float = 0.0
     hung_s: float = 0.0
@@ -59,11 +61,24 @@ class Trials:
     def __init__(self) -> None:
         self._trials: dict[int, _Trial] = {}
         self._restarts: dict[int, _Restart] = {}
+        self._reported_at: dict[int, int] = {}
+        """Since when the timings have shown a hang without a break."""
 
     @property
     def hanging_again(self) -> set[int]:
         """The pipelines whose hang seems to have gone with their work."""
         return {stage for stage, restart in self._restarts.items() if restart.hung_s}
+
+    def out_of_time(self, ticks: int) -> set[int]:
+        """The pipelines whose restarted step has had its time, whether or not it hangs again.
+
+        Their equals wait meanwhile, so the time counts from the first report, however slow the move is.
+        """
+        return {
+            stage
+            for stage, restart in self._restarts.items()
+            if (ticks - restart.reported_at) * TICK_S >= HUNG_S
+        }
 
     def begin(
         self, stage: int, timing: Timing, placement: Placement, cursor: Cursor | None, ticks: int
@@ -74,7 +89,8 @@ class Trials:
         trial.record |= trial.suspects
         trial.noted_at = ticks
         if cursor and (timing.is_hung or timing.is_unfinished):
-            restart = self._restarts.setdefault(stage, _Restart(cursor.watermark.step, ticks))
+            first = _Restart(cursor.watermark.step, ticks, self._reported_at.get(stage, ticks))
+            restart = self._restarts.setdefault(stage, first)
             restart.moved_at, restart.hung_s = ticks, 0.0
             restart.patience_s = max(restart.patience_s, PATIENCE * max(HUNG_S, timing.own_s))
             restart.tried.add(placement.members[timing.worker].id)
@@ -105,6 +121,9 @@ class Trials:
         ticks: int,
     ) -> None:
         """Times the restarted steps. One that ends after a second hang was merely long."""
+        self._reported_at = {
+            number: self._reported_at.get(number, ticks) for number, stage in stages.items() if stage.hung
+        }
         for number, restart in list(self._restarts.items()):
             trial = self._trials[number]
             trial.noted_at = ticks

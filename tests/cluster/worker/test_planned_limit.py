@@ -59,6 +59,12 @@ def test_a_transform_of_long_lines_whose_length_is_prime(tmp_path, transform):
     assert_runs_within_its_plan(tmp_path, peak, (2, 4_000_037), [((2, 1), 1)], workers=2, most_mb=3410)
 
 
+@pytest.mark.parametrize("matrix", ["step", "step.rechunk(-1)"])
+def test_the_singular_values_of_a_large_square(tmp_path, matrix):
+    values = f"u.map(lambda step: np.linalg.svd({matrix}, compute_uv=False))"
+    assert_runs_within_its_plan(tmp_path, values, (2000, 2000), [((4, 1), 1)], workers=2, most_mb=1400)
+
+
 def test_concurrent_calls_on_a_joined_step(tmp_path):
     calls = "u.apply(np.max, shape=(), dtype='f4', concurrent=4)"
     assert_runs_within_its_plan(tmp_path, calls, (480, 128, 128), [((8, 1), 8)], workers=4, most_mb=735)

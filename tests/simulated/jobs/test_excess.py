@@ -332,3 +332,30 @@ def test_a_hung_reader_that_holds_most_of_the_room_costs_its_equals_no_step_once
         story.world.run(30)
     assert [got.status for got in story.results[-20:]] == ["ok"] * 20
     assert story.results[-1].step >= story.simulation.position - 2
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "fields",
+        pytest.param(
+            "particles", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5528")
+        ),
+    ],
+)
+def test_hung_readers_that_hold_more_than_their_reservation_cost_the_others_no_step(kind):
+    with with_shares_of_a_room(lambda step: [0.8, 0, 0, 0]):
+        story = Story(analysis="chunked", period_s=1.0)
+        healthy, *_ = (story.submit(pipeline, "total") for pipeline in (200, 300, 400))
+        for pipeline in 300, 400:
+            story.world.hung.add(pipeline)
+            story.world.run(2 * STUCK_S)
+            assert story.cursors[pipeline].suspended
+        story.world.run(30)
+    results, latest = (
+        story.results if kind == "fields" else healthy.reading.results,
+        healthy.reading.results[-1],
+    )
+    assert latest.status == "ok" or "suspended analyses: cancel" in latest.reason
+    assert [got.status for got in results[-20:]] == ["ok"] * 20
+    assert results[-1].step >= story.simulation.position - 2

@@ -225,10 +225,14 @@ def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(slow_run, mo
 
 
 @pytest.mark.parametrize(
-    "start_s",
-    [0, pytest.param(4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3528"))],
+    ("start_s", "second_start_s"),
+    [
+        (0, 0),
+        (0, 6),
+        pytest.param(4, 4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3528")),
+    ],
 )
-def test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds(run, start_s, monkeypatch):
+def test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds(run, start_s, second_start_s, monkeypatch):
     def time_only_the_blocked_task(executor, _, stuck, work=Executor._work):
         work(executor, run._began_at.get(executor.node.host.name, run.world.now), stuck)
 
@@ -237,6 +241,7 @@ def test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds(run, start_s, m
     run.world.run(2)
     run.start_s = start_s
     run.block(0)
+    run.start_s = second_start_s
     run.world.run(25)
     since = run.simulation.position
     run.world.run(10)

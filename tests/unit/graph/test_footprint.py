@@ -48,20 +48,9 @@ ANALYSES = {
 @pytest.mark.parametrize("name", ANALYSES)
 def test_a_step_allocates_no_more_than_is_reserved_for_it(name):
     sim = harness.Simulation({"u": np.random.default_rng(0).random((2, 128, 128, 64), "f4")})
-    value, finish, peaks = ANALYSES[name](sim["u"]), harness._Run.finish, []
+    value = ANALYSES[name](sim["u"])
     spec = sim.compile(value.sum(axis=tuple(range(1, value.ndim))) if value.ndim > 1 else value)
-
-    def traced(run):
-        tracemalloc.start()
-        try:
-            return finish(run)
-        finally:
-            peaks.append(tracemalloc.get_traced_memory()[1])
-            tracemalloc.stop()
-
-    with mock.patch.object(harness._Run, "finish", traced):
-        assert sim.values(spec, workers=1)
-    assert max(peaks) <= spec.scratch_bytes.total + spec.working_bytes + TILE_BYTES
+    assert peak_bytes(sim, spec) <= spec.scratch_bytes.total + spec.working_bytes + TILE_BYTES
 
 
 @pytest.mark.parametrize("order", "CF")
@@ -87,3 +76,40 @@ def test_an_analysis_says_whether_it_calls_code_whose_memory_is_unknown():
     ]
     known = [tailrace.time_average(u), tailrace.alert(u, above=1), u.map(lambda x: x * 2)]
     assert [sim.compile(x).runs_own_code for x in unknown + known] == [True] * 3 + [False] * 3
+
+
+def peak_bytes(sim, analysis):
+    finish, peaks = harness._Run.finish, []
+
+    def traced(run):
+        tracemalloc.start()
+        try:
+            return finish(run)
+        finally:
+            peaks.append(tracemalloc.get_traced_memory()[1])
+            tracemalloc.stop()
+
+    with mock.patch.object(harness._Run, "finish", traced):
+        assert sim.values(analysis, workers=1)
+    return max(peaks)
+
+
+@pytest.mark.parametrize("statistic", [lambda x: x[(abs(x) < 0.9) & (x * x > 0.01)].max(), np.median])
+def test_a_statistic_of_particles_takes_no_more_memory_for_more_rows(statistic):
+    peaks = []
+    for rows in 3_000_000, 9_000_000:
+        x = np.random.default_rng(0).random(rows, "f4")
+        sim = harness.Simulation({"e": [{"x": x}]}, (1,))
+        analysis = statistic(sim["e"]["x"])
+        assert sim.values(analysis) == [statistic(x)]
+        peaks.append(peak_bytes(sim, analysis))
+    assert peaks[1] <= peaks[0] + TILE_BYTES
+
+
+@pytest.mark.parametrize("invert", [False, True])
+def test_a_search_in_a_large_table_makes_no_copy_of_it(invert):
+    table, values = np.arange(0.0, 4e6, 2), np.linspace(0, 5e6, 200).round()
+    sim = harness.Simulation({"u": values[None]})
+    found = np.isin(sim["u"], table, invert=invert)
+    np.testing.assert_array_equal(sim.values(found), [np.isin(values, table, invert=invert)])
+    assert peak_bytes(sim, found) < table.nbytes

@@ -33,3 +33,11 @@ def by_slabs(function: Callable[[Any], NDArray[Any]], axes: Sequence[int], block
     for key in other_keys:
         whole[key] = function(block[key])
     return whole
+
+
+def isin(values: Any, test_elements: Any, invert: bool = False, **options: Any) -> Any:
+    """`np.isin` for a slab of its table at a time, since NumPy sorts several copies of all that it gets."""
+    table, found = np.ravel(test_elements), np.zeros(np.shape(values), bool)
+    for start in range(0, len(table), SLAB_ELEMENTS):
+        found |= np.isin(values, table[start : start + SLAB_ELEMENTS], **options)
+    return ~found if invert else found

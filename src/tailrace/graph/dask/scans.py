@@ -17,6 +17,7 @@ from tailrace.executor.templates import Varying
 from tailrace.graph.blockwise.scans import Scan, Scanned, State, keys_of
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Trace, is_sized, lazy_leaves, stand_in, tracing
+from tailrace.graph.dask.workspaces import noting_chunks
 from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.history import Ticks
 from tailrace.graph.ir.warmup import Warmup
@@ -74,7 +75,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     """Traces a scan's function, and returns its outputs as expressions."""
     _, arguments = nested.split(value, Expression)
     ticks = Ticks(arguments)
-    with tracing(arguments):
+    with tracing(arguments), noting_chunks() as chunks:
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(_recut(stand_in(value)))
         start, states, updates, output = _settle(f, initial, value, ticks.warmup)
@@ -83,7 +84,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
         for number, (key, part) in enumerate(zip(_part_keys(start, outputs), parts, strict=True)):
             if key in exact and is_sized(part) and part.dtype == np.float64:
                 parts[number] = part.map_blocks(guards.exact_integers, dtype=part.dtype)
-    trace = Trace(parts)
+    trace = Trace(parts, chunks)
     for number, state in enumerate(states):
         state.update, state.turnover = trace.making(number), trace.turnover(number)
     numbers = range(len(updates), len(trace.collections))

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
+from tailrace.executor.kernels import slabs
 from tailrace.graph.api.array import VirtualArray, apply_elementwise
 from tailrace.graph.api.dispatch import refuse_where, virtual_among
 from tailrace.graph.ir.precision import Choice, Polynomial
@@ -94,4 +95,6 @@ def _as_array(value: Any) -> Any:
 @implements(np.interp, np.digitize, np.isin)
 def _lookup(function: Any, x: VirtualArray, **options: Any) -> VirtualArray:
     tables = {name: deepcopy(_as_array(option)) for name, option in options.items()}
+    if function is np.isin and np.size(tables["test_elements"]) > slabs.SLAB_ELEMENTS:
+        function = slabs.isin
     return apply_elementwise(partial(function, **tables), x)

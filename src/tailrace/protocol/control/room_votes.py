@@ -22,7 +22,7 @@ class Refusal(NamedTuple):
     step: int
     pipeline: int
     was_suspended: bool
-    """The pipeline was suspended at the time, so no other one has waited for it."""
+    """The pipeline was suspended at the time, or those that held its room were. No other skips with it."""
     reason: str
 
 

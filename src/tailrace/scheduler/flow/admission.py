@@ -40,6 +40,8 @@ class Admission:
         self._steps, self._batcher, self._pace = StepTable(run_state.schedule), Batcher(run_state), Pace()
         self.tried_elsewhere: Set[int] = frozenset()
         """The pipelines that hang again after their work has moved, and so need no further patience."""
+        self.out_of_time: Set[int] = frozenset()
+        """Those whose work has moved after a hang, and that no other pipeline is to skip for any longer."""
         self._needed_ahead = MIN_AHEAD
         """How many coming steps the pace alone calls for."""
         self._lingerers, self._dependencies = leases.Lingerers(), Dependencies()
@@ -307,7 +309,8 @@ class Admission:
             self._suspend(hangs.outlasting_a_run(self.run_state, self._jobs, self._running))
             self._suspend(hangs.successors(self._jobs, hung - self.held_up))
         full = self._serve_levels(progress, now)
-        if hung and (in_the_way := hangs.in_the_way(self.run_state, self._running, hung, full)):
+        late = hung | self.out_of_time
+        if late and (in_the_way := hangs.in_the_way(self.run_state, self._running, late, full)):
             self._suspend(in_the_way)
             self.reasons.forget_refusals()
             self._serve_levels(progress, now)

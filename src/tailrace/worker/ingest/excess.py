@@ -9,6 +9,7 @@ that a quick one has fetched. Equals get their room together, since none begins 
 Only a tile for which waiting cannot help is refused, and its step is then skipped. It waits for earlier steps
 alone, so that two workers never wait for each other. If its own step is in the way, it waits for a move of
 ranks. A tile that has had room keeps it in every later epoch, since its step may have been accepted.
+If only suspended pipelines are in a tile's way, its readers skip the step alone, as those do.
 
 A standby of several workers has less room for each. A step that exceeds that gets no second copy, and so
 stays pending on its rank until it is committed.
@@ -30,6 +31,15 @@ from tailrace.worker.view import View
 class _Waiting(NamedTuple):
     link: Link
     size_bytes: int
+
+
+class _Takers(NamedTuple):
+    """What one priority's tiles would take if all those of one more step were here."""
+
+    needed_bytes: int
+    """That step with its lags, and the other steps that are under way."""
+    suspended_bytes: int
+    has_lags: bool
 
 
 class _Rooms:
@@ -211,12 +221,17 @@ class Excess:
             self._crowded[key] = room_bytes
             return None
         self._refused[key] = size_bytes
+        advice, apart = "Add workers, raise their --memory-limit, or read less.", suspended
+        takers = self._takers(key.step, leading[0], rooms)
+        if active and takers.needed_bytes <= room_bytes < takers.suspended_bytes:
+            advice = "Most of that is for suspended analyses: cancel their jobs, which the status names."
+            apart = suspended + leading
         return m.NoRoom(
             key,
             f"rank {key.partition} has {size_bytes:,} bytes of particles to read on this step, but worker "
             f"{view.workers[view.me].name} has room for {room_bytes:,} at this priority, and holds "
-            f"{rooms.taken_bytes:,} in all. Add workers, raise their --memory-limit, or read less.",
-            suspended,
+            f"{rooms.taken_bytes:,} in all. {advice}",
+            apart,
         )
 
     def _has_room(self, key: m.Key, reader: int, rooms: _Rooms) -> bool:
@@ -229,9 +244,15 @@ class Excess:
     def _may_overdraw(self, step: int, reader: int, rooms: _Rooms) -> bool:
         """Whether the step would fit but for tiles that no number of skipped steps could free.
 
-        Only further steps replace a lag, so lags count as if they were as large as this step. What suspended
-        pipelines hold has a reservation of its own, as large as the room.
+        What suspended pipelines hold has a reservation of its own, as large as the room.
         """
+        needed_bytes, suspended_bytes, has_lags = self._takers(step, reader, rooms)
+        room_bytes = rooms.size_for(reader)
+        needed_bytes += max(0, suspended_bytes - room_bytes)
+        return bool(has_lags or suspended_bytes) and needed_bytes <= room_bytes
+
+    def _takers(self, step: int, reader: int, rooms: _Rooms) -> _Takers:
+        """Only further steps replace a lag, so lags count as if they were as large as this step."""
         view, needed_bytes, suspended_bytes, has_lags = self._view, 0, 0, False
         waiting = {key: waiting.size_bytes for key, waiting in self._waiting.items() if key.step == step}
         for key, size_bytes in (self._held | waiting).items():
@@ -245,9 +266,7 @@ class Excess:
                 has_lags = True
             else:
                 needed_bytes += size_bytes
-        room_bytes = rooms.size_for(reader)
-        needed_bytes += max(0, suspended_bytes - room_bytes)
-        return bool(has_lags or suspended_bytes) and needed_bytes <= room_bytes
+        return _Takers(needed_bytes, suspended_bytes, has_lags)
 
     def _is_suspended(self, pipeline: int) -> bool:
         cursor = self._view.cursor(pipeline)

@@ -17,6 +17,8 @@ from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.samples.statistics import Batches, Statistic, missing
 
 BINS = 4096
+MOST_DRAWS = 32
+"""The draws from more batches than this are thinned out, so that their memory does not grow with the rows."""
 METHODS = ("linear", "lower", "higher", "nearest", "midpoint", "inverted_cdf")
 TIE = 1e-11
 """A share of the weight that is this near a level has reached it. With equal weights it often lies right on
@@ -51,6 +53,8 @@ class Splitters(Statistic):
             count = min(len(values), BINS)
             places = (np.arange(count) * _GOLDEN_RATIO % 1 * len(values)).astype(np.intp)
             drawn.append((values[places].astype(float), np.full(count, len(values) / (count or 1))))
+            if len(drawn) > MOST_DRAWS:
+                drawn = [self.merge(*drawn)]
         return self.merge(*drawn)
 
     def merge(self, *partials: Weighted) -> Weighted:

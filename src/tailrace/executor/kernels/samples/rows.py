@@ -1,7 +1,8 @@
 """What is done with one rank's particles: selecting rows, computing columns, and picking whole rows."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -16,6 +17,8 @@ HASH_BITS = 18
 """A table of this size rules out most rows that `track` does not want, and stays in the cache."""
 Table: TypeAlias = Sequence[Array]
 """Equally long columns."""
+Rows: TypeAlias = slice | Array
+"""The rows of one batch, as a stretch or by their numbers."""
 
 
 class ColumnKernel(NamedTuple):
@@ -40,23 +43,40 @@ class RowPass:
     variables: tuple[ColumnKernel, ...]
 
     def __call__(self, *inputs: Any) -> Any:
-        kept: Array | None = None
+        """No plan knows the number of rows, so nothing is ever held for all of them at once."""
+        kept: Iterable[Rows] = stretches(len(inputs[0]), TILE_ELEMENTS)
         for mask in self.masks:
-            chosen = np.concatenate([flags for (flags,) in self._batches([mask], inputs, kept)])
-            kept = np.flatnonzero(chosen) if kept is None else kept[chosen]
-        batches = self._batches(self.variables, inputs, kept)
-        return self.statistic.start(batches, *inputs[self.columns + self.numbers :])
+            kept = _in_full_batches(map(partial(self._passing, mask, inputs), kept))
+        return self.statistic.start(self._batches(inputs, kept), *inputs[self.columns + self.numbers :])
 
-    def _batches(
-        self, wanted: Sequence[ColumnKernel], inputs: Sequence[Any], kept: Array | None
-    ) -> Iterator[Table]:
+    def _passing(self, mask: ColumnKernel, inputs: Sequence[Any], rows: Rows) -> Array:
+        (flags,) = self._computed([mask], inputs, rows)
+        return np.flatnonzero(flags) + rows.start if isinstance(rows, slice) else rows[flags]
+
+    def _batches(self, inputs: Sequence[Any], kept: Iterable[Rows]) -> Iterator[Table]:
+        rows = None
+        for rows in kept:
+            yield self._computed(self.variables, inputs, rows)
+        if rows is None:
+            yield [np.empty(0, kernel.dtype) for kernel, _ in self.variables]
+
+    def _computed(self, wanted: Sequence[ColumnKernel], inputs: Sequence[Any], rows: Rows) -> Table:
         used = {n for column in wanted for n in column.inputs}
-        if not (count := len(inputs[0] if kept is None else kept)):
-            yield [np.empty(0, kernel.dtype) for kernel, _ in wanted]
-        for stretch in stretches(count, TILE_ELEMENTS):
-            rows = stretch if kept is None else kept[stretch]
-            batch = {n: inputs[n][rows] if n < self.columns else np.reshape(inputs[n], 1) for n in used}
-            yield [kernel.compute(*[batch[n] for n in own]) for kernel, own in wanted]
+        batch = {n: inputs[n][rows] if n < self.columns else np.reshape(inputs[n], 1) for n in used}
+        return [kernel.compute(*[batch[n] for n in own]) for kernel, own in wanted]
+
+
+def _in_full_batches(parts: Iterable[Array]) -> Iterator[Array]:
+    """The same row numbers in batches of `TILE_ELEMENTS`. The last may be shorter, but is not empty."""
+    waiting, count = [], 0
+    for part in parts:
+        waiting.append(part)
+        if (count := count + len(part)) >= TILE_ELEMENTS:
+            joined = np.concatenate(waiting)
+            yield joined[:TILE_ELEMENTS]
+            waiting, count = [joined[TILE_ELEMENTS:]], count - TILE_ELEMENTS
+    if count:
+        yield np.concatenate(waiting)
 
 
 def padded_column(name: str, table: RowTable) -> Array:
@@ -132,7 +152,11 @@ class AllRows(Statistic):
     most: int
 
     def start(self, batches: Batches, *parameters: Any) -> tuple[int, Table]:
-        return self.merge(*[(len(batch[0]), batch) for batch in batches])
+        partials, count = [], 0
+        for batch in batches:
+            count += len(batch[0])
+            partials.append((len(batch[0]), batch if count <= self.most else []))
+        return self.merge(*partials)
 
     def merge(self, *partials: tuple[int, Table]) -> tuple[int, Table]:
         counts, tables = zip(*partials, strict=True)

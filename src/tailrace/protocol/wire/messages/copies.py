@@ -173,7 +173,7 @@ class NoRoom(Message):
     key: Key
     reason: str
     suspended: list[int] = []
-    """Those of its readers that are suspended."""
+    """Those of its readers that are suspended, or whose room is held by pipelines that are."""
 
 
 class Got(Message):
