@@ -34,7 +34,7 @@ class ClusterStopped(Exception):
 
 class _Channel:
     def __init__(
-        self, token: str, scheduler: Contact | None, gateway: Contact | None, on_stop: Callable[[], None]
+        self, token: str, scheduler: Contact | None, gateway: Contact | None, on_stop: Callable[[Stop], None]
     ) -> None:
         self._on_stop = on_stop
         self.scheduler = scheduler
@@ -55,7 +55,7 @@ class _Channel:
 
     def received(self, message: Message, payload: Payload) -> None:
         if isinstance(message, Stop):
-            self._on_stop()
+            self._on_stop(message)
             self.lost("the cluster was stopped", Ending.UNKNOWN)
         elif not self.answer.done():
             self.answer.set_result((message, payload))
@@ -83,6 +83,8 @@ class Caller:
         self.ends_with_cluster = False
         """Whether questions raise ClusterStopped after `tailrace stop`. If not, a new cluster may answer."""
         self.has_ended = False
+        self.last_jobs: dict[int, str] = {}
+        """As in `Stop`."""
 
     @property
     def token(self) -> str:
@@ -120,8 +122,8 @@ class Caller:
         self.is_closed = True
         self.forget(set())
 
-    def _note_stop(self) -> None:
-        self.has_ended = self.ends_with_cluster
+    def _note_stop(self, stop: Stop) -> None:
+        self.last_jobs, self.has_ended = stop.jobs, self.ends_with_cluster
 
     async def _ask_scheduler(
         self, ask_at: Callable[[Contact], Awaitable[tuple[Message, Payload]]]

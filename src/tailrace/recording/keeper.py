@@ -184,7 +184,10 @@ class Keeper:
         for task in filter(None, [*self._tasks(), self._saver.task]):
             task.join(max(0.0, deadline - time.monotonic()))
         name = self._campaign.name
-        if not (all(map(self._is_written, self._followers)) and self._saver.has_saved(self._occasion())):
+        last_jobs = self._directory.caller.last_jobs
+        has_seen_all = all(self._placement.job(job) for job in last_jobs if last_jobs[job] == name)
+        is_written = has_seen_all and all(map(self._is_written, self._followers))
+        if not (is_written and self._saver.has_saved(self._occasion())):
             return ClusterError(f"the cluster was stopped before job {name!r} was all recorded and saved")
         is_ending, error = self._outcome()
         if not is_ending and self._until != "cancelled":

@@ -201,8 +201,9 @@ class SchedulerShell(_LogShell[Scheduler]):
         if isinstance(message, Stop):
             self.machine.send(link, Answer())
             self.machine.is_stopping = True
+            jobs = {job.id: job.name for job in self.machine.placement.jobs}
             for client in self._clients - {link}:
-                self.machine.send(client, Stop())
+                self.machine.send(client, Stop(jobs))
         elif isinstance(message, Describe):
             self._clients.add(link)
         self._audit.received(link, message, payload)

@@ -137,3 +137,15 @@ def test_stop_ends_the_command_that_runs_a_local_cluster():
     with Command("cluster", "--workers", "1") as command:
         assert run("stop", command.line("contact.json").strip())[0] == 0
         assert command.wait() == 0
+
+
+def test_a_recorder_that_has_missed_a_whole_run_fails_at_a_stop(cluster, tmp_path):
+    (recipe := tmp_path / "kept.py").write_text(RECIPE)
+    keep = ("--keep", tmp_path / "kept", "--until", "cancelled", "--timeout", 3600)
+    with Command("submit", cluster.contact, recipe, *keep) as recorder:
+        recorder.line("Recording job")
+        with paused([recorder.process.pid]):
+            simulate(cluster.contact, range(3, 5))
+            assert run("stop", cluster.contact)[0] == 0
+        assert recorder.wait() == 1
+    recorder.line("before job 'kept' was all recorded")

@@ -101,6 +101,9 @@ class GiveUp(Message):
 class Stop(Message):
     """From an operator, and then from the scheduler to each worker and client: the cluster ends."""
 
+    jobs: dict[int, str] = {}
+    """For a client, which may have missed some: the name of each retained job, by its id."""
+
 
 class Answer(Message):
     """The scheduler's answer to a request. An empty `refusal` means that it was granted."""
