@@ -20,14 +20,25 @@ State: partly fixed. Harm: wrong. Found by the tester `leads`, a model. These ar
 
 (d) A restart had also forgotten that a step was behind. The second step then failed too, and if the third passed the old clock, the two clocks were mixed. That is fixed, since the coverage has the stray step.
 
-The average still begins at the second step. It is the true one from its `since`, the step before that is published as `failed`, and the manual states this. To use that step, a checkpoint would need two states for one step, and the restart's first time would have to choose between them. Every rule that keeps, thins or offers states assumes one. That was not attempted.
+A run that ends with a step behind now leaves two states, in memory and on disk. The one that holds only that step is *tentative* (`Snapshot.is_tentative`). The rules that choose or offer states pass over it, and it takes one of the places for side states.
+The restart's first time chooses between the two, in the exchange that already settles its parent (`restore_sources.at_first_time`). So the average begins with the new clock's first step, as without the restart.
+
+**Still open:** it begins with the second after a rollback to a checkpoint between the two, and after a redistribution or a replacement there. So it does if every step of the run before has failed. It is then the true average from its `since`, and the step before is published as `failed`.
+For a rollback, each checkpoint would need room for a second state. Every small average would have to reserve two more versions, so jobs that fit today would be refused. That was not built.
 
 ## Test
 
 `test_an_average_says_if_it_may_mix_two_clocks` and `test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them` in `tests/cluster/campaign/test_coverage.py`.
 
-The model in `tests/simulated/jobs/test_clocks.py` had forgotten that step at a restart too, and so expected the second one to fail. It now expects that step's exact value and `since`. Its seeds and faults are unchanged.
+The model in `tests/simulated/jobs/test_clocks.py` had forgotten that step at a restart too, and so expected the second one to fail. It now expects that step's exact value and `since`, which is the new clock's first step. Its seeds and faults are unchanged.
+
+The rollback is an expected failure in `test_coverage.py`. Of 120 seeds of that model, 17 restarts went on from a tentative state. One seed, 22, missed the first step, since every step of the run before had failed.
 
 ## Cost
 
 After one stray time, every value of that average has a `reason`.
+
+## What did not work
+
+The first build gave the new `since` with a value that lacked that step. The cause was an older bug, [5671](5671-average-starts-afresh-under-its-old-since.md).
+It also lost the old state of a saved run. The compiler passes on only a run's last state, and took the tentative one for that.

@@ -29,6 +29,7 @@ Starting afresh is wrong for the first story. That is the manual's own procedure
 ## Test
 
 In `tests/unit/campaign/test_lineage.py`: `test_a_return_that_repeats_the_abandoned_runs_time_does_not_follow_the_rollback` and the next. The original story stays an expected failure.
+On real processes: `test_saved_runs_show_a_return_to_the_abandoned_one` in `tests/cluster/campaign/test_coverage.py`.
 
 ## Cost
 

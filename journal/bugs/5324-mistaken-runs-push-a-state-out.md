@@ -22,6 +22,7 @@ The workers' memory is bounded, so some number of runs exceeds any room. Startin
 ## Test
 
 In `tests/unit/campaign/test_lineage.py`: the original `test_runs_that_forget_their_first_step_leave_the_true_state_in_memory`, and the two that end in `mistakes`. The story with a trial before the true run is an expected failure.
+On real processes: `test_a_state_outlasts_many_runs_that_forget_their_first_step` in `tests/cluster/campaign/test_coverage.py`.
 
 ## Cost
 

@@ -1,5 +1,8 @@
 """Every value says which steps its state lacks, through restarts and saves."""
 
+import math
+
+import numpy as np
 import pytest
 
 import tailrace
@@ -125,12 +128,33 @@ def test_a_resumed_state_without_a_step_is_saved_though_its_directory_has_moved(
     assert (result.value, result.since, result.reason) == (2, 0, "")
 
 
-def test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them(cluster, client):
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize(("times", "covered"), [([3.0, 6.0], [5, 6, 7]), ([6.0, 7.0], [0, 1, 2, 3, 4, 6, 7])])
+def test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them(
+    cluster, client, tmp_path, is_saved, times, covered
+):
+    """With the second times only one step is behind, and that is left out."""
+    times = np.array([0.0, 1.0, 2.0, 3.0, 4.0, 0.0, *times])
+    mean = np.trapezoid(covered, times[covered]) / np.ptp(times[covered])
+    job = submit(client, tailrace.time_average)
+    results_of(cluster, job, range(6), time=times.item)
+    for _ in range(2):  # The simulation goes back to the same checkpoint once more.
+        if is_saved:
+            job.save(tmp_path)
+            job.cancel()
+            job = submit(client, tailrace.time_average, resume=tmp_path)
+        first, last = results_of(cluster, job, range(6, 8), time=times.item)
+        assert (last.value, last.since) == (pytest.approx(mean), covered[0])
+        assert ("time went back" in first.reason) == (covered[0] == 5)
+        assert ("stray" in last.reason) == (covered[0] == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4213")
+def test_a_rollback_to_between_two_steps_behind_keeps_the_first(cluster, client):
     time = [0.0, 1.0, 2.0, 3.0, 4.0, 0.0, 3.0, 6.0].__getitem__
     job = submit(client, tailrace.time_average)
-    results_of(cluster, job, range(6), time=time)
-    results = results_of(cluster, job, range(6, 8), time=time)
-    assert [(result.value, result.since) for result in results] == [(6, 6), (6.5, 6)]
+    results_of(cluster, job, range(8), time=time)
+    assert results_of(cluster, job, range(6, 8), time=time)[-1].since == 5
 
 
 def test_a_restart_revives_no_new_clock_that_has_gone_back_in_its_turn(cluster, client, tmp_path):
@@ -152,3 +176,26 @@ def test_an_average_goes_on_from_the_true_run_though_the_likelier_ones_clock_is_
     )  # Its first step should have been 10.
     last = results_of(cluster, job, range(10, 13), time=float)[-1]
     assert (last.value, last.since, last.reason) == (pytest.approx(6), 0, "")
+
+
+def uneven(phase):
+    return lambda step: step + 0.1 * math.sin(phase * step)
+
+
+@pytest.mark.parametrize(("phase", "since"), [(1, 8), (2, 0)])
+def test_saved_runs_show_a_return_to_the_abandoned_one(cluster, client, tmp_path, phase, since):
+    job = submit(client, count)
+    for steps, clock in (range(2), uneven(1)), (range(2, 10), uneven(1)), (range(2, 8), uneven(2)):
+        results_of(cluster, job, steps, time=clock)
+        job.save(tmp_path)
+    job.cancel()
+    job = submit(client, count, resume=tmp_path)
+    assert results_of(cluster, job, [8], time=uneven(phase))[0].since == since
+
+
+def test_a_state_outlasts_many_runs_that_forget_their_first_step(cluster, client):
+    job = submit(client, count)
+    results_of(cluster, job, range(4), time=float)
+    for length in range(8, 13):
+        results_of(cluster, job, range(length), time=lambda step: step + 4.0)
+    assert results_of(cluster, job, [4], time=float)[0].value == 5

@@ -81,7 +81,7 @@ def check_averages(seed, is_large):
                 covered = []
             if not covered or got.time >= covered[-1][1]:
                 covered, behind = [*covered, now], []
-            elif behind and (is_large or got is results[0][0]):
+            elif behind and (is_large or (got is results[0][0] and got.time < behind[0][1])):
                 covered, behind, is_afresh = [now], [], True
             elif behind and got.time >= behind[0][1]:
                 covered, behind, is_afresh = [*behind, now], [], True

@@ -18,6 +18,7 @@ from tailrace.protocol.state.snapshots import (
     surviving,
     surviving_in,
     surviving_states,
+    tentative_beside,
 )
 
 
@@ -30,15 +31,19 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
     segments = list(history.segments)
     while len(segments) > 1 and segments[-1].unserved:  # Such a run has made no state that needs the room.
         segments.pop()
-    history = History(segments, [state for state in history.snapshots if state.analysis == analysis])
+    own = [state for state in history.snapshots if state.analysis == analysis]
+    history = History(segments, [state for state in own if not state.is_tentative])
     alive = surviving_states(history, analysis)
     kept = furthest(alive, checkpoints)
     others = _ascending([state for state in history.snapshots if state not in alive])
-    if checkpoints < KEPT_CHECKPOINTS or not others:
+    tentative = tentative_beside(own, kept[-1]) if kept else []
+    if checkpoints < KEPT_CHECKPOINTS or not (others or tentative):
         return kept
     marks = Clock().merge(Clock(tuple(state.step for state in alive if state.is_checkpoint)))
     rolled_back = furthest((s for s in others if not marks.may_have_checkpoint(s.step)), checkpoints)
-    side_states = [state for state in (*wanted(history), *reversed(rolled_back)) if state not in kept]
+    side_states = [
+        state for state in (*tentative, *wanted(history), *reversed(rolled_back)) if state not in kept
+    ]
     ids = list(dict.fromkeys(state.id for state in side_states))[: checkpoints + 1]
     return [state for state in side_states if state.id in ids] + kept
 

@@ -76,7 +76,7 @@ class Origins:
     def _settled(self, job: JobEntry, pipeline: Pipeline, past: RestoreSource) -> RestoreSource | None:
         """The pipeline's next restore source, or None while it has to go on waiting."""
         if past.awaits == FIRST_TIME:
-            return self._after_first_time(job, past)
+            return self._after_first_time(job, pipeline, past)
         if past.awaits == FIRST_STEP:
             if (first_step := self._first_step(job, pipeline)) is None:
                 return None
@@ -182,7 +182,9 @@ class Origins:
         missed = self._analysis(job, pipeline).steps.between(watermark.step, first_step)
         return restore_sources.taking_over(pipeline.past, earlier, old, watermark, missed, hangs=hangs)
 
-    def _after_first_time(self, job: JobEntry, past: RestoreSource) -> RestoreSource | None:
+    def _after_first_time(
+        self, job: JobEntry, pipeline: Pipeline, past: RestoreSource
+    ) -> RestoreSource | None:
         """The restore source of a pipeline that awaits its run's first time, or None until that has told."""
         campaign = self._registry.table.campaigns.get(job.campaign)
         segments = campaign.history.segments if campaign else []
@@ -192,6 +194,8 @@ class Origins:
         if own.awaits_time and own is segments[-1]:
             return None
         chosen = past.by_predecessor.get(own.parent, likeliest)
+        if chosen.on_new_clock and own.clock.times:
+            chosen = restore_sources.at_first_time(chosen, self._analysis(job, pipeline), own.clock.times[0])
         self._histories.bequeath(job, restart_points([chosen], job.run, own.first_step))
         return chosen
 
