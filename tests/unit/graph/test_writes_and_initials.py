@@ -118,6 +118,55 @@ def test_a_write_reaches_the_operand_of_an_idle_call_only_if_it_would_in_numpy(d
     assert sim.values(sim["x"].map(clipped_part)) == [clipped_part(DATA[0, 1])]
 
 
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda a: np.einsum("ii->i", a),
+        lambda a: np.einsum(a, [0, 1], [1, 0]),
+        np.diag,
+        lambda a: np.broadcast_arrays(a[0], a + 1)[0],
+        lambda a: np.atleast_3d(a, 0)[0],
+        lambda a: np.lib.stride_tricks.sliding_window_view(a, (2, 2)),
+        lambda a: a.conj(),
+    ],
+)
+def test_a_functions_view_sees_a_later_write_or_is_refused(view):
+    def f(step, taken=view):
+        viewed = taken(a := step + 1)
+        a[0, 0] = -100
+        return viewed.sum()
+
+    def of_a_copy(step):
+        return f(step, lambda a: view(a).copy())
+
+    sim = Simulation({"x": CUBE}, (2, 2))
+    assert sim.values(sim["x"].map(of_a_copy)) == [*map(of_a_copy, CUBE)]
+    with suppress(TypeError):
+        assert sim.values(sim["x"].map(f)) == [*map(f, CUBE)]
+
+
+@pytest.mark.parametrize(
+    ("write", "may_refuse"),
+    [
+        (lambda a: np.clip(a, 0, 1, a), False),
+        (lambda a: (np.greater(a, 3, out=a), np.add(a, a, out=a)), False),
+        (lambda a: np.einsum("ij->i", a).__setitem__(0, 0), False),
+        (lambda a: np.diag(a[0]).__setitem__(0, 0), False),
+        (lambda a: np.sum(a + 1, 0, None, a[0]), True),
+        (lambda a: np.einsum("ij->ji", 2 * a, out=a), True),
+        (lambda a: (a.__setitem__(0, np.nan), np.nan_to_num(a, False)), True),
+    ],
+)
+def test_a_function_writes_to_its_argument_only_if_it_would_in_numpy(write, may_refuse):
+    def f(step):
+        write(a := step + 1)
+        return a.sum()
+
+    sim = Simulation({"x": CUBE}, (2, 2))
+    with suppress(*[TypeError] * may_refuse):
+        assert sim.values(sim["x"].map(f)) == [*map(f, CUBE)]
+
+
 def running_maximum(sim, initial):
     return scan(lambda top, now: (np.maximum(top, now),) * 2, initial, sim["x"].max(axis=1))
 

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from tailrace.executor import nested
 from tailrace.graph.dask import copies, numpy_indexing
 from tailrace.graph.dask.tracing import LAZY
+from tailrace.graph.rules.calls import signature_of
 
 OPERATORS = (
     *("add", "sub", "mul", "truediv", "floordiv", "mod", "pow"),
@@ -31,8 +32,10 @@ _VIEW_METHODS = ("transpose", "swapaxes", "reshape", "ravel", "view")
 _VIEW_FUNCTIONS = (
     *("atleast_1d", "atleast_2d", "atleast_3d", "broadcast_to", "diagonal", "expand_dims", "flip", "fliplr"),
     *("flipud", "imag", "moveaxis", "ravel", "real", "reshape", "rollaxis", "rot90", "squeeze", "swapaxes"),
-    "transpose",
+    *("sliding_window_view", "transpose"),
 )
+_VIEWS_OF_EACH = "atleast_1d", "atleast_2d", "atleast_3d", "broadcast_arrays"
+"""Given several arrays, these return a view of each."""
 _METHODS_WITH_OUT = [
     name
     for name, method in vars(da.Array).items()
@@ -113,6 +116,7 @@ class Writes:
         watchers: dict[str, Callable[..., Any]] = {
             **dict.fromkeys((*copies.METHODS, *_METHODS_WITH_OUT, "__array_ufunc__"), self._compute),
             **{name: partial(self._view_method, name) for name in _VIEW_METHODS},
+            "conj": _conjugate,
             "__array_function__": self._call_function,
             "__getitem__": self._get_item,
             "__setitem__": self._set_item,
@@ -158,11 +162,15 @@ class Writes:
             view = make()
         finally:
             self._is_viewing = was_viewing
-        if view is not array and not was_viewing:
+        if not was_viewing:
+            self._note_view(array, view, take)
+        return view
+
+    def _note_view(self, array: Any, view: Any, take: Callable[[Any], Any] | None) -> None:
+        if view is not array:
             base = self._of(array)
             place = _Place(_shape(view), base.place, take)
             self._tracked[id(view)] = _Tracked(view, place, base.writes, base.seen)
-        return view
 
     def _view_method(self, name: str, method: Any, array: Any, *args: Any, **options: Any) -> Any:
         take = _without_copying(name, operator.methodcaller(name, *args, **options))
@@ -183,21 +191,33 @@ class Writes:
         def call(*args: Any, **options: Any) -> Any:
             return method(array, function, types, args, options)
 
+        args, options = _with_out_by_name(function, args, options)
+        if function.__name__ in _VIEWS_OF_EACH and len(args) > 1:
+            return self._views_of_each(args, call(*args, **options))
         arrays = nested.split((args, options), da.Array)[1]
-        if function.__name__ not in _VIEW_FUNCTIONS or len(arrays) != 1 or not args or args[0] is not array:
+        if len(arrays) != 1 or not _gives_view(function, array, args):
             return self._compute(call, *args, **options)
         take = _without_copying(function.__name__, lambda cells: function(cells, *args[1:], **options))
         return self._view(array, partial(call, *args, **options), np.real if function is np.imag else take)
 
+    def _views_of_each(self, arrays: Any, views: Any) -> Any:
+        for array, view in zip(arrays, views, strict=True):
+            if isinstance(array, da.Array):
+                self._note_view(array, view, None)
+        return views
+
     def _compute(self, call: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
         """A call whose results are new arrays in NumPy, even if Dask makes them by slicing."""
+        outs = [(out, out.dtype) for out in nested.split(options.get("out"), da.Array)[1]]
         result = call(*args, **options)
         given = {id(array) for array in nested.split((args, options), da.Array)[1]}
         for made in nested.split(result, da.Array)[1]:
             if id(made) not in given:
                 self._read(made)
                 self._tracked.pop(id(made), None)
-        for out in nested.split(options.get("out"), da.Array)[1]:
+        for out, dtype in outs:
+            if out.dtype.kind != dtype.kind:  # Dask gives it the result's type, and NumPy keeps its own.
+                da.maximum(cast := out.astype(dtype), cast, out=out)
             self._write(self._of(out), self._of(out).place)
         return result
 
@@ -225,6 +245,30 @@ class Writes:
         if numpy_indexing.is_called_by_analyst():
             self._tracked[id(tracked.array)] = tracked
             tracked.write(_Place(place.shape, place, np.asarray))
+
+
+def _conjugate(method: Any, array: Any) -> Any:
+    """NumPy's method returns a real array itself."""
+    return method(array) if array.dtype.kind in "cO" else array
+
+
+def _with_out_by_name(function: Any, args: Any, options: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
+    with suppress(ValueError):  # It has no `out`, or no signature.
+        names = [*signature_of(function).parameters]
+        if function is not np.einsum and (place := names.index("out")) < len(args):
+            return args[:place], dict(zip(names[place:], args[place:], strict=False)) | options
+    return args, options
+
+
+def _gives_view(function: Any, array: Any, args: Any) -> bool:
+    """Whether NumPy's call returns a view of its only array."""
+    if function is np.einsum:
+        trial = np.zeros((2,) * array.ndim)
+        with suppress(ValueError):  # It has a NumPy operand too.
+            return np.may_share_memory(function(*(trial if x is array else x for x in args)), trial)
+        return False
+    is_listed = array.ndim == 2 if function is np.diag else function.__name__ in _VIEW_FUNCTIONS
+    return bool(is_listed and args and args[0] is array)
 
 
 def _shape(array: Any) -> tuple[Any, ...]:
