@@ -236,9 +236,11 @@ class _StoreShell(Shell[Store]):
         """Spare buffers stay out of the executors' share, which can fill up between two measurements.
 
         They also leave each executor room for its start, since the plan counts only the least that it takes.
+        What the store holds elsewhere, such as restored states, comes out of the same room.
         """
         task_bytes = self._shares.task_bytes + len(self._executors) * memory.EXECUTOR_BASE_BYTES
-        return min(self._arena_room_bytes, self._shares.common_bytes - task_bytes)
+        room_bytes = min(self._arena_room_bytes, self._shares.common_bytes - task_bytes)
+        return room_bytes - max(0, self._private_bytes - self._started_bytes - self._shares.result_bytes)
 
     async def hand_over(self, stop: asyncio.Event) -> str:
         """Waits until the store may leave, or `stop` is set again. Returns what went wrong, if anything."""
@@ -291,6 +293,8 @@ class _StoreShell(Shell[Store]):
             self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
         if size_bytes >= MAPPED_BYTES:
+            self._measure_store()
+            self._arena.trim(self._idle_room_bytes - size_bytes)
             return memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
         return super().allocate(link, message, size_bytes)
 
@@ -475,6 +479,7 @@ class _StoreShell(Shell[Store]):
             self.machine.timings = self._step_timer.summary(self.machine.view)
         self._deposits.release_abandoned()
         self._arena.tick(self._arena_room_bytes)
+        self._measure_store()
         self._arena.trim(self._idle_room_bytes)
         for link, executor in list(self._executors.items()):
             executor.watch()
@@ -630,8 +635,11 @@ class _StoreShell(Shell[Store]):
     def _memory_bytes(self) -> int:
         return self._store_bytes() + sum(executor.own_bytes() for executor in self._executors.values())
 
-    def _store_bytes(self) -> int:
+    def _measure_store(self) -> None:
         with suppress(OSError):  # Measuring takes a file.
             self._private_bytes = _private_bytes()
+
+    def _store_bytes(self) -> int:
+        self._measure_store()
         store_bytes = max(0, self._private_bytes - self._started_bytes) + self._arena.resident_bytes
         return memory.BASE_BYTES + store_bytes + self._unmeasured_bytes

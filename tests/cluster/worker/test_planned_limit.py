@@ -8,7 +8,7 @@ import pytest
 
 import tailrace
 from tests.cluster.memory_sampler import sampling
-from tests.promises.planned_limit import blocks_of, planned_limit
+from tests.promises.planned_limit import blocks_of, planned_limit, story
 from tests.system import PATIENCE_S
 
 RECIPE = """
@@ -81,3 +81,9 @@ def test_a_full_pod_through_a_redistribution(tmp_path):
     assert_runs_within_its_plan(
         tmp_path, pod, (192, 192, 48), [((48, 1), 10), ((6, 8), 4)], workers=2, most_mb=2260
     )
+
+
+@pytest.mark.slow
+def test_spare_buffers_give_way_to_the_restored_state_of_a_pod_on_the_last_worker(tmp_path):
+    assert story(952159, tmp_path) == []
+    assert "incremental_pca" in (tmp_path / "a.py").read_text(), "the seed no longer gives this story"
