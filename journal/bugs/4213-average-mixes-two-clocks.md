@@ -32,6 +32,7 @@ For a rollback, each checkpoint would need room for a second state. Every small 
 
 The model in `tests/simulated/jobs/test_clocks.py` had forgotten that step at a restart too, and so expected the second one to fail. It now expects that step's exact value and `since`, which is the new clock's first step. Its seeds and faults are unchanged.
 
+`test_a_checkpoint_and_a_save_at_a_step_that_went_back_hold_both_states` had demanded the average from the second step too, and now demands that from the first.
 The rollback is an expected failure in `test_coverage.py`. Of 120 seeds of that model, 17 restarts went on from a tentative state. One seed, 22, missed the first step, since every step of the run before had failed.
 
 ## Cost

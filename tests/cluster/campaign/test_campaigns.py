@@ -400,8 +400,8 @@ def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
     assert [result.step for result in good if "time does not go on" in result.reason] == [4]
 
 
-@pytest.mark.parametrize(("clock", "since"), [(13, 0), (1, 3)])
-def test_a_checkpoint_and_a_save_at_a_step_that_went_back_hold_the_old_state(tmp_path, clock, since):
+@pytest.mark.parametrize(("clock", "since"), [(13, 0), (1, 2)])
+def test_a_checkpoint_and_a_save_at_a_step_that_went_back_hold_both_states(tmp_path, clock, since):
     """Step 2 goes back and ends the run. The next run shows that it was a stray, or began a new clock."""
 
     def play(first, times, **options):
