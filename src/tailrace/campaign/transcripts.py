@@ -74,8 +74,8 @@ class _Call:
     """Its positional and its keyword arguments, with a hole for each virtual array."""
     inputs: list[_Origin]
     """What fills those holes."""
-    meaning: str = ""
-    """A digest of what the analyst's function has built, if the call has run one."""
+    meaning: meanings.Meaning | None = None
+    """What the analyst's function has built, if the call has run one."""
     number: int = field(default_factory=count().__next__)
 
 
@@ -87,7 +87,7 @@ class _Line(NamedTuple):
     function: str
     arguments: Any
     inputs: list[_Key]
-    meaning: str
+    meaning: meanings.Meaning | None
     imports: list[str]
 
 
@@ -114,7 +114,7 @@ def noting_beside(
 def meanings_behind(analysis: Analysis) -> list[str]:
     """The digests of what the analyst's functions have built for it, if all of its calls were noted."""
     calls = _behind([_origins[id(analysis)]])[0] if id(analysis) in _origins else ()
-    return [call.meaning for call in sorted(calls, key=attrgetter("number")) if call.meaning]
+    return [call.meaning.digest for call in sorted(calls, key=attrgetter("number")) if call.meaning]
 
 
 def compile_dict(name: str, analyses: Mapping[str, Analysis], deadline_s: float | None) -> JobSpec:
@@ -246,11 +246,15 @@ def _make_call(line: _Line, inputs: list[VirtualArray], checks_meaning: bool) ->
     function: Any = found.fget if isinstance(found, property) else found
     arguments, keywords = nested.fill(line.arguments.value(0), *inputs)
     with line.arguments.entered():
-        if not (checks_meaning and line.meaning):
-            return function(*arguments, **keywords)
-        returned, meaning = meanings.call_and_digest(partial(function, *arguments, **keywords), inputs)
-    if meaning != line.meaning:
+        call = partial(function, *arguments, **keywords)
+        if line.meaning is None:
+            return call()
+        returned, meaning = (
+            meanings.call_and_digest(call, inputs) if checks_meaning else (call(), line.meaning)
+        )
+    if meaning.digest != line.meaning.digest:
         raise _ChangedError
+    line.meaning.put_in_order(returned)
     return returned
 
 

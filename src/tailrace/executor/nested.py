@@ -70,3 +70,11 @@ def split(value: Any, kind: type | tuple[type, ...]) -> tuple[Any, list[Any]]:
 
 def fill(skeleton: Any, *leaves: Any) -> Any:
     return apply(lambda leaf: leaves[leaf.number] if isinstance(leaf, Hole) else leaf, skeleton)
+
+
+def with_sorted_keys(value: Any) -> Any:
+    """The same structure, in which the order of a dict does not depend on how that was filled."""
+    if (items := children(value)) is None:
+        return value
+    keys = sorted(items, key=repr) if type(value) is dict else items
+    return rebuild(value, {key: with_sorted_keys(items[key]) for key in keys})

@@ -409,6 +409,32 @@ def test_an_analysis_that_would_change_its_meaning_fails_alone(client, rank, tmp
         assert ("PROBE_GAIN" if name == "missing" else "has built something else") in results[-1].reason
 
 
+def test_a_capture_outlasts_any_number_of_legs_and_an_idle_client_finds_it(client, rank):
+    u = client.array("u")
+    job = client.submit({"event": tailrace.capture(u, when=u[:, 0] % 34 == 1)})
+    for _ in range(37):
+        rank.put()
+        rank.redistribute()
+    rank.put()
+    assert [capture.read(60)[:, 0].tolist() for capture in job.captures(60)["event"]] == [[1], [35]]
+
+
+def test_zipped_shards_start_although_the_ranks_redistribute_before_the_last_reader_comes(client, rank, pool):
+    def shard(number):
+        return client.stream({"u": client.array("u")}, "parts", shard=(number, 3), timeout=30)
+
+    client.submit(first)
+    with shard(0) as upper, shard(1) as middle:
+        for _ in range(2):
+            rank.put()
+            rank.redistribute(client)
+        rank.put()
+        with shard(2) as lower:
+            parts = pool.submit(next, zip(upper, middle, lower, strict=True))
+            eventually(lambda: parts.done() or rank.put(waits=False))
+            assert len({part.step for part in parts.result()}) == 1
+
+
 def test_a_recording_has_skipped_rows_for_the_legs_that_had_no_program(cluster, client, rank, tmp_path):
     shut, kept = tmp_path / "shut", tmp_path / "kept"
     (path := tmp_path / "edge.py").write_text(

@@ -6,7 +6,8 @@ import tailrace
 from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
-from tailrace.scheduler.jobs import submission
+from tailrace.scheduler.jobs import registry, submission
+from tailrace.scheduler.jobs.borders import tenants
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
 from tests.simulated.campaign import LENGTH, Asker, Edition, expected
 from tests.simulated.jobs.test_neighbours import data_room
@@ -105,6 +106,25 @@ def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_roo
         put(story, 40)
         assert captures(story) == [(52, 31, (2,))]
         assert not any(span.why_skipped for span in story.placement.campaigns[0].spans)
+
+
+def test_the_captures_of_many_legs_are_held_or_listed_as_dropped_and_stay_few(monkeypatch):
+    def often(arrays):
+        return {"event": tailrace.capture(arrays["x"], when=arrays["x"].time % 2 == 1)}
+
+    monkeypatch.setattr("tailrace.scheduler.placement.quotas.MAX_SMALL_EVENTS", 16)
+    for module in registry, tenants:
+        monkeypatch.setattr(module, "RETAINED_JOBS", 3, raising=False)
+    story = Borders(0)
+    story.submit(often)
+    story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, LENGTH])
+    for _ in range(22):
+        put(story, 2)
+        story.world.run(1)
+        open_next_leg(story)
+    held = captures(story)
+    assert {n for step, _, dropped in held for n in (step, *dropped)} == {*range(1, 44, 2)}
+    assert 16 <= len(held) <= 17
 
 
 def test_a_capture_is_kept_or_listed_as_dropped_after_a_very_uneven_redistribution():

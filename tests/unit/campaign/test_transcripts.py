@@ -4,13 +4,17 @@ import copy
 import importlib
 import os
 import pickle
+import subprocess
 import sys
+import time
 from functools import partial
+from pathlib import Path
 from unittest import mock
 
 import dask.array as da
 import numpy as np
 import pytest
+import xarray
 from dask import delayed
 from msgspec.structs import replace
 
@@ -102,6 +106,66 @@ class Model:
 def test_a_function_that_builds_the_same_tasks_again_goes_on(function):
     sim, replayed = in_next_leg(lambda phi: phi.map(copy.deepcopy(function)))
     np.testing.assert_allclose(sim.values(replayed), sim.values(sim["phi"].map(copy.deepcopy(function))))
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_running_times_count_only_if_a_task_reads_them(is_read):
+    latest, totals, history = {}, {}, []
+
+    def timed(function):
+        def call(x):
+            latest["call"] = now = time.perf_counter()
+            totals["call"] = totals.get("call", 0) + now
+            history.append(now)
+            return function(x)
+
+        return call
+
+    inner = timed((lambda block: block * history[0]) if is_read else np.square)
+    outer = timed(lambda step: step.map_blocks(inner, dtype=float))
+    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
+    transcript = transcripts.transcript_of({"x": arrays["phi"].map(outer)})
+    replay = partial(transcripts.replay, transcript, leg, {"phi": leg["phi"]}, is_strict=True)
+    if is_read:
+        with pytest.raises(ValueError, match="has built something else"):
+            replay()
+    else:
+        np.testing.assert_allclose(leg.values(replay()["x"]), PHI**2)
+
+
+def ordered_by_sets(phi):
+    def weighted(step):
+        weights = xarray.DataArray(PHI[0], dims=("r", "z"))
+        return xarray.DataArray(step, dims=("r", "z")).weighted(weights).mean().data
+
+    names = {"min", "max", "sum", "mean", "std"}
+    statistics = phi.map(lambda step: {name: getattr(step, name)() for name in names})
+    contractions = "ij,ij->", "ab,ab->", "xy,yx->", "pq,pq->", "...k,...k->..."
+    return {axes: phi.map(lambda step, axes=axes: np.einsum(axes, step, PHI[0])) for axes in contractions} | {
+        "tensordot": phi.map(lambda step: np.tensordot(step, step, 2)),
+        "scan": tailrace.scan(lambda total, step: (total + da.einsum("mn,mn->", step, step),) * 2, 0.0, phi),
+        "weighted": phi.map(weighted),
+        "by name": statistics["max"],
+        "by place": statistics.map(lambda found: da.stack([*found.values()])),
+    }
+
+
+def write_transcript_and_values(path):
+    analyses = ordered_by_sets(transcripts.noted_arrays(sim := square_grid((2,)))["phi"])
+    values = {name: sim.values(x) for name, x in ordered_by_sets(sim["phi"]).items()}
+    Path(path).write_bytes(pickle.dumps((transcripts.transcript_of(analyses), values)))
+
+
+@pytest.mark.parametrize("seed", ["1", "2"])
+def test_the_order_of_sets_in_the_analysts_process_changes_no_meaning(tmp_path, seed):
+    script = f"import {__name__} as tests; tests.write_transcript_and_values({str(tmp_path / 'built')!r})"
+    environment = os.environ | {"PYTHONHASHSEED": seed}
+    subprocess.run([sys.executable, "-c", script], env=environment, cwd=Path(__file__).parents[3], check=True)
+    transcript, values = pickle.loads((tmp_path / "built").read_bytes())
+    sim = square_grid((3, 2))
+    replayed = transcripts.replay(transcript, square_grid((2,)), {"phi": sim["phi"]}, is_strict=True)
+    for name, analysis in replayed.items():
+        np.testing.assert_allclose(sim.values(analysis), values[name], err_msg=name)
 
 
 def test_a_partial_of_a_partial_means_the_same_whether_or_not_python_has_joined_them():

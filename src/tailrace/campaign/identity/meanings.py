@@ -7,11 +7,13 @@ the blocks that it had, and must build the same tasks. No digest is stored beyon
 
 import dis
 import secrets
-from collections.abc import Callable, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 from functools import partial
+from itertools import pairwise
 from threading import RLock
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.digests import Digests, digest
@@ -25,8 +27,29 @@ from tailrace.graph.ir.expressions import Expression
 
 CALLING_AT_ONCE = {"map", "scan"}
 """The public calls that run the analyst's function themselves."""
+_RECORDS = (dict, list, defaultdict, Counter)
+"""Storing an item in one of these runs none of the analyst's code."""
 _ZEROING_LOCK = RLock()
 """Work arrays are zeroed by a change to NumPy's module, which all threads share."""
+
+
+class Meaning(NamedTuple):
+    digest: str
+    orders: list[list[str]]
+    """The keys of each dict in the result. If they come from a set, each process has its own order."""
+
+    def put_in_order(self, result: VirtualArray) -> None:
+        """Gives a new result's dicts the first order, by which lags are numbered and functions may go."""
+        for items, order in zip(_dicts_in(_step_of(result)), self.orders, strict=False):
+            keys = {repr(key): key for key in items}
+            for key in map(keys.get, order) if keys.keys() == set(order) else ():
+                items[key] = items.pop(key)
+
+
+def _dicts_in(value: Any) -> list[dict[Any, Any]]:
+    items = nested.children(value) or {}
+    inner = [found for key in sorted(items, key=repr) for found in _dicts_in(items[key])]
+    return [value, *inner] if type(value) is dict else inner
 
 
 class TaskDigests(Digests):
@@ -63,17 +86,48 @@ class TaskDigests(Digests):
 def _variables(function: FunctionType) -> list[Any]:
     if is_library(function.__code__.co_filename):
         return [closure_of(function)] if "<locals>" in function.__qualname__ else []
-    instructions = (found for code in nested_code(function.__code__) for found in dis.get_instructions(code))
+    instructions = [found for code in nested_code(function.__code__) for found in dis.get_instructions(code)]
     names = {found.argval for found in instructions if found.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
     used = sorted(name for name in names & function.__globals__.keys() if not name.startswith("__"))
     values = {name: function.__globals__[name] for name in used}
-    return [closure_of(function), values, function.__defaults__, function.__kwdefaults__]
+    unread = _only_added_to(instructions)
+    counted = [
+        {name: value for name, value in own.items() if not (name in unread and type(value) in _RECORDS)}
+        for own in (closure_of(function), values)
+    ]
+    return [*counted, function.__defaults__, function.__kwdefaults__]
 
 
-def call_and_digest(call: Callable[[], VirtualArray], inputs: Sequence[VirtualArray]) -> tuple[Any, str]:
+def _only_added_to(instructions: list[dis.Instruction]) -> set[str]:
+    """The variables in which the code only stores or adds up items, such as its running times.
+
+    If any other function of the tasks reads the same object, it counts there.
+    """
+
+    def start_of(found: dis.Instruction) -> tuple[int | None, int | None]:
+        return (found.positions.lineno, found.positions.col_offset) if found.positions else (None, None)
+
+    stores = {start_of(found) for found in instructions if found.opname == "STORE_SUBSCR"}
+    loads = [
+        (found.argval, start_of(found), after.argval if after.opname in ("LOAD_ATTR", "LOAD_METHOD") else "")
+        for found, after in pairwise(instructions)
+        if found.opname in ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_DEREF")
+    ]
+    stored = {(name, *start) for name, start, _ in loads if start in stores and None not in start}
+    lines = {(name, line) for name, line, _ in stored}
+    read = {
+        name
+        for name, (line, column), method in loads
+        if (name, line, column) not in stored and method != "append"
+        if not (method == "get" and (name, line) in lines)
+    }
+    return {name for name, _, _ in loads} - read
+
+
+def call_and_digest(call: "partial[VirtualArray]", inputs: Sequence[VirtualArray]) -> tuple[Any, Meaning]:
     """Makes a call of `map` or `scan` on these virtual arrays. Returns its result, and what that means."""
     arguments = nested.split([*map(_step_of, inputs)], Expression)[1]
-    found = []
+    found, is_map = [], call.func.__name__ == "map"
 
     def add(value: Any) -> None:
         places = {id(argument): place for place, argument in enumerate(arguments)}
@@ -84,8 +138,10 @@ def call_and_digest(call: Callable[[], VirtualArray], inputs: Sequence[VirtualAr
 
     with _ZEROING_LOCK, work_arrays.zeroed(), tracing.outlined_to(add):
         result = call()
-    add(nested.split(_step_of(result), Expression)[0])
-    return result, digest(*found)
+    # The outline of a scan lists its outputs as they come, and that of a map by their keys.
+    step = nested.with_sorted_keys(_step_of(result)) if is_map else _step_of(result)
+    add(nested.split(step, Expression)[0])
+    return result, Meaning(digest(*found), [[*map(repr, items)] for items in _dicts_in(_step_of(result))])
 
 
 def _step_of(array: VirtualArray) -> Any:

@@ -7,6 +7,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, Self
 
 import numpy as np
@@ -47,27 +48,48 @@ class Stream(ResultIterator):
         self._missed = Gap("", range(0))
         """The steps before those, in legs that have passed without a job."""
         self._has_no_more_jobs = False
-        self._join(subscription)
+        self._is_left, self._joining = False, threading.RLock()
+        with self._joining:
+            self._join(subscription)
 
     def _join(self, subscription: Subscription) -> None:
         """Returns once the job runs, or the scheduler waits for other readers."""
-        self._subscription = subscription
         weakref.finalize(self, loops.background().call_soon_threadsafe, subscription.leave)
-        with self._leg_may_end():
-            loops.call(subscription.join())
+        with self._leg_may_end(subscription):
+            try:
+                loops.call(subscription.join())
+            finally:
+                self._subscription = subscription
+            # The program may be waiting for another shard of this stream, which needs this one to start.
+            rejoin = partial(_join_again, weakref.ref(self), subscription)
+            loops.call(subscription.when_refused(threading.Thread(target=rejoin, daemon=True).start))
 
     @contextmanager
-    def _leg_may_end(self) -> Iterator[None]:
-        """The first job is refused if its leg ends before it has started. It is then submitted again."""
+    def _leg_may_end(self, subscription: Subscription) -> Iterator[None]:
         try:
             yield
         except JobRefused:
-            refused = self._subscription
-            if refused.finished or (subscription := self._subscribe_after(refused.first_leg)) is None:
+            if not self._join_after(subscription):
                 raise
-            self._join(subscription)
+
+    def _join_after(self, refused: Subscription) -> bool:
+        """The first job is refused if its leg ends before it has started. Returns whether it is renewed."""
+        with self._joining:
+            if self._subscription is not refused:
+                return True
+            if (
+                refused.has_left
+                or refused.finished
+                or (renewed := self._subscribe_after(refused.first_leg)) is None
+            ):
+                return False
+            self._join(renewed)
+            if self._is_left or refused.has_left:  # The stream or its client was closed meanwhile.
+                self._subscription.close()
+            return True
 
     def close(self) -> None:
+        self._is_left = True
         self._stop_reading()
         self._subscription.close()
         self._steps = None
@@ -90,7 +112,7 @@ class Stream(ResultIterator):
             if self._has_no_more_jobs:
                 self._subscription.close()
             elif self._steps is None:
-                with self._leg_may_end(), deadlines.within(self._timeout_s):
+                with self._leg_may_end(self._subscription), deadlines.within(self._timeout_s):
                     self._open_next_job()
             elif result := next(self._steps, None):
                 return result
@@ -106,6 +128,12 @@ class Stream(ResultIterator):
                 self._missed = gap
             case None:
                 self._has_no_more_jobs = True
+
+
+def _join_again(stream: "weakref.ref[Stream]", refused: Subscription) -> None:
+    with suppress(Exception):  # The next read tries again, and raises the error.
+        if living := stream():
+            living._join_after(refused)
 
 
 class _Buffers:

@@ -9,6 +9,7 @@ every reader has said that it has finished the last.
 import asyncio
 import atexit
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from numbers import Integral
 from typing import TYPE_CHECKING, NamedTuple
@@ -101,6 +102,15 @@ class Subscription:
             await asyncio.wait([self._job], timeout=TICK_S)
         if self._job.done():
             self._job.result()
+
+    async def when_refused(self, react: Callable[[], None]) -> None:
+        """Has the event loop call `react` if the first job is refused."""
+
+        def look(job: asyncio.Task[JobEntry | Campaign]) -> None:
+            if not job.cancelled() and isinstance(job.exception(), JobRefused):
+                react()
+
+        self._job.add_done_callback(look)
 
     async def next_part(self) -> JobEntry | Gap | None:
         """Waits for what comes next in the stream's chain. Returns None at its end."""

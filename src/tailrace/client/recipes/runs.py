@@ -10,7 +10,7 @@ from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.run_job import RunJob
-from tailrace.errors import ClusterError, JobRefused
+from tailrace.errors import CaptureLost, ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.labels import Labels
@@ -165,9 +165,18 @@ class ChainedJob(Job):
             self.chain()
             while program := next((job for job in self.known_runs() if job.id not in asked), None):
                 asked.add(program.id)
-                for name, captures in program.captures().items():
+                for name, captures in self._captures_of(program).items():
                     found.setdefault(name, []).extend(captures)
         return found
+
+    def _captures_of(self, program: RunJob) -> dict[str, list[Capture]]:
+        try:
+            return program.captures()
+        except (CaptureLost, ClusterError):  # The cluster may have forgotten it since this client last asked.
+            loops.call(self._directory.describe_once())
+            if self.program(program.id) or not self.known_runs():
+                raise
+            return {}
 
     def _has_campaign(self) -> bool:
         return True

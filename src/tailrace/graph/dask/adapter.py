@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from functools import cache, partial
 from importlib import import_module
+from string import ascii_letters
 from threading import get_ident
 from types import ModuleType
 from typing import Any, NamedTuple, TypeAlias
@@ -124,6 +125,28 @@ def trying_copies(for_trial: Callable[[Any], Any]) -> Iterator[None]:
             restoring.callback(setattr, module, name, getattr(module, name))
             setattr(module, name, partial(trial, dasks))
         yield
+
+
+@contextmanager
+def ordering_contractions() -> Iterator[None]:
+    """Dask's `einsum` builds the same tasks in every process. By itself it takes its letters from sets."""
+    einsums: Any = import_module("dask.array.einsumfuncs")
+    parse, blockwise = einsums.parse_einsum_input, einsums.blockwise
+
+    def with_letters_in_order(operands: Any) -> tuple[str, str, Any]:
+        inputs, output, arrays = parse(operands)
+        letters = dict(zip(map(ord, dict.fromkeys(filter(str.isalpha, inputs))), ascii_letters, strict=False))
+        return inputs.translate(letters), output.translate(letters), arrays
+
+    def with_axes_in_order(function: Any, axes: tuple[str, ...], *args: Any, **options: Any) -> Any:
+        kept = len(axes) - options["ncontract_inds"]
+        return blockwise(function, (*axes[:kept], *sorted(axes[kept:])), *args, **options)
+
+    einsums.parse_einsum_input, einsums.blockwise = with_letters_in_order, with_axes_in_order
+    try:
+        yield
+    finally:
+        einsums.parse_einsum_input, einsums.blockwise = parse, blockwise
 
 
 @cache

@@ -1,6 +1,6 @@
 """Whether a new job is taken on, and if not, the words in which it is refused."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -173,14 +173,19 @@ def _make_room(
 
         return quotas.grant(claims, run, plan_with, lodged)
 
-    granted, emptied = grant(registry.jobs.values()), {}
+    def grant_with(more: Mapping[int, quotas.Tenants]) -> tuple[dict[int, Room], memory_plan.Budget]:
+        for pipeline, found in more.items():
+            both = tuple(dict.fromkeys(lodged[pipeline][0] + found)) if pipeline in lodged else found
+            lodged[pipeline] = both, registry.held_by(both)
+        return grant(registry.jobs.values())
+
     unrecorded = registry.table.unrecorded_jobs()
     dispensable = [job for job in registry.jobs.values() if job.id not in unrecorded]
     own = [job for job in dispensable if job.is_over and job.campaign == campaign > 0]
     own = [job for job in own if legs.is_same_run(job.run, run.id)]
+    granted, emptied = grant_with(tenants.surplus(claims, own)), {}
     if own and granted[1].shortfall:
-        lodged |= {n: (found, registry.held_by(found)) for n, found in tenants.chosen(claims, own).items()}
-        granted = grant(registry.jobs.values())
+        granted = grant_with(tenants.chosen(claims, own))
     # A job that goes on in this run is not over to its analyst, so only its saved captures go, and last.
     living = {c.id for c in registry.table.campaigns.values() if c.is_living}
     going_on = {job.id for job in dispensable if job.campaign in living and legs.is_same_run(job.run, run.id)}

@@ -53,6 +53,7 @@ class JobTable:
         """The stopped jobs before the last few. Each line of recipes that is active has its own few.
 
         To an analyst the legs of a job are one job. So they count as one, and the last few of them stay.
+        So do the legs whose captures no recorder has saved, until later captures have dropped those.
         """
         living = {campaign.cluster for campaign in self._campaigns.values() if campaign.is_living}
         stopped = [job for job in self._jobs.values() if job.is_over and not job.is_peek]
@@ -61,8 +62,16 @@ class JobTable:
             campaign = self._campaigns.get(job.campaign)
             owner = campaign.cluster if campaign and campaign.cluster in living else 0
             by_owner[owner].setdefault((job.campaign or job.id, legs.whole_run(job.run)), []).append(job.id)
-        retained = (ids[:most] for own in by_owner.values() for ids in [*own.values()][:most])
+        retained = (
+            ids[:most] + [job_id for job_id in ids[most:] if self._has_unsaved_captures(job_id)]
+            for own in by_owner.values()
+            for ids in [*own.values()][:most]
+        )
         return {job.id for job in stopped}.difference(*retained, self.unrecorded_jobs())
+
+    def _has_unsaved_captures(self, job_id: int) -> bool:
+        indices = (pipeline.resume.capture_index for pipeline in self._jobs[job_id].pipelines)
+        return not self._jobs[job_id].is_recorded and any(index and index.events for index in indices)
 
     def retained_attempts(self, attempts: list[Attempt], most: int) -> list[Attempt]:
         """The last few of a recipe's attempts, and those by which a recorder has yet to find their jobs."""

@@ -2,13 +2,15 @@
 
 They become *tenants* of the same analysis' next program: they lie in the room for its first capture, and stay
 until it makes one. That capture lists them as dropped, as it would in a run without legs.
+So it is with the oldest captures of a job that has too many, which would keep ever more legs listed.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
 
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.state import legs
-from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.protocol.state.captures import MAX_EVENTS
+from tailrace.scheduler.jobs.registry import RETAINED_JOBS, JobRegistry
 from tailrace.scheduler.placement.demand import Claim
 from tailrace.scheduler.placement.quotas import Tenants, emptied, without_captures
 
@@ -21,6 +23,18 @@ def chosen(claims: Sequence[Claim], earlier: Iterable[JobEntry]) -> Mapping[int,
         for claim in claims
         if (shards := claim.spec.shards)
     }
+
+
+def surplus(claims: Sequence[Claim], earlier: Sequence[JobEntry]) -> Mapping[int, Tenants]:
+    """By new pipeline: the captures that its first makes too many, if only they keep their legs listed."""
+    outdated = {pipeline.id for job in earlier[:-RETAINED_JOBS] for pipeline in job.pipelines}
+    found = {}
+    for claim in claims if outdated else ():
+        own = [old for job in earlier for old in job.pipelines if old.name == claim.spec.name]
+        most = max([MAX_EVENTS, *(old.room.events for old in own if old.room)])
+        if oldest := tuple((owner, step) for step, owner, _ in _events(own)[: 1 - most] if owner in outdated):
+            found[claim.pipeline] = oldest
+    return found
 
 
 def are_unsettled(registry: JobRegistry, campaign: int, leg: str) -> bool:
@@ -51,13 +65,17 @@ def evict(registry: JobRegistry) -> None:
         registry.table.put(without_captures(job, evicted))
 
 
-def _oldest(pipelines: list[Pipeline], length: int) -> Tenants:
+def _events(pipelines: list[Pipeline]) -> list[tuple[int, int, tuple[int, ...]]]:
+    """Their captures, oldest first: the step, the pipeline and all steps of each."""
     indices = ((pipeline.id, pipeline.resume.capture_index) for pipeline in pipelines)
-    events = sorted(
+    return sorted(
         (event.step, owner, event.steps) for owner, index in indices if index for event in index.events
     )
+
+
+def _oldest(pipelines: list[Pipeline], length: int) -> Tenants:
     tenants, steps = [], set[int]()
-    for step, owner, own_steps in events:
+    for step, owner, own_steps in _events(pipelines):
         if len(steps) < length:
             tenants.append((owner, step))
             steps.update(own_steps)
