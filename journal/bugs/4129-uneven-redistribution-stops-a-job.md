@@ -31,3 +31,5 @@ An analysis that is left out stays so until the next redistribution or a replace
 ## What did not work
 
 We first thought of compiling the job again without the analysis. We did not build that: the recorder, the dashboard and each reader would have had to learn that an analysis can be absent from one leg.
+
+For the missing worker we weighed two rules, and built neither. Leaving analyses out there too would keep them out after the worker's return, perhaps for the rest of the run. Trying the whole job again then would need a second program in one leg, and a span names only one.

@@ -28,3 +28,8 @@ With the log full for 60 s, the run ended as aborted ("ranks 0, 1 vanished"), al
 ## Cost
 
 Such a `close` takes as much longer as the leg needs to form, and 5 s at most.
+
+## What did not work
+
+We weighed two fixes for the rest, and built neither. A longer wait only moves the limit, and holds up the simulation for rows that have no value.
+The end marker could carry the rank's true position. But the scheduler would then need a span for a leg that never formed, which dicts, readers and the recorder would all have to follow.

@@ -25,3 +25,7 @@ For the first exception, `test_jobs_of_one_priority_skip_the_same_steps_though_o
 ## Cost
 
 See 3423.
+
+## What did not work
+
+We did not lift the 30 s. Nothing tells a job that is slow to load from one that hangs, and waiting without a limit would let that one silence all its equals.

@@ -23,7 +23,11 @@ The earlier run in the simulator had ended at 1,000 legs, and had no recorder.
 
 ## Cause
 
-We have not looked for it. The file gains 535 bytes for each leg.
+The file gains 535 bytes for each leg. From reading, `lineage.merged_segments` keeps every leg in it.
+
+Each leg is an epoch, and so an entry of the leadership log. The log empties old files but keeps their names on purpose: a scheduler that wakes from a pause could otherwise take one again.
+
+The placement's cause is not known. It keeps each leg until that is recorded, so the recorder may have fallen behind. Its `manifest.with_segments` took 2 ms with 300 legs, and 41 ms with 2,000.
 
 ## Fix
 
