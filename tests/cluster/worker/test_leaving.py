@@ -1,6 +1,7 @@
 """SIGTERM and `tailrace stop` on real processes: how long a worker stays, and what its exit code says."""
 
 import subprocess
+import time
 from contextlib import ExitStack
 from types import SimpleNamespace
 
@@ -149,3 +150,38 @@ def test_a_recorder_that_has_missed_a_whole_run_fails_at_a_stop(cluster, tmp_pat
             assert run("stop", cluster.contact)[0] == 0
         assert recorder.wait() == 1
     recorder.line("before job 'kept' was all recorded")
+
+
+def retire_all_and_await(cluster, reason):
+    for worker in cluster.workers:
+        worker.process.terminate()
+    eventually(lambda: any(reason in "".join(worker.err) for worker in cluster.workers))
+
+
+def test_a_streams_last_steps_outlast_workers_that_all_retire(cluster):
+    cluster.job.cancel()
+    with bridge_at(cluster.contact, 3) as bridge:
+        stream = cluster.client.stream({"u": cluster.client.array("u")}, timeout=PATIENCE_S)
+        put(bridge, range(3, 13))
+    eventually(lambda: all(job.state != "running" for job in cluster.client.status().jobs))
+    retire_all_and_await(cluster, "yet to be read")
+    with Command("worker", cluster.contact), stream:
+        assert [worker.wait() for worker in cluster.workers] == [0, 0]
+        assert [step.status for step in stream] == ["ok"] * 10
+
+
+def test_a_job_between_two_legs_keeps_retiring_workers_until_its_run_ends(cluster, tmp_path):
+    def recipe(arrays):
+        while (tmp_path / "gate").exists():
+            time.sleep(0.01)
+        return {"sum": arrays["u"].sum(axis=1)}
+
+    cluster.job.cancel()
+    job = cluster.client.submit(recipe, name="picky")
+    with bridge_at(cluster.contact, 3) as bridge:
+        put(bridge, [3])
+        (tmp_path / "gate").touch()
+        bridge.redistribute({"u": [tailrace.Block((2,), (start,), (1,), "float64") for start in (0, 1)]})
+        eventually(lambda: job.chain().spans[-1].is_awaited and job.directory.placement.jobs[-1].is_over)
+        retire_all_and_await(cluster, "job 'picky', which has yet to finish")
+    assert [worker.wait() for worker in cluster.workers] == [0, 0]
