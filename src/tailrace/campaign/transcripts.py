@@ -34,6 +34,7 @@ from tailrace.graph.api.reactions import as_reaction, streaming
 from tailrace.graph.api.sources import sources
 from tailrace.graph.ir.fields import TIME, Source
 from tailrace.graph.ir.moving_windows import sources_behind
+from tailrace.graph.rules.foreign import is_analysts
 from tailrace.graph.rules.timeline import Timeline
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts import kept_blocks
@@ -45,6 +46,8 @@ MOST_BYTES = 1 << 20
 """The largest transcript, once it is compressed. Unlike a large program, it goes to every worker."""
 MOST_ARGUMENT_BYTES = 8 << 20
 """A call with larger arguments is not noted, since copying and compressing them would slow every submit."""
+LAZY_BYTES = MOST_BYTES // 16
+"""A call's room for values that it has yet to read from files. More could cost a job its whole transcript."""
 CHANGED = (
     "the function of its {} was called again for the ranks' new blocks, and has built something else than at "
     "first. Read files and the environment, and draw random numbers, outside that function"
@@ -108,7 +111,9 @@ def noting_beside(
 ) -> public_calls.Observer:
     """An observer that does what the given one does, and also notes the calls on the run's arrays."""
     _note_arrays(arrays, run)
-    return lambda name, arguments, call: observer(name, arguments, partial(_note_call, name, arguments, call))
+    return lambda name, arguments, call: observer(
+        name, arguments, partial(_note_call, name, arguments, call, is_digested=True)
+    )
 
 
 def meanings_behind(analysis: Analysis) -> list[str]:
@@ -287,11 +292,13 @@ def _key(origin: _Origin) -> _Key:
     return origin.name if isinstance(origin, _Array) else (origin[0].number, origin[1])
 
 
-def _note_call(name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
+def _note_call(
+    name: str, arguments: BoundArguments, call: Callable[[], Any], is_digested: bool = False
+) -> Any:
     assert isinstance(call, partial)
     noted = None
     with suppress(Exception):  # Copying runs the analyst's code. The call itself says what it cannot take.
-        noted = _copy_of(call)
+        noted = _copy_of(call, is_digested or name in meanings.CALLING_AT_ONCE)
     # An elementwise function builds no tasks, and runs in each step.
     if noted and name in meanings.CALLING_AT_ONCE and not call.keywords.get("elementwise"):
         inputs = nested.split((call.args, call.keywords), VirtualArray)[1]
@@ -305,12 +312,26 @@ def _note_call(name: str, arguments: BoundArguments, call: Callable[[], Any]) ->
     return result
 
 
-def _copy_of(call: "partial[Any]") -> _Call | None:
+def _room_for_lazy_arrays(arguments: Any, is_digested: bool) -> int:
+    """A replay must have the digests of the first call. Only a DataArray's is the same once it is read."""
+    leaves = nested.split(arguments, object)[1]
+    takes_data_array = not any(map(is_analysts, filter(callable, leaves))) and any(
+        type(x).__name__ == "DataArray" for x in leaves
+    )
+    return LAZY_BYTES if takes_data_array or not is_digested else 0
+
+
+def _copy_of(call: "partial[Any]", is_digested: bool) -> _Call | None:
     with_holes, inputs = nested.split((call.args, call.keywords), VirtualArray)
     constant_bytes = sum(constant.nbytes for constant in nested.split(with_holes, np.ndarray)[1])
     if constant_bytes > MOST_ARGUMENT_BYTES or not all(id(array) in _origins for array in inputs):
         return None
-    copy = Copy([with_holes], call.func.__name__, builds_analyses=True)
+    copy = Copy(
+        [with_holes],
+        call.func.__name__,
+        builds_analyses=True,
+        lazy_bytes=_room_for_lazy_arrays(with_holes, is_digested),
+    )
     if sum(len(table.contents) for table, _ in copy.tables) > MOST_ARGUMENT_BYTES:
         return None
     return _Call(

@@ -35,6 +35,9 @@ def analyses(arrays):
 INPUTS = """
 AT_THE_TOP = h5py.File("changing.h5")["gain"][()]
 OPENED = xr.open_dataset("changing.nc")
+import zarr
+STORED = zarr.open_array("changing.zarr/gain", mode="r")
+IN_ZARR = xr.open_zarr("changing.zarr", consolidated=False)
 remembered = functools.cache(lambda: np.loadtxt("changing.txt"))
 
 def variable(name):
@@ -59,6 +62,8 @@ FUNCTIONS = {
     "hdf5": lambda x: h5py.File("changing.h5")["gain"][()],
     "hdf5_at_the_top": lambda x: AT_THE_TOP,
     "opened_dataset": lambda x: OPENED.gain,
+    "zarr_array": lambda x: STORED[()],
+    "opened_zarr": lambda x: IN_ZARR.gain,
     "zarr_folder": lambda x: xr.open_zarr("changing.zarr", consolidated=False).gain,
     "database": lambda x: sqlite3.connect("changing.db").execute("pragma user_version").fetchone()[0],
     "listed": lambda x: len([np.loadtxt(entry.path) for entry in os.scandir("growing")]),
@@ -154,7 +159,7 @@ def summary(rows):
 @pytest.mark.slow
 def test_a_state_starts_afresh_however_its_code_has_read_what_has_changed(tmp_path):
     _, second = two_batch_jobs(tmp_path, INPUTS)
-    assert len(second) == 19
+    assert len(second) == 21
     assert {name: summary(rows) for name, rows in second.items()} == dict.fromkeys(second, ([2, 2], 2))
     assert "it reads the file 'changing.h5', which has changed" in second["hdf5"].reason[0].item()
     assert "the environment variable 'TEST_GAIN'" in second["variable"].reason[0].item()

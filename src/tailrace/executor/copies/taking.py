@@ -17,6 +17,7 @@ from tailrace.executor import bytecode
 from tailrace.executor.copies import compiled, jitted, singletons, views
 from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.installed_code import Reach
+from tailrace.executor.copies.installed.lazy_arrays import LazyArrays
 from tailrace.executor.copies.installed.settings import settings_behind
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.noise import generators, kinds
@@ -48,14 +49,17 @@ def refusing(what: str, pickler: bytecode.Pickler) -> Iterator[None]:
 class Copy:
     """Some values as they are now, with all of the analyst's that they reach. It loads as an `Opened`."""
 
-    def __init__(self, values: Sequence[Any], what: str, builds_analyses: bool = False) -> None:
+    def __init__(
+        self, values: Sequence[Any], what: str, builds_analyses: bool = False, lazy_bytes: int | None = None
+    ) -> None:
         """`what` names the values in an error.
 
         Tasks get coordinates as plain arrays. In a copy that `builds_analyses`, they keep their axes.
+        `lazy_bytes` is the room for the values of `lazy_arrays`. With None, those just name their files.
         """
-        written = _Writer(values, what, views.SharedMemory(), builds_analyses)
+        written = _Writer(values, what, views.SharedMemory(), builds_analyses, lazy_bytes)
         if len(written.arrays) > 1 and (shared := views.SharedMemory(written.arrays)).stretches:
-            written = _Writer(values, what, shared, builds_analyses)
+            written = _Writer(values, what, shared, builds_analyses, lazy_bytes)
         self.data, self.classes = written.file.getvalue(), written.classes
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
@@ -132,9 +136,15 @@ class _Writer(bytecode.Pickler):
     slims_classes = False
 
     def __init__(
-        self, values: Sequence[Any], what: str, shared: views.SharedMemory, keeps_axes: bool
+        self,
+        values: Sequence[Any],
+        what: str,
+        shared: views.SharedMemory,
+        keeps_axes: bool,
+        lazy_bytes: int | None,
     ) -> None:
         self.file, self._shared, self._keeps_axes = io.BytesIO(), shared, keeps_axes
+        self._lazy = None if lazy_bytes is None else LazyArrays(lazy_bytes)
         self.buffers: list[memoryview] = []
         self.arrays: list[Any] = []
         self.classes: list[type] = []
@@ -197,7 +207,7 @@ class _Writer(bytecode.Pickler):
         if issubclass(kind, kinds.KINDS) and not singletons.name_of(item):
             self.generators.append(item)
         if not issubclass(kind, np.ndarray):
-            return super()._reduce_object(item)
+            return (self._lazy and self._lazy.reduce(item)) or super()._reduce_object(item)
         is_ours = kind.__module__.startswith("tailrace.")
         if is_ours and self._keeps_axes and getattr(item, "dims", None):
             return NotImplemented

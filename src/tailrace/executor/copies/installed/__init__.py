@@ -4,4 +4,5 @@ installed_code   what a copy's functions may run and read in installed packages
 writes           the names of what code changes
 settings         the values that are only read there, which a worker compares with its own
 library_options  the options of some libraries, which travel with a copy
+lazy_arrays      the arrays of xarray and Zarr whose values are still in their files
 """
