@@ -20,12 +20,14 @@ A large package is followed for 100 functions. The difference itself is a fact. 
 A library's option is no variable that code names. So `library_options.py` lists those of `decimal`, mpmath, JAX, Matplotlib and xarray. A copy takes along the changed ones of the libraries that it uses, and they hold while its call runs.
 That gives Python's answer, whether the script or a helper's import has set them. A changed precision counts in a state's definition.
 
-Still open: other options and registries of large libraries, compiled code's own state, the environment, private attributes, and a dict that the called code both reads as settings and writes to.
+A third fixer added a private attribute with numbers, if a public method of a small package sets it to its argument. That is a setting and no cache.
+
+Still open: other options and registries of large libraries, compiled code's own state, the environment, other private attributes, and a dict that the called code both reads as settings and writes to.
 
 ## Test
 
 The tests of installed packages in `tests/unit/executor/copies/test_modules.py`. One of them had asserted the worker's stale value as right, and now demands the refusal.
-`test_settings.py` beside it has the later forms, the memos, and a function that uses 18 real libraries. The tester's case passes in both forms. JAX and mpmath were tried once, outside the tests.
+`test_settings.py` beside it has the later forms, the memos, and a function that uses 18 real libraries. The tester's case passes in both forms. The dict that is also written to is an expected failure there. JAX and mpmath were tried once, outside the tests.
 
 ## Cost
 
@@ -38,5 +40,7 @@ The second fix caused 5463, 5465, 5466, 5467, 5469 and 5481, and left 5472. Thei
 ## What did not work
 
 Private names gave needless refusals. Pillow keeps a counter in a private class attribute, Astropy's units cache a hash, and threadpoolctl makes a list from a set. A survey found the second: it followed all public functions of 35 packages, most of them after some use, and compared them in a new process. It found no other difference.
+
+A dict that the code fills with `setdefault` looks the same whether a trial call has left a memo in it or the analyst a setting. Comparing it would refuse the memos, so that was not built.
 
 Sending the values, and not comparing them, was rejected on paper. A flag such as `_initialized` would arrive without the objects that it stands for. Importing each helper beside its copy was rejected [before](../one-copy-for-each-call.md).

@@ -1,6 +1,7 @@
 """Campaigns in the simulated world."""
 
 import math
+from collections import Counter
 from functools import partialmethod
 from types import SimpleNamespace
 from unittest import mock
@@ -213,6 +214,27 @@ def test_a_recipe_that_only_one_worker_can_load_serves_the_run_after_the_module_
     (recipe,) = campaign.placement.campaigns
     assert [attempt.error for attempt in recipe.attempts] == [""] * 3
     assert max(chunked_values(campaign)) >= run.position - 2
+
+
+def test_a_state_outlasts_several_deaths_of_the_process_that_resumes_it(monkeypatch):
+    campaign, deaths, receive = after_a_first_run(0), Counter(), HelperProcess.receive
+    at_checkpoint = chunked_values(campaign)[3]
+
+    def dying(process, link, message, payload):
+        if isinstance(message, Resume) and deaths[key := (process.node.host.name, message.pipeline)] < 4:
+            deaths[key] += 1
+            return process.world.kill_executor(process.node)
+        return receive(process, link, message, payload)
+
+    monkeypatch.setattr(HelperProcess, "receive", dying)
+    world, second = campaign.world, Run(campaign.world, "second", 4, 1.0)
+    assert world.run(30, second.is_admitted)
+    second.put()
+    world.run(3)
+    second.end(killed=False)
+    world.run(10)
+    added = expected("chunked", [second.weights[4]], Edition())
+    assert deaths and chunked_values(campaign)[4] == at_checkpoint + added
 
 
 def test_states_are_resumed_in_turn_where_a_process_for_each_has_no_room(monkeypatch):

@@ -147,8 +147,12 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         make, (*arguments, key, _), members, _, _, set_members = reduced
         for name, member in vars(kind).items():
-            if isinstance(member, MemberDescriptorType):  # Cloudpickle misses a slot whose name is private.
+            if not isinstance(member, MemberDescriptorType):
+                continue
+            if name == member.__name__:  # Cloudpickle misses a slot whose name is private.
                 members[0].pop(name, None)
+            else:
+                members[0][name] = rebuilding.SlotAlias(member.__name__)
         if "__annotate_func__" in vars(kind):  # From Python 3.14 on, cloudpickle leaves the annotations out.
             with suppress(NameError):
                 members[0]["__annotations__"] = kind.__annotations__

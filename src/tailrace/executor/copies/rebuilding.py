@@ -46,6 +46,19 @@ class LeftOut:
         raise AttributeError(f"module {self.module!r} has no attribute {name!r}")
 
 
+@dataclass
+class SlotAlias:
+    """A second name for a slot. The copy of a class may keep plain attributes in the place of its slots."""
+
+    slot: str
+
+    def __get__(self, item: object, kind: type | None = None) -> Any:
+        return self if item is None else getattr(item, self.slot)
+
+    def __set__(self, item: object, value: Any) -> None:
+        object.__setattr__(item, self.slot, value)
+
+
 def new_module(
     header: dict[str, Any], reasons: dict[str, str], is_imported: bool, wraps_compiled_code: bool
 ) -> ModuleType:

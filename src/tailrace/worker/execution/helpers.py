@@ -25,6 +25,8 @@ from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import Analysis, View
 
 TRIES = 2
+TRIES_FOR_A_STATE = 10
+"""Giving up costs a state that cannot be replaced. But its own unpickling may be what kills the process."""
 ABANDONED_SAVE_TICKS = 300
 """A save is ended and forgotten once no analyst has asked about it for this long."""
 
@@ -200,7 +202,7 @@ class HelperManager:
                 self._hand_over(resumer)
             case cm.Done() | cm.Compiled() as outcome, _:
                 self._finish(helper, outcome, payload)
-            case m.Died(), _ if helper.tries < TRIES:
+            case m.Died() as death, _ if helper.tries < _most_tries(helper.order, death):
                 self._machine.hangup(link)
                 helper.link, helper.tries = self._launch(helper.order), helper.tries + 1
                 if isinstance(helper, _Compiling):
@@ -412,6 +414,12 @@ class HelperManager:
         self._replicas.add(
             m.StateCopy(m.Key(m.Kind.STATE, RESUMED, partition, pipeline)), state, shared=False
         )
+
+
+def _most_tries(order: cm.Order, death: m.Died) -> int:
+    """A running job ends, with its states, if it cannot be compiled for the run's next leg."""
+    has_state = isinstance(order, cm.Resume) or (isinstance(order, cm.Compile) and bool(order.first_leg))
+    return TRIES_FOR_A_STATE if has_state and not death.final else TRIES
 
 
 def _key(ask: cm.AskState) -> m.Key:

@@ -19,6 +19,7 @@ from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests
 from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS, DigestsOfFormat4
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
+from tailrace.executor.copies.taking import Copy
 from tailrace.protocol.state.public_calls import observed_by
 from tests.unit.campaign.test_identity import analysis_of
 from tests.unit.executor.copies.travel import on_a_worker, script, sent
@@ -363,6 +364,27 @@ def test_a_list_of_numbers_is_no_registry_though_it_starts_empty(module):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4613")
+def test_a_setting_in_a_dict_that_the_code_also_writes_to_is_followed_or_refused(module):
+    own = module("OPTIONS = {}\ndef f(): return OPTIONS.setdefault('gamma', 2)", folder="site-packages")
+    own.OPTIONS["gamma"] = 1.4
+    with contextlib.suppress(RuntimeError):
+        assert on_a_worker(sent(own.f))() == 1.4
+
+
+def test_a_second_name_for_a_slot_is_copied():
+    class Point:
+        __slots__ = ("y",)
+
+    class Named(Point):
+        height = Point.y
+
+    def f():
+        (point := Named()).height = 2
+        return point.y, point.height
+
+    assert Copy([f], "f").open().value(0)() == (2, 2)
+
+
 def test_a_private_attribute_that_a_setter_has_changed_is_followed_or_refused(module):
     own = module(PACKAGE.replace("self.mass", "self._mass"), folder="site-packages")
     f = script("def g(): return own.f()", own=own)["g"]

@@ -23,7 +23,7 @@ from tailrace.executor.copies.installed.installed_code import (
     attributes_of,
     is_small,
 )
-from tailrace.executor.copies.installed.writes import empty_lists_in, writes_in
+from tailrace.executor.copies.installed.writes import empty_lists_in, set_by_setters_in, writes_in
 from tailrace.executor.copies.ownership import is_compiled, is_own
 
 MOST_PARTS = 1024
@@ -64,11 +64,12 @@ def settings_behind(reach: Reach) -> list[Setting]:
     """The values that the code reads and does not change itself."""
     settings = []
 
-    def is_read(attribute: str) -> bool:
-        return not attribute.startswith("_") and attribute in reach.words and not reach.writes(attribute)
+    def is_read(item: Any, attribute: str) -> bool:
+        may_be_setting = not attribute.startswith("_") or _has_a_setter(item, attribute)
+        return may_be_setting and attribute in reach.words and not reach.writes(attribute)
 
     def read_in(item: Any) -> dict[str, Any]:
-        held = {name: value for name, value in attributes_of(item).items() if is_read(name)}
+        held = {name: value for name, value in attributes_of(item).items() if is_read(item, name)}
         return {name: value for name, value in held.items() if not _is_untouched_memo(item, name, is_read)}
 
     for (module, name), value in sorted(reach.variables.items()):
@@ -115,7 +116,20 @@ def compare(settings: Iterable[Setting]) -> None:
                 )
 
 
-def _is_untouched_memo(item: Any, name: str, is_read: Callable[[str], bool]) -> bool:
+def _has_a_setter(item: Any, name: str) -> bool:
+    """Whether a private attribute holds numbers that a small package lets its users set."""
+    if (kind := type(attributes_of(item)[name])) is bool or not issubclass(kind, Number | np.ndarray):
+        return False
+    homes = (str(base.__module__) for base in type(item).__mro__)
+    files = (
+        attributes_of(sys.modules.get(home)).get("__file__")
+        for home in homes
+        if is_small(home.partition(".")[0])
+    )
+    return any(name in set_by_setters_in(str(file)) for file in files)
+
+
+def _is_untouched_memo(item: Any, name: str, is_read: Callable[[Any, str], bool]) -> bool:
     """Whether the attribute is a cached property that holds what its function gives in this process."""
     memo: Any = getattr_static(type(item), name, None)
     if not issubclass(type(memo), cached_property):
@@ -123,7 +137,7 @@ def _is_untouched_memo(item: Any, name: str, is_read: Callable[[str], bool]) -> 
     package = str(type(item).__module__).partition(".")[0]
 
     def read_in(inner: Any) -> dict[str, Any]:
-        return {word: value for word, value in attributes_of(inner).items() if is_read(word)}
+        return {word: value for word, value in attributes_of(inner).items() if is_read(inner, word)}
 
     held = _listed(attributes_of(item)[name], package, read_in)
     if not any(_counts(part, package) for part in held.values()):  # A pool or a file is not opened again.

@@ -58,6 +58,23 @@ def empty_lists_in(file: str) -> frozenset[str]:
     return frozenset(names)
 
 
+@cache
+def set_by_setters_in(file: str) -> frozenset[str]:
+    """The attributes that a public method in this file sets to its argument, or to a cast of that."""
+    names = set()
+    for method in _nodes_in(file):
+        if not isinstance(method, ast.FunctionDef) or method.name.startswith("_"):
+            continue
+        parameters = {parameter.arg for parameter in (*method.args.args[1:], *method.args.kwonlyargs)}
+        for node in ast.walk(method):
+            match node:
+                case ast.Assign(
+                    [ast.Attribute(ast.Name("self"), name)], ast.Name(given) | ast.Call(_, [ast.Name(given)])
+                ) if given in parameters:
+                    names.add(name)
+    return frozenset(names)
+
+
 def _nodes_in(file: str) -> Iterator[ast.AST]:
     with suppress(OSError, SyntaxError, ValueError, RecursionError):
         yield from ast.walk(ast.parse(Path(file).read_bytes()))
