@@ -187,7 +187,7 @@ class Scheduler(Machine):
         if run := self._rendezvous.form_run(
             f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
         ):
-            self._silent_ranks.begin_run()
+            self._silent_ranks.begin_run(run)
             self._splices.begin_run(run)
             self._campaigns.open(run if run.earlier_legs else replace(run, started=self.unix_time))
             self.seal()

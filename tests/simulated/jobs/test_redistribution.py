@@ -9,6 +9,7 @@ from tailrace.scheduler.jobs import recipes
 from tests.simulated import campaign
 from tests.simulated.campaign import LENGTH, Edition, expected
 from tests.simulated.redistribution import MovingRun, Redistributions
+from tests.simulated.unattended import befall
 
 
 @pytest.mark.parametrize("seed", [0, 1, 3, 17])
@@ -36,6 +37,26 @@ def test_a_rank_that_dies_before_it_has_redistributed_aborts_the_run_and_loses_n
     assert world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
     assert [job.aborted for job in story.placement.jobs] == ["rank 1 vanished"]
     story.check(run, last_step=2)
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_leg_waits_for_a_rank_that_is_cut_off_once_it_has_redistributed(story, dies):
+    run, world, registry = story.run, story.world, story.cluster.scheduler.machine.registry
+    run.redistribute([0, 3, LENGTH], ranks=[1])
+    world.run(1)
+    heal = befall(world, run.nodes[1:], "cut")
+    run.redistribute([0, 3, LENGTH], ranks=[0])
+    assert world.run(10, lambda: registry.run.earlier_legs)
+    assert not world.run(70, lambda: registry.admission.run_state.schedule.aborted)
+    if dies:
+        world.kill(run.nodes[1])
+    heal()
+    if not dies:
+        run.step(waits=True)
+        run.end(killed=False)
+    assert world.run(30, lambda: registry.ended and not registry.unfinished())
+    assert bool(registry.admission.run_state.schedule.aborted) == dies
+    story.check(run, last_step=2 if dies else 3)
 
 
 def test_ranks_that_redistribute_before_different_steps_are_both_told(story):

@@ -17,8 +17,10 @@ class SilentRanks:
         self._open_at = 0
         """The latest tick at which the run had not been aborted."""
 
-    def begin_run(self) -> None:
-        self._giving_up_until, self.is_run_forming = 0, True
+    def begin_run(self, run: Run) -> None:
+        """A later leg changes nothing here, since its ranks keep the links that would show their deaths."""
+        if not run.earlier_legs:
+            self._giving_up_until, self.is_run_forming = 0, True
 
     def give_up(self) -> None:
         self._giving_up_until = self._machine.ticks + self._rank_timeout_ticks + TIMEOUTS.failover
