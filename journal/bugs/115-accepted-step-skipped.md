@@ -20,6 +20,9 @@ Every scheduler that takes over looks for the evidence. That is always sound, be
 
 `test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted` in `tests/simulated/recovery/test_takeover.py`, where the next scheduler dies.
 
+`python -m tests.promises.two_takeovers` has it on real processes. The tester's own case watched a proxy for the placement's bytes, which it can no longer recognise. This one pauses the survivor until the placement is in the log.
+With the fix undone, the analyst and both surviving ranks were told `skipped`. With it they were told `lost` and `accepted`.
+
 ## Cost
 
 If a rank leaves during a takeover, the open offers are withdrawn only once the remaining ranks have been heard.
