@@ -36,6 +36,33 @@ def counts(arrays):
     return {"all": arrays["e"].count(), "some": arrays["e"][arrays["e"]["x"] > 3].count()}
 
 
+@pytest.mark.parametrize("puts_anew", [False, True])
+def test_static_arrays_outlast_an_output_that_is_closed_and_appended_to(puts_anew, launch, client):
+    """Where they are put anew, rank 0 has also taken rank 1's blocks."""
+    program = f"""
+for first in 0, 2:
+    has_moved = first and {puts_anew}
+    count = 2 - 2 * rank if has_moved else 1
+    with adios2.Stream(io, "unused", "a" if first else "w") as stream:
+        for step in first, first + 1:
+            stream.begin_step()
+            if count and (step == 0 or has_moved):
+                stream.write("volume", np.full(count, 1.0 + first), [2], [rank], [count])
+            if count:
+                stream.write("u", np.full(count, float(step)), [2], [rank], [count])
+            stream.end_step()
+"""
+
+    def masses(arrays):
+        return {"mass": (arrays["u"] * arrays["volume"]).sum(axis=1)}
+
+    with submitted(client, masses, "appended") as job:
+        results = job.results("mass", timeout=PATIENCE_S)
+        ended = launch(program, ranks=2, Static="volume")
+        assert ended.returncode == 0, ended.stderr
+        assert [next(results).value for _ in range(4)] == ([0, 2, 12, 18] if puts_anew else [0, 2, 4, 6])
+
+
 def test_a_large_buffer_may_be_reused_after_perform_data_write(launch, client):
     program = """
 scratch = np.zeros(1 << 20)

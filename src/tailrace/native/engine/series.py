@@ -7,6 +7,7 @@ from tailrace.bridge import exits
 from tailrace.native.engine import openpmd, plain
 from tailrace.native.engine.feed import Feed
 from tailrace.native.engine.settings import Settings
+from tailrace.native.engine.statics import LeftStatics
 from tailrace.native.engine.steps import Output, Step
 
 
@@ -21,6 +22,7 @@ class Series:
         """The step at which its last run has ended."""
         self._was_flowing = True
         """Whether the last step of that run was not skipped. Otherwise the next run waits for nothing."""
+        self._statics = LeftStatics({}, {}, {})
         self._uses_steps = False
         """Whether the program begins or ends steps, instead of only closing files."""
         self._blank: Output | None = None
@@ -78,7 +80,9 @@ class Series:
     def _put(self, step: Step) -> None:
         if self.feed is None:
             number = self.settings.first_number(step.iteration, self._next_number)
-            self.feed = Feed(self.settings, step, number, self._was_flowing, self._report)
+            first = self._statics.added_to(step, self.settings)
+            self.feed = Feed(self.settings, first, number, self._was_flowing, self._report)
+            self._statics = self.feed.left_statics
             # In a Python program the bridge closes as Python ends. A later handler runs before that.
             self._forget_exit = exits.call_at_exit(self._put_held_at_exit)
         self.feed.put(step)
