@@ -84,6 +84,9 @@ class Stored:
     def load(self) -> NDArray[Any]:
         return self.marked(self.decoded(()))
 
+    def _coordinate_names(self) -> list[str]:
+        return [*filter(None, self.dims), *str(self.attrs.get("coordinates", "")).split()]
+
 
 class Described(Stored):
     """An array with attributes, which are read by the CF conventions. Its missing values are NaN."""
@@ -120,9 +123,6 @@ class Described(Stored):
 
     def _raw(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
         return super().decoded(key)
-
-    def _coordinate_names(self) -> list[str]:
-        return [*filter(None, self.dims), *str(self.attrs.get("coordinates", "")).split()]
 
 
 class _Xarray(Described):
@@ -254,6 +254,22 @@ class _NetCDFSeries(Stored):
     @cached_property
     def attrs(self) -> Mapping[str, Any]:
         return {name: getattr(self.array, name) for name in self.array.ncattrs()}
+
+    @cached_property
+    def coords(self) -> Mapping[str, Stored]:
+        variables = self.array._dset.variables
+        return {name: describe(variables[name]) for name in self._coordinate_names() if name in variables}
+
+    @property
+    def time_encoding(self) -> Mapping[str, Any]:
+        units = {str(getattr(part, "units", "")) for part in self.array._recVar}
+        if len(units) > 1 and type(self.array).__name__ != "MFTime":
+            raise ValueError("the files' times have different units: pass a `netCDF4.MFTime` as `time`")
+        return self.attrs
+
+    def require_whole(self) -> None:
+        for part in self.array._recVar:
+            _NetCDF(part).require_whole()
 
     @cached_property
     def dtype(self) -> np.dtype[Any]:

@@ -298,3 +298,30 @@ def test_a_series_of_files_from_netcdf4_is_read_with_its_times_and_fill_values(t
     times, values = read(netCDF4.MFDataset, f"{tmp_path}/*.nc")
     assert times == [0, 0.25]
     assert_array_equal(values, [[2, 4], [2, np.nan]])
+
+
+def test_a_variable_of_a_series_has_its_times_unless_the_files_disagree_or_are_cut(tmp_path):
+    def write(number, origin):
+        with netCDF4.Dataset(tmp_path / f"{number}.nc", "w", format="NETCDF3_CLASSIC") as file:
+            file.createDimension("time", None)
+            file.createDimension("x", 5000)
+            file.createVariable("time", "f8", ("time",))[:] = [number - origin]
+            file["time"].units = f"hours since 2020-01-01 {origin:02}:00"
+            file.createVariable("phi", "f8", ("time", "x"))[:] = np.ones((1, 5000))
+
+    def times(time_of=lambda series: None):
+        with netCDF4.MFDataset(f"{tmp_path}/*.nc") as series:
+            results = tailrace.evaluate(dict, {"phi": series["phi"]}, time_of(series))
+        return [result.time for result in results["phi"]]
+
+    write(0, origin=0)
+    write(1, origin=0)
+    assert times() == [0, 3600]
+    write(1, origin=1)
+    with pytest.raises(ValueError, match="MFTime"):
+        times()
+    assert times(lambda series: netCDF4.MFTime(series["time"], calendar="standard")) == [0, 3600]
+    write(1, origin=0)
+    (tmp_path / "1.nc").write_bytes((tmp_path / "1.nc").read_bytes()[:-100])
+    with pytest.raises(ValueError, match="truncated"):
+        times()
