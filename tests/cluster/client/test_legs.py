@@ -285,6 +285,14 @@ def test_cancel_counts_the_steps_of_earlier_legs(client, rank):
     assert job.cancel() == 2
 
 
+def test_a_cancel_in_the_first_leg_that_is_answered_in_the_next_counts_its_steps(client, rank):
+    job = client.submit(first(client.arrays()))
+    rank.put(3)
+    job.cancel()
+    rank.redistribute(client)
+    assert job.cancel() == 2
+
+
 def test_a_file_that_changes_during_a_run_resets_no_state_in_the_next_leg(client, rank, tmp_path):
     def weighted(path, arrays):
         weight = arrays["u"].apply(lambda _: float(path.read_text()), shape=(), dtype=float)

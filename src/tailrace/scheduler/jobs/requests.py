@@ -190,6 +190,10 @@ class RequestHandler:
         last_step = self._last_step_for(job, progress) if job and progress and job.run == run.id else -1
         if last_step >= run.first_step:
             return m.Answer(last_step=last_step)
+        if job and not campaign and legs.is_other_leg(job.run, run.id) and run.first_step:
+            return m.Answer(
+                last_step=run.first_step - 1
+            )  # It was cancelled in its first leg, so it has no spans.
         own = campaign.spans if campaign else []
         ends = [
             span.end
