@@ -130,3 +130,50 @@ def test_a_late_recipe_has_a_row_for_each_step(restart):
     first, results = restart
     assert [result.step for result in results] == [*range(first, first + 12)]
     assert results[0].status == "ok"
+
+
+def sines(name, compile_s, arrays):
+    time.sleep(compile_s)
+    return {"sum": np.sin(arrays[name]).sum(axis=1)}
+
+
+@pytest.mark.parametrize("border", ["restart", "redistribution"])
+def test_a_refused_recipe_that_compiles_first_ousts_no_running_job(border):
+    """A put has time for either job's array, but not for both."""
+    size = 2_000_000
+    arrays = dict.fromkeys("uv", tailrace.Block((size,), (0,), (size,), "float64"))
+    with (
+        tailrace.LocalCluster(2) as cluster,
+        tailrace.Client(cluster.address) as client,
+        ExitStack() as stack,
+    ):
+        join = partial(tailrace.Bridge, cluster.address, rank=0, size=1, arrays=arrays, put_timeout=0.025)
+        higher = client.submit(partial(sines, "u", 2), "higher", priority=1)
+        bridge = stack.enter_context(join())
+        assert bridge.wait_for_analysis(60)
+        bridge.put(dict.fromkeys("uv", np.zeros(size)))
+        next(higher.results("sum", timeout=60))
+        with pytest.raises(tailrace.JobRefused):
+            client.submit(partial(sines, "v", 0), "lower")
+        if border == "restart":
+            bridge.close()
+            bridge = stack.enter_context(join(first_step=1))
+        else:
+            bridge.redistribute(arrays)
+        assert bridge.wait_for_analysis(60)
+        assert (bridge.wants("u"), bridge.wants("v")) == (True, False)
+
+
+def test_the_higher_recipe_stays_if_a_restart_has_time_for_only_one():
+    size = 2_000_000
+    arrays = dict.fromkeys("uv", tailrace.Block((size,), (0,), (size,), "float64"))
+    with tailrace.LocalCluster(2) as cluster, tailrace.Client(cluster.address) as client:
+        client.submit(partial(sines, "u", 1), "higher", priority=1)
+        client.submit(partial(sines, "v", 0), "lower")
+        for put_timeout, wanted in (0.2, (True, True)), (0.025, (True, False)):
+            with tailrace.Bridge(
+                cluster.address, rank=0, size=1, arrays=arrays, put_timeout=put_timeout
+            ) as bridge:
+                assert bridge.wait_for_analysis(60)
+                assert (bridge.wants("u"), bridge.wants("v")) == wanted
+                bridge.put(dict.fromkeys("uv", np.zeros(size)))

@@ -33,6 +33,7 @@ from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.pins import Pins
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
+from tailrace.scheduler.placement import memory_plan
 
 RETAINED_CAMPAIGNS = 32
 RETAINED_ATTEMPTS = 32
@@ -73,6 +74,10 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
     return is_own and not lineage.is_rolled_back(segments, latest)
 
 
+def _had_a_job(campaign: Campaign) -> bool:
+    return any(not attempt.error for attempt in campaign.attempts[-1:])
+
+
 def _memory_bytes(placement: Placement) -> int:
     return sum(member.memory_limit_bytes or 0 for member in placement.members)
 
@@ -87,6 +92,8 @@ class Campaigns:
         self._pins = Pins(registry, self._histories)
         self._wanted_since: dict[str, int] = {}
         """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
+        self._copies_all: dict[str, bool] = {}
+        """`has_time_to_copy_all`, by the id of the present run."""
         self._unfinished: set[int] = set()
         """The jobs that were unfinished at the last look, apart from peeks. The end of one frees memory."""
 
@@ -255,6 +262,7 @@ class Campaigns:
                     self._histories.first_step() is None
                     or is_behind
                     or self._awaits_turn(campaign, run, ticks)
+                    or (self._may_wait(ticks) and self._could_oust(campaign, registry.open_run))
                 ):
                     continue
                 self._pins.pin_present(campaign, ticks)
@@ -278,6 +286,26 @@ class Campaigns:
             and self._may_wait(ticks)
             and self._is_on_its_way(old, run)
         )
+
+    def _could_oust(self, campaign: Campaign, run: Run) -> bool:
+        """Whether a recipe could take the place of one that goes before it, and is still compiling.
+
+        Until then only the workers' memory is kept for that one, and nothing of a rank's time or buffers.
+        A recipe that waits is loaded later, so one that has run waits only where a put may lack time.
+        """
+        awaited = [
+            other
+            for other in self._table.campaigns.values()
+            if other.priority >= campaign.priority and other.name != campaign.name
+            if other.awaits(run.id) and self._is_on_its_way(other, run.id)
+        ]
+        if not _had_a_job(campaign) and any(map(_had_a_job, awaited)):
+            return True
+        if all(other.priority == campaign.priority for other in awaited):
+            return False
+        if run.id not in self._copies_all:
+            self._copies_all = {run.id: memory_plan.has_time_to_copy_all(run)}
+        return not self._copies_all[run.id]
 
     def _is_starving(self, campaign: Campaign, run: str) -> bool:
         """Whether ranks should wait for a recipe that joins the run, since whole legs were too short for it.

@@ -22,6 +22,7 @@ from tailrace.protocol.wire.documents import (
     COPY_BYTES_PER_S,
     LISTED_PER_S,
     PARTS_PER_S,
+    Run,
 )
 from tailrace.scheduler.placement import weights
 from tailrace.scheduler.placement.demand import (
@@ -371,6 +372,15 @@ def _credits(reservations: Reservations) -> int:
     lagged = reservations.total(lags_of(reservations.demand.claims))
     room = reservations.capacity - sum(reservations.fixed.values(), lagged)
     return min(RESERVED_STEPS, reservations.steps_in(room, NOW))
+
+
+def has_time_to_copy_all(run: Run) -> bool:
+    """Whether every rank could copy all its fields within `put_timeout`."""
+    held_bytes = np.zeros(run.size)
+    for layout in (layout for layout in run.layouts.values() if not (layout.static or layout.columns)):
+        sizes = (layout.blocks.stops - layout.blocks.starts).prod(axis=1)
+        held_bytes += np.bincount(layout.blocks.ranks, sizes, run.size) * np.dtype(layout.dtype).itemsize
+    return bool(held_bytes.max() <= run.put_timeout_s * COPY_BYTES_PER_S)
 
 
 def _why_beyond_ranks(demand: Demand, slots: int, rank: int) -> str:
