@@ -15,23 +15,22 @@ Without a seed, a random number of the compiler's sets the calls and jobs apart.
 
 So a copy needs to know nothing of the others, and a step that runs again gets the same noise.
 
+There is one exception. A call that several pipelines make keeps the own sequence if its variables have changed by its first draw, which two digests of the copy show. Seeding takes a second call, and that would count a step twice (5731).
+
 ## What is still a guess
 
 Whether numbers are noise or a table cannot be seen from outside. A table must keep the generator's own numbers, or blocks would disagree on it. So the call is made again:
+if it draws again, it takes noise. A later draw of a call in one place is noise too, if a new copy would not give the same answer.
+So a function that stores noise for several steps repeats its first two batches after a move (5522).
 
-| The second call | The numbers are |
-|---|---|
-| Draws again | Noise. |
-| Draws nothing, and gives the same answer | A table. |
-| Draws nothing and gives another answer, while a new copy gives the first | Stored noise (5522). A new copy takes over, which is seeded from its first call. |
+## What did not work
 
-A later draw of a call in one place is noise if a new copy would not give the same answer. Three kinds of function are misjudged.
-One that holds a draw for several steps repeats its first two draws after a move. So does one whose stored numbers happen to give the same answer twice, as coin flips may.
-One that both fills a table and remembers its steps gets another table, or is refused if it has a seed and several blocks.
+For a while, a function whose second call drew nothing but gave another answer was taken to have stored noise. A new copy took over, seeded from its first call, and no number repeated for batches of 2 to 1,000.
+But a function that draws a table once and also remembers its steps looks the same. A tester found two ordinary ones at once (5732, 5733), so that was taken back.
 
 ## Cost
 
-A seeded call that feeds several pipelines no longer gets the seed's own sequence, and its function is called once more. A generator in a scan's state keeps the sequence.
+A seeded call that feeds several pipelines, and remembers nothing, no longer gets the seed's own sequence, and its function is called once more. A generator in a scan's state keeps the sequence.
 Each noisy call seeds its generator, and on blocks it hashes its arguments. Until a copy without the own sequence has taken noise, its arguments that are objects are pickled for each call. None of that was timed.
 
 ## What else was weighed
@@ -41,4 +40,4 @@ All of these were rejected on paper.
 - Seeding every copy by the step would need no rights at all. But the plainest use, one `apply` with a seed, would lose Python's numbers, which it has had in every release.
 - Pipelines could keep the own sequence until the first move. But one may be many steps ahead of another by then, and the one that moves cannot rebuild those steps' numbers.
 - Carrying the generator as a state is exact only while all pipelines use the same steps. It would also make each such analysis a scan, with a saved state and no shared pipeline.
-- Calling a function until its store is empty has no bound.
+- Calling a function until its store is empty has no bound, and repeats what it writes to files.

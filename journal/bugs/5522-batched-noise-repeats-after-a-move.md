@@ -1,6 +1,6 @@
 # 5522: Noise that is drawn for several steps at a time repeats after a move
 
-State: fixed. Harm: wrong. Found by the tester `memory`, a model.
+State: partly fixed. Harm: wrong. Found by the tester `memory`, a model.
 
 ## How it showed
 
@@ -15,12 +15,12 @@ Such a copy never sets `Watcher.partition`, so `Keeper` drops it at the next epo
 
 ## Fix
 
-If the second call draws nothing but gives another answer, and a new copy gives the first answer, the function has stored noise. A new copy takes over, whose generator is seeded before each call. It is kept across epochs. See [the rule](../noise-by-step.md).
+After a move, a refill that a new copy would not have drawn marks the generator as a source of noise. From the third batch on the numbers are new, and the copy is kept across epochs. The first two batches still repeat.
 
 ## Test
 
-`test_noise_that_is_drawn_for_several_steps_is_not_repeated_after_a_move` and `test_seeded_noise_that_two_calls_store_fails_on_every_step` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+`test_noise_that_is_drawn_for_several_steps_is_new_from_the_third_batch_after_a_move` in `tests/unit/executor/copies/test_generators.py`. The tester's case is an expected failure.
 
-## Cost
+## What did not work
 
-Such a function is called four times on its first step after a move. One that gives the same draw for several steps cannot be told from one that fills a table, and repeats its first two draws.
+A full repair landed, caused 5732 and 5733, and was taken back. See [the rule](../noise-by-step.md).

@@ -1,6 +1,6 @@
 # 5523: After a worker's crash, two analyses of one random sample see different samples
 
-State: fixed. Harm: wrong. Found by the tester `memory`, a model.
+State: partly fixed. Harm: wrong. Found by the tester `memory`, a model.
 
 ## How it showed
 
@@ -23,4 +23,4 @@ A call that several pipelines make is seeded before each step, from the seed and
 
 ## Cost
 
-Such a call does not get the seed's own sequence, even with no fault. Two analyses still differ after a move if their function stores noise for later steps.
+Such a call does not get the seed's own sequence, even with no fault. Two analyses still differ after a move if their function also changes its variables, as by filling a table or keeping its steps (5731).

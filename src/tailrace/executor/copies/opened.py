@@ -16,7 +16,7 @@ from cloudpickle.cloudpickle import subimport
 from tailrace.executor.copies import caches, compiled, rebuilding
 from tailrace.executor.copies.installed import library_options, quantities
 from tailrace.executor.copies.installed.settings import Setting, compare
-from tailrace.executor.copies.noise import generators
+from tailrace.executor.copies.noise import generators, repeats
 from tailrace.executor.copies.ownership import import_folder
 from tailrace.executor.copies.tables import Table
 
@@ -81,8 +81,6 @@ class Opened:
         self.watcher = (
             generators.Watcher([(memo[place], claim) for place, claim in claims]) if claims else None
         )
-        self.successor: Opened | None = None
-        """The copy that makes the calls once the watcher has started again."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Opened, self._packed
@@ -217,15 +215,14 @@ class _WatchedCall:
         self._opened, self._function = opened, function
 
     def __call__(self, *arguments: Any) -> Any:
-        return self._make(self._opened.successor or self._opened, arguments)
+        return self._make(self._opened, arguments)
 
     def on_new_copy(self, *arguments: Any) -> Any:
         return self._make(self._opened.reopened(), arguments)
 
-    def start_again(self) -> list[Any]:
-        self._opened.successor = successor = self._opened.reopened()
-        assert successor.watcher
-        return successor.watcher.generators
+    def digest_of_variables(self) -> object:
+        with self._opened.entered():
+            return repeats.digest_of_variables(self._opened.values)
 
     def _make(self, copy: Opened, arguments: tuple[Any, ...]) -> Any:
         function = self._function

@@ -15,6 +15,7 @@ from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.wire import tasks
+from tests.unit.executor.copies.travel import script
 from tests.unit.harness import Simulation
 
 
@@ -223,24 +224,46 @@ def in_batches(rng, size):
     return noise
 
 
-@pytest.mark.parametrize("size", [2, 4, 1000])
 @pytest.mark.parametrize("seed", [None, 1])
-def test_noise_that_is_drawn_for_several_steps_is_not_repeated_after_a_move(seed, size):
-    (packed,) = programs_of(
-        a=each_step(two_blocks()["x"].time, in_batches(np.random.default_rng(seed), size))
-    )
-    noise = [
-        float(value)
-        for first in (0, 10, 20)
-        for value in run_epoch(Runner(), packed, 1, range(first, first + 10), has_earlier_steps=first > 0)
-    ]
-    assert len(set(noise)) == 30
+def test_noise_that_is_drawn_for_several_steps_is_new_from_the_third_batch_after_a_move(seed):
+    (packed,) = programs_of(a=each_step(two_blocks()["x"].time, in_batches(np.random.default_rng(seed), 4)))
+    before = run_epoch(Runner(), packed, 1, range(20))
+    after = run_epoch(Runner(), packed, 2, range(20, 40), has_earlier_steps=True)
+    assert len({*map(float, before + after[8:])}) == 32
 
 
-def test_seeded_noise_that_two_calls_store_fails_on_every_step():
-    rng = np.random.default_rng(1)
-    _, other = evaluated(a=in_batches(rng, 100), b=in_batches(rng, 100))
-    assert all("every copy would give the same numbers" in str(reason) for reason in other)
+REMEMBERING = [
+    "def f(_): seen.append(1); return len(seen) + rng.random()",
+    "def f(_): global count; count += 1; return count + rng.random()",
+    "def f(_, total=np.zeros(1 << 18)): total += 1; return total[0] + rng.random()",
+    "class F:\n count = 0\n def __call__(self, _): F.count += 1; return F.count + rng.random()\nf = F()",
+    "class F:\n n = 0\n def on(self, _): self.n += 1; return self.n + rng.random()\nf = F().on",
+]
+
+
+@pytest.mark.parametrize("text", REMEMBERING)
+@pytest.mark.parametrize("is_in_module", [False, True])
+def test_a_shared_function_that_remembers_is_called_once_with_the_seeds_numbers(text, is_in_module, module):
+    text = f"import numpy as np\nrng, seen, count = np.random.default_rng(1), [], 0\n{text}"
+    counted = each_step(two_blocks()["x"].time, module(text).f if is_in_module else script(text)["f"])
+    for packed in programs_of(a=counted, b=each_step(counted, lambda x: x)):
+        assert run_epoch(Runner(), packed, 1, range(3)) == [
+            *(np.random.default_rng(1).random(3) + np.r_[1:4])
+        ]
+
+
+def test_a_function_that_remembers_has_the_seeds_table_in_every_copy():
+    rng, kept = np.random.default_rng(1), []
+
+    def probe(_):
+        kept.append(1 if kept else rng.random())
+        return sum(kept)
+
+    one, other = (each_step(two_blocks()["x"].time, probe) for _ in range(2))
+    for packed in programs_of(a=one, b=each_step(one, lambda x: x), c=other):
+        for first in 0, 3:
+            values = run_epoch(Runner(), packed, 1, range(first, first + 3), has_earlier_steps=first > 0)
+            np.testing.assert_allclose(np.mod(values, 1), np.random.default_rng(1).random())
 
 
 @pytest.mark.parametrize("jitter", [0, 1e-3])
@@ -285,3 +308,22 @@ def test_a_state_that_a_drawing_function_changes_in_place_is_changed_once():
 def test_a_generator_in_a_state_gives_every_analysis_the_seeds_own_numbers():
     rng = np.random.default_rng(1)
     assert scanned_twice(lambda rng: (rng, rng.random()), rng) == [list(rng.random(4))] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5523")
+def test_two_pipelines_of_a_function_that_remembers_see_the_same_noise_after_a_move():
+    rng, seen = np.random.default_rng(1), []
+    drawn = each_step(two_blocks()["x"].time, lambda time: seen.append(time) or rng.random())
+    one, other = programs_of(drawn=drawn, fitted=each_step(drawn, lambda x: x))
+    moved = run_epoch(Runner(), other, 2, range(3, 6), has_earlier_steps=True)
+    assert moved == run_epoch(Runner(), one, 1, range(6))[3:]
+
+
+def test_a_modules_method_that_remembers_nothing_gives_two_pipelines_the_same_noise(module):
+    text = (
+        "import numpy as np\nrng = np.random.default_rng(1)\nclass F:\n def on(self, _): return rng.random()"
+    )
+    drawn = each_step(two_blocks()["x"].time, module(text).F().on)
+    one, other = programs_of(drawn=drawn, fitted=each_step(drawn, lambda x: x))
+    moved = run_epoch(Runner(), other, 2, range(3, 6), has_earlier_steps=True)
+    assert moved == run_epoch(Runner(), one, 1, range(6))[3:]

@@ -3,7 +3,8 @@
 A generator's own numbers serve as noise in one copy only, which runs in one place from the job's first step.
 Any other copy that takes noise is seeded before each call, from the step and the block. So its noise depends
 neither on where it runs nor on the steps that it has seen. With a seed, only one call of the job may do so.
-A copy that only fills a table must keep its numbers, so that all agree on the table.
+A copy that only fills a table must keep its numbers, so that all agree on the table. So does a call that
+several pipelines make, if its function remembers something.
 See journal/noise-by-step.md.
 """
 
@@ -71,8 +72,8 @@ class Call(Protocol):
     def on_new_copy(self, *arguments: Any) -> Any:
         """Makes it on a copy that has run nothing, and is then thrown away."""
 
-    def start_again(self) -> list[Any]:
-        """Has a new copy make this and all later calls. Returns the generators of that copy."""
+    def digest_of_variables(self) -> object:
+        """Of all that the copy holds but its generators. It equals no other if that cannot be told."""
 
 
 class Keeper:
@@ -114,7 +115,7 @@ class _Watched:
     claim: Claim
     seed: int
     may_be_first: bool
-    """Whether no other copy of this call has had the generator's own numbers."""
+    """Whether no earlier copy of this call has had the generator's own numbers."""
     has_drawn: bool = False
     is_noise: bool = False
     """Whether it has turned out to give noise, which cannot be its own numbers."""
@@ -135,14 +136,17 @@ class Watcher:
             # A seed is meant to serve each run anew.
             has_past = load.has_earlier_steps or (load.has_earlier_runs and claim.is_unseeded)
             seed = number_for(state_of(generator)) + claim.salt
-            self._watched.append(_Watched(generator, claim, seed, not (has_past or claim.is_shared)))
+            self._watched.append(_Watched(generator, claim, seed, not has_past))
         self.partition: int | None = None
         """Where it runs, once it has used a right."""
         self._before: dict[int, dict[_Watched, bytes]] = {}
         """By open step, in the order in which those drew: the states that the generators had before."""
         self._turns: dict[int, Counter[Hashable]] = {}
         """By open step and block: how many seeded calls have drawn."""
-        self._is_refused = False
+        self._is_shared = any(x.claim.is_shared and x.claim.right and x.may_be_first for x in self._watched)
+        self._variables_at_first: object = None
+        self._remembers: bool | None = None
+        """For a shared call that has drawn: whether it had changed its variables by then."""
 
     @property
     def generators(self) -> list[Any]:
@@ -154,8 +158,8 @@ class Watcher:
 
     def call(self, call: Call, arguments: tuple[Any, ...]) -> Any:
         """Makes the call. If it draws numbers that other copies have too, a second call shows what for."""
-        if self._is_refused:
-            raise RuntimeError(REFUSAL)
+        if self._is_shared and self._variables_at_first is None:
+            self._variables_at_first = call.digest_of_variables()
         self._rewind()
         given = repeats.Arguments(arguments, saves_objects=self._awaits_first_repeat())
         before = {watched: state_of(watched.generator) for watched in self._watched if not watched.is_noise}
@@ -163,7 +167,7 @@ class Watcher:
         try:
             result, _ = self._seeded(call, given.first())
         finally:
-            drawn = self._drawn_without_right(before)
+            drawn = self._drawn_without_right(call, before)
         if not drawn:
             return result
         self._turns[self._keeper.step] = turns
@@ -182,23 +186,12 @@ class Watcher:
             set_state(watched.generator, pickle.loads(state))
         if any(watched.is_noise for watched in drawn):
             return result
-        if not is_first:
-            # A new copy would have drawn a further table too, but not the same refill of a store of noise.
-            if all(x.claim.take() for x in drawn) and not first.matches(call.on_new_copy(*given.again())):
-                for watched in drawn:
-                    watched.is_noise = True
-        elif not first.matches(result) and first.matches(call.on_new_copy(*given.again())):
-            return self._without_store(call, given, [*drawn])
+        # A new copy would have drawn a further table too, but not the same refill of a store of noise.
+        may_be_refill = not is_first and all(watched.claim.take() for watched in drawn)
+        if may_be_refill and not first.matches(call.on_new_copy(*given.again())):
+            for watched in drawn:
+                watched.is_noise = True
         return result
-
-    def _without_store(self, call: Call, given: repeats.Arguments, drawn: list[_Watched]) -> Any:
-        """The function has stored noise for later calls, which only a new copy is rid of."""
-        if not all(watched.may_be_seeded for watched in drawn):
-            self._is_refused = True
-            raise RuntimeError(REFUSAL)
-        for watched, generator in zip(self._watched, call.start_again(), strict=True):
-            watched.generator, watched.is_noise = generator, watched.is_noise or watched in drawn
-        return self._seeded(call, given.again())[0]
 
     def _seeded(
         self, call: Callable[..., Any], arguments: tuple[Any, ...], on_trial: Sequence[_Watched] = ()
@@ -221,9 +214,16 @@ class Watcher:
 
     def _awaits_first_repeat(self) -> bool:
         lacks_own_numbers = any(not (x.claim.is_open and x.may_be_first) for x in self._watched)
+        lacks_own_numbers |= self._is_shared and not self._remembers
         return lacks_own_numbers and not any(watched.is_noise for watched in self._watched)
 
-    def _drawn_without_right(self, before: dict[_Watched, bytes]) -> dict[_Watched, bytes]:
+    def _gives_up_own_numbers(self, call: Call) -> bool:
+        """A shared call does, unless a second call could spoil what its function remembers."""
+        if self._is_shared and self._remembers is None:
+            self._remembers = call.digest_of_variables() != self._variables_at_first
+        return self._is_shared and not self._remembers
+
+    def _drawn_without_right(self, call: Call, before: dict[_Watched, bytes]) -> dict[_Watched, bytes]:
         """Those generators, with their new states. The draws of the others are noted for `_rewind`."""
         drawn = {}
         for watched, state in before.items():
@@ -231,7 +231,7 @@ class Watcher:
                 continue
             if has_right := watched.claim.take():
                 self.partition = self._keeper.partition
-            if has_right and watched.may_be_first:
+            if has_right and watched.may_be_first and not self._gives_up_own_numbers(call):
                 self._before.setdefault(self._keeper.step, {}).setdefault(watched, state)
             else:
                 drawn[watched] = after

@@ -4,13 +4,14 @@ import io
 import pickle
 from contextlib import suppress
 from numbers import Number
-from types import FunctionType, ModuleType
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 import xxhash
 
-from tailrace.executor import nested
+from tailrace.executor import bytecode, nested
+from tailrace.executor.copies.noise.kinds import KINDS
 
 ROUNDING_STEPS = 256
 """Answers within this many roundings are equal, since a sum's last bits depend on where its terms lie."""
@@ -43,6 +44,23 @@ class Answer:
 
 def digest_of_arrays(value: Any) -> tuple[int, ...]:
     return tuple(xxhash.xxh3_64_intdigest(array.tobytes()) for array in _arrays_in(value))
+
+
+def digest_of_variables(values: Any) -> object:
+    """Of all that they reach but random generators. It equals no other if some of that has no pickle."""
+    digest = xxhash.xxh3_64()
+    with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
+        file = SimpleNamespace(write=digest.update)
+        _WithoutGenerators(file, 5, lambda buffer: digest.update(buffer.raw())).dump(values)
+        return digest.digest()
+    return object()
+
+
+class _WithoutGenerators(bytecode.Pickler):
+    slims_classes = False
+
+    def _reduce_object(self, item: Any) -> Any:
+        return (tuple, ()) if issubclass(type(item), KINDS) else super()._reduce_object(item)
 
 
 def _arrays_in(value: Any) -> list[Any]:
