@@ -7,7 +7,7 @@ import pytest
 
 import tailrace
 from tailrace.net import contact
-from tests.cluster.commands import one_rank, run, stand_ins
+from tests.cluster.commands import Command, one_rank, run, stand_ins
 from tests.promises.harness.processes import paused
 from tests.system import PATIENCE_S, eventually
 
@@ -67,6 +67,19 @@ def test_those_who_were_given_an_address_follow_a_stand_in_and_stop_ends_it(clus
     eventually(
         lambda: not any(process.is_running() and process.status() != "zombie" for process in processes)
     )
+
+
+def test_a_client_that_was_given_an_address_finds_a_scheduler_on_a_new_port(cluster, monkeypatch):
+    monkeypatch.setenv("TAILRACE_TOKEN", cluster.token)
+    with tailrace.Client(cluster.scheduler.address) as client, one_rank(cluster.address) as put:
+        assert_flows(submit(client, "before"), put, 1)
+        cluster.scheduler.kill()
+        assert_flows(submit(client, "between"), put, 2)
+        stand_in = contact.read(cluster.address).address
+        with Command("scheduler", "--contact-file", cluster.address) as scheduler:
+            await_leader_other_than(cluster, stand_in)
+            scheduler.line("running on")
+            assert_flows(submit(client, "after"), put, 3)
 
 
 def test_stop_names_a_worker_that_has_only_just_fallen_silent(cluster, caplog):

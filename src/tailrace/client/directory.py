@@ -154,5 +154,6 @@ class Directory:
         ):
             self.placement = overview.placement
             self.caller.locator.others = self.placement.schedulers
-            self.caller.forget({SCHEDULER, *(member.address for member in self.placement.members)})
+            self.caller.workers = [member.address for member in self.placement.members]
+            self.caller.forget({SCHEDULER, *self.caller.workers})
         return overview

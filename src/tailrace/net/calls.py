@@ -1,10 +1,11 @@
 """Questions and answers, over connections that are kept for the next question."""
 
 import asyncio
+import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from tailrace.errors import ClusterError
 from tailrace.net import frames
@@ -14,10 +15,12 @@ from tailrace.net.locator import FIRST_PAUSE_S, Locator
 from tailrace.net.waiting import logger
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Stop
+from tailrace.protocol.wire.messages import Probe, Stop, WorkerStats
 
 M = TypeVar("M", bound=Message)
 PATIENCE_S = TIMEOUTS.suspect * TICK_S
+INFORMANTS = 3
+"""How many workers at a time are asked where the scheduler is."""
 
 
 class _UnreachedError(ClusterError):
@@ -74,6 +77,10 @@ class Caller:
 
     def __init__(self, scheduler: str) -> None:
         self.locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
+        self.workers: list[str] = []
+        """Their addresses, as the cluster has last named them."""
+        self._search: asyncio.Future[Any] | None = None
+        """The latest round of asking those for the scheduler."""
         self._idle: dict[str, list[_Channel]] = defaultdict(list)
         self._within_reach: set[str] = set()
         """The workers that have answered at their own addresses."""
@@ -136,9 +143,22 @@ class Caller:
                 return await ask_at(known)
             except _UnreachedError as error:
                 errors[known] = str(error)
+            if {tried.address for tried in errors}.issuperset(self.locator.others):
+                await self._search_for_scheduler()
             self.locator.pass_over(known)
             known = await self.locator.find_again()
         raise ClusterError(self.locator.explain(errors[max(errors, key=self.locator.is_given)]))
+
+    async def _search_for_scheduler(self) -> None:
+        """Only the workers know of a scheduler on a new port. A slow one's answer serves a later question."""
+        if self.workers and (self._search is None or self._search.done()):
+            asked = random.SystemRandom().sample(self.workers, min(INFORMANTS, len(self.workers)))
+            self._search = asyncio.gather(*map(self._learn_schedulers, asked), return_exceptions=True)
+            await asyncio.wait([self._search], timeout=FIRST_PAUSE_S)
+
+    async def _learn_schedulers(self, worker: str) -> None:
+        stats, _ = await self.ask(worker, Probe(with_run_state=False), WorkerStats)
+        self.locator.others = list(dict.fromkeys([*self.locator.others, *stats.schedulers]))
 
     async def _ask_worker(
         self, address: str, ask: Callable[[Contact | None], Awaitable[tuple[Message, Payload]]]

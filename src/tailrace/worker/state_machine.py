@@ -494,6 +494,7 @@ class Store(Machine):
             hears_ranks=self._reachability.hears_ranks,
             ending_run=self.view.placement.run if self._ranks.has_any_left else "",
             is_leaving=self.leaving,
+            schedulers=self.view.placement.schedulers,
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:

@@ -134,6 +134,8 @@ class WorkerStats(Message):
     """As in `Report`."""
     is_leaving: bool = False
     """Whether it has been told to retire."""
+    schedulers: list[str] = []
+    """As in its placement."""
 
 
 class ProbeGroup(Message):
