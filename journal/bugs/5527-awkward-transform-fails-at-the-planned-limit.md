@@ -14,7 +14,7 @@ It allocates most of those in C++, where the `tracemalloc` of `test_footprint.py
 
 ## Fix
 
-A transform also reserves its work arrays, by the factors of its lengths (`executor/kernels/transforms.py`). So does a transform by Dask, which took up to 4.3 times its estimate.
+A transform also reserves its work arrays, by the factors of its lengths (`executor/kernels/slabs.py`). So does a transform by Dask, which took up to 4.3 times its estimate.
 A transform that lengthens one axis before it shortens another reserves for the longer of each: one took 45 MiB against an estimate of under 1.
 
 We compared the estimates of 40 expressions with the peak address space of a forked process, on lines of a million elements. No transform is now over its estimate, nor any sort, quantile, matrix norm or product.

@@ -4,6 +4,7 @@ NumPy's temporaries can be ten times their input, as for a transform of float32.
 """
 
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from itertools import product
 from math import prod
 from typing import Any
@@ -15,6 +16,10 @@ SLAB_ELEMENTS = 1 << 17
 """A slab has no more elements than this, unless a single line has."""
 WORKSPACE_BYTES = 56
 """For each element of a slab. A transform of several axes holds over three arrays of complex128."""
+LINES_AT_ONCE = 2
+"""NumPy transforms as many lines together as a vector register holds doubles."""
+PLAIN_BYTES, AWKWARD_BYTES = 8, 136
+"""For each element of such a line, beyond the copies that are reserved for any function of whole lines."""
 
 
 def by_slabs(function: Callable[[Any], NDArray[Any]], axes: Sequence[int], block: Any) -> NDArray[Any]:
@@ -41,3 +46,23 @@ def isin(values: Any, test_elements: Any, invert: bool = False, **options: Any) 
     for start in range(0, len(table), SLAB_ELEMENTS):
         found |= np.isin(values, table[start : start + SLAB_ELEMENTS], **options)
     return ~found if invert else found
+
+
+def transform_bytes(shape: Sequence[int], axes: Sequence[int]) -> int:
+    """A Fourier transform's native work arrays, which `tracemalloc` misses. The axes take turns."""
+    lengths = (shape[axis] for axis in axes if shape[axis])
+    return max(
+        (_line_bytes(length) * min(LINES_AT_ONCE, prod(shape) // length) for length in lengths), default=0
+    )
+
+
+@lru_cache(1024)
+def _line_bytes(length: int) -> int:
+    """A length with a prime factor above its square root is awkward, and takes Bluestein's algorithm."""
+    largest_factor, divisor = length, 2
+    while divisor**2 <= largest_factor:
+        if largest_factor % divisor:
+            divisor += 1
+        else:
+            largest_factor //= divisor
+    return length * (AWKWARD_BYTES if largest_factor**2 > length else PLAIN_BYTES)
