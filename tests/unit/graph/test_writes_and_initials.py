@@ -167,6 +167,14 @@ def test_a_function_writes_to_its_argument_only_if_it_would_in_numpy(write, may_
         assert sim.values(sim["x"].map(f)) == [*map(f, CUBE)]
 
 
+def test_nan_to_num_may_work_in_place_on_an_array_that_is_not_used_again():
+    def f(step):
+        return np.nan_to_num(np.where(step > 3, step, np.nan), 0).sum()
+
+    sim = Simulation({"x": CUBE}, (2, 2))
+    assert sim.values(sim["x"].map(f)) == [*map(f, CUBE)]
+
+
 def running_maximum(sim, initial):
     return scan(lambda top, now: (np.maximum(top, now),) * 2, initial, sim["x"].max(axis=1))
 

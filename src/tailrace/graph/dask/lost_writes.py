@@ -192,6 +192,8 @@ class Writes:
             return method(array, function, types, args, options)
 
         args, options = _with_out_by_name(function, args, options)
+        if function is np.nan_to_num and args[1:] and not args[1]:  # Dask would write to the very chunks.
+            return self._replacing(args[0], self._compute(call, args[0], True, *args[2:], **options))
         if function.__name__ in _VIEWS_OF_EACH and len(args) > 1:
             return self._views_of_each(args, call(*args, **options))
         arrays = nested.split((args, options), da.Array)[1]
@@ -235,7 +237,10 @@ class Writes:
             self._write(target, place)
 
     def _in_place(self, name: str, array: Any, other: Any) -> Any:
-        result = getattr(operator, name)(array, other)
+        return self._replacing(array, getattr(operator, name)(array, other))
+
+    def _replacing(self, array: Any, result: Any) -> Any:
+        """Notes that NumPy would have written the result over the array."""
         if isinstance(result, da.Array) and array.ndim:  # NumPy's numbers are not changed in place either.
             old = self._of(array)
             self._write(_Tracked(result, old.place, old.writes, old.seen, old.own), old.place)

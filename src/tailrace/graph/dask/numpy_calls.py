@@ -146,8 +146,6 @@ def _for_dask(function: Any, in_dask: Any, args: Any, options: dict[str, Any]) -
     """NumPy's arguments as Dask takes them. Required ones go by position, since their names differ."""
     if function is np.einsum and options.get("out") is not None:
         raise TypeError("Dask's np.einsum cannot honour `out`: assign its result")
-    if function is np.nan_to_num and args[1:] and not args[1]:
-        raise TypeError("Dask's np.nan_to_num cannot work in place: let it copy, and assign its result")
     kinds = {parameter.kind for parameter in signature(in_dask).parameters.values()}
     if Parameter.VAR_POSITIONAL in kinds and function is not np.gradient:
         return args, options
