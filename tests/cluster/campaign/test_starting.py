@@ -3,7 +3,7 @@
 import os
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import numpy as np
@@ -177,3 +177,43 @@ def test_the_higher_recipe_stays_if_a_restart_has_time_for_only_one():
                 assert bridge.wait_for_analysis(60)
                 assert (bridge.wants("u"), bridge.wants("v")) == wanted
                 bridge.put(dict.fromkeys("uv", np.zeros(size)))
+
+
+def slow_window(arrays):
+    time.sleep(2)
+    return {"peak": abs(arrays["u"].window(7)).max(axis=(1, 2))}
+
+
+def probes(arrays):
+    return {f"probe{n}": arrays["v"][:, n] for n in range(10)}
+
+
+AS_A_DICT = pytest.param(
+    True, marks=pytest.mark.xfail(raises=AssertionError, reason="bug 5608", strict=False)
+)
+
+
+@pytest.mark.parametrize("comes_as_dict", [False, AS_A_DICT])
+def test_a_lower_job_takes_no_memory_of_a_higher_one_that_is_compiled_for_a_leg(comes_as_dict):
+    size = 2_000_000
+    arrays = dict.fromkeys("uv", tailrace.Block((size,), (0,), (size,), "float64"))
+    with (
+        tailrace.LocalCluster(2, "1GB") as cluster,
+        tailrace.Client(cluster.address) as client,
+        tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as bridge,
+    ):
+        client.array("u")
+        higher = client.submit(slow_window, "higher", priority=1)
+        assert bridge.wait_for_analysis(60)
+        bridge.put(dict.fromkeys("uv", np.zeros(size)))
+        next(higher.results("peak", timeout=60))
+        if not comes_as_dict:
+            with pytest.raises(tailrace.JobRefused):
+                client.submit(probes, "lower")
+        bridge.redistribute(arrays)
+        if comes_as_dict:
+            eventually(lambda: client.status().run.id.endswith("+1"))
+            with suppress(tailrace.JobRefused):
+                client.submit(probes({"v": client.array("v")}), "lower")
+        assert bridge.wait_for_analysis(60)
+        assert (bridge.wants("u"), bridge.wants("v")) == (True, False)
