@@ -49,7 +49,7 @@ class FirstBuild(NamedTuple):
     def of(cls, trace: Trace) -> "FirstBuild":
         transcript = b""
         with suppress(Exception):  # Pickling runs the analyst's code, which must not cost the job its start.
-            transcript = transcripts.transcript_of(trace.analyses)
+            transcript = transcripts.transcript_of(trace.analyses, is_recipe=True)
         return cls(
             trace.inputs,
             _definitions(trace),

@@ -18,6 +18,7 @@ from functools import partial
 from importlib import import_module
 from inspect import BoundArguments
 from itertools import count
+from math import prod
 from operator import attrgetter
 from typing import Any, NamedTuple, NoReturn, TypeAlias
 from weakref import finalize
@@ -48,6 +49,7 @@ MOST_ARGUMENT_BYTES = 8 << 20
 """A call with larger arguments is not noted, since copying and compressing them would slow every submit."""
 LAZY_BYTES = MOST_BYTES // 16
 """A call's room for values that it has yet to read from files. More could cost a job its whole transcript."""
+RAISED = "building it again for the ranks' new blocks raised {}"
 CHANGED = (
     "the function of its {} was called again for the ranks' new blocks, and has built something else than at "
     "first. Read files and the environment, and draw random numbers, outside that function"
@@ -79,6 +81,10 @@ class _Call:
     """What fills those holes."""
     meaning: meanings.Meaning | None = None
     """What the analyst's function has built, if the call has run one."""
+    is_exact: bool = True
+    """False if some argument could not be copied as it was."""
+    fault: str = ""
+    """Why it cannot be made again, if it cannot."""
     number: int = field(default_factory=count().__next__)
 
 
@@ -89,6 +95,7 @@ class _Line(NamedTuple):
     module: str
     function: str
     arguments: Any
+    """A function that opens their copy, which may raise. In a line that `_opened` gives, the copy itself."""
     inputs: list[_Key]
     meaning: meanings.Meaning | None
     imports: list[str]
@@ -127,22 +134,28 @@ def compile_dict(name: str, analyses: Mapping[str, Analysis], deadline_s: float 
     return replace(compile_job(name, analyses, deadline_s, is_dict=True), transcript=transcript_of(analyses))
 
 
-def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
-    """It is empty if some call behind the analyses was not noted, or if it would be too large."""
+def transcript_of(analyses: Mapping[str, Analysis], *, is_recipe: bool = False) -> bytes:
+    """It is empty if some call behind the analyses was not noted, or if it would be too large.
+
+    A recipe's needs exact copies, since its replay must have the same definitions.
+    """
     if not all(id(analysis) in _origins for analysis in analyses.values()):
         return b""
     results = {name: _origins[id(analysis)] for name, analysis in analyses.items()}
+    calls = sorted(_behind(results.values())[0], key=attrgetter("number"))
+    if is_recipe and not all(call.is_exact for call in calls):
+        return b""
     lines = [
         _Line(
             call.number,
             call.module,
             call.function,
-            call.arguments,
+            _opener(call),
             [*map(_key, call.inputs)],
             call.meaning,
             call.arguments.imported_modules,
         )
-        for call in sorted(_behind(results.values())[0], key=attrgetter("number"))
+        for call in calls
     ]
     keys = {
         name: (_key(origin), as_reaction(analyses[name]).array.timeline) for name, origin in results.items()
@@ -154,6 +167,13 @@ def transcript_of(analyses: Mapping[str, Analysis]) -> bytes:
     if not 0 < len(packed) <= MOST_BYTES:
         return b""
     return pickle.dumps((ImportedFiles({name for line in lines for name in line.imports}), packed))
+
+
+def _opener(call: _Call) -> Callable[[], Any]:
+    if call.fault:
+        return partial(_fail, call.fault, 0)
+    open_copy, packed = call.arguments.__reduce__()
+    return partial(open_copy, *packed)
 
 
 def install_modules(transcript: bytes) -> None:
@@ -198,7 +218,9 @@ def replay(
     """
     files, packed = pickle.loads(transcript)
     lines, results, fixed = pickle.loads(zlib.decompress(packed))
-    faults = {
+    faults: dict[int, str] = {}
+    opened = _opened(lines, faults)
+    faults |= {
         line.number: f"it uses {cause} since the job began"
         for name, cause in files.changed().items()
         for line in lines
@@ -207,9 +229,9 @@ def replay(
     if any(line.meaning for line in lines):
         # The client knew nothing of the old blocks that a partial state may be keeping by now.
         with public_calls.observed_by(None), kept_blocks.keeping(kept_blocks.KeptBlocks({}, {})):
-            _make_calls(lines, sources(first_leg.id, first_leg.layouts), faults, checks_meanings=True)
-        lines = pickle.loads(zlib.decompress(packed))[0]  # A function may have changed its variables.
-    made, analyses = _make_calls(lines, arrays, faults, checks_meanings=False), {}
+            _make_calls(opened, sources(first_leg.id, first_leg.layouts), faults, checks_meanings=True)
+        opened = _opened(lines, faults)  # A function may have changed its variables.
+    made, analyses = _make_calls(opened, arrays, faults, checks_meanings=False), {}
     leg = next(iter(arrays.values())).timeline.run
     for name, (key, timeline) in results.items():
         if key in made:
@@ -221,6 +243,17 @@ def replay(
     for read in _sources(analyses.values()):
         read.fixed_axes.update(axis for array, axis in fixed if array == read.layout.name)
     return analyses
+
+
+def _opened(lines: list[_Line], faults: dict[int, str]) -> list[_Line]:
+    """The lines with new copies of their arguments. Those that cannot be opened go to `faults`."""
+    opened = []
+    for line in lines:
+        try:
+            opened.append(line._replace(arguments=line.arguments()))
+        except Exception as error:  # It runs the analyst's code.
+            faults.setdefault(line.number, RAISED.format(failures.explain(error)))
+    return opened
 
 
 def _make_calls(
@@ -238,9 +271,7 @@ def _make_calls(
         except _ChangedError:
             faults[line.number] = CHANGED.format(line.function.rpartition(".")[2])
         except Exception as error:  # It runs the analyst's code.
-            faults[line.number] = (
-                f"building it again for the ranks' new blocks raised {failures.explain(error)}"
-            )
+            faults[line.number] = RAISED.format(failures.explain(error))
         else:
             made |= {(line.number, place): x for place, x in enumerate(public_calls.flattened(returned))}
     return made
@@ -296,9 +327,7 @@ def _note_call(
     name: str, arguments: BoundArguments, call: Callable[[], Any], is_digested: bool = False
 ) -> Any:
     assert isinstance(call, partial)
-    noted = None
-    with suppress(Exception):  # Copying runs the analyst's code. The call itself says what it cannot take.
-        noted = _copy_of(call, is_digested or name in meanings.CALLING_AT_ONCE)
+    noted = _noted(call, partial(_copy_of, is_digested=is_digested or name in meanings.CALLING_AT_ONCE))
     # An elementwise function builds no tasks, and runs in each step.
     if noted and name in meanings.CALLING_AT_ONCE and not call.keywords.get("elementwise"):
         inputs = nested.split((call.args, call.keywords), VirtualArray)[1]
@@ -337,6 +366,35 @@ def _copy_of(call: "partial[Any]", is_digested: bool) -> _Call | None:
     return _Call(
         call.func.__module__, call.func.__qualname__, copy, [_origins[id(array)] for array in inputs]
     )
+
+
+def _noted(call: "partial[Any]", copy: "Callable[[partial[Any]], _Call | None]") -> _Call | None:
+    """Reads the arrays of open files if need be. Any other uncopyable value costs only its analyses."""
+    try:
+        return copy(call)
+    except Exception as error:  # Copying runs the analyst's code. The call itself says what it cannot take.
+        fault = str(error) or repr(error)
+    with suppress(Exception):
+        arguments, keywords = nested.apply(_in_memory, (call.args, call.keywords))
+        noted = copy(partial(call.func, *arguments, **keywords))
+        return noted and dataclasses.replace(noted, is_exact=False)
+    with suppress(Exception):
+        noted = copy(partial(call.func, *nested.split((call.args, call.keywords), VirtualArray)[1]))
+        return noted and dataclasses.replace(noted, is_exact=False, fault=fault)
+    return None
+
+
+def _in_memory(value: Any) -> Any:
+    """The values of an array in an open file, which has no pickle. Anything else stays as it is."""
+    is_in_file = type(value).__module__.partition(".")[0] in ("h5py", "h5netcdf", "netCDF4")
+    if (
+        not (is_in_file and hasattr(value, "__array__"))
+        or prod(value.shape) * value.dtype.itemsize > MOST_BYTES
+    ):
+        return value
+    if np.ma.is_masked(values := value[...]):
+        raise ValueError("a call may have used its missing values in either of two ways")
+    return np.asarray(values)
 
 
 def _note_arrays(arrays: Mapping[str, VirtualArray], run: Run) -> None:

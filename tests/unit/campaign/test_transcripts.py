@@ -196,3 +196,68 @@ def test_a_module_that_is_too_large_to_go_along_must_stay_as_it_is(tmp_path, mon
     source.write_text("def heat(step): return 2 * step.sum()")
     with pytest.raises(ValueError, match="large_model, whose file has changed"):
         transcripts.replay(transcript, leg, arrays, is_strict=True)
+
+
+@pytest.mark.parametrize("place", ["module", "class", "whole module"])
+def test_a_value_that_a_map_loads_into_a_module_or_a_class_counts(tmp_path, monkeypatch, request, place):
+    (tmp_path / "loaded.py").write_text(
+        "gain = None\nclass Fit:\n    gain, names = None, {'a', 'b'}\n"
+        "def load(path):\n    global gain\n    Fit.gain = gain = float(path.read_text())\n"
+    )
+    (path := tmp_path / "gain").write_text("2")
+    monkeypatch.syspath_prepend(tmp_path)
+    loaded = importlib.import_module("loaded")
+    request.addfinalizer(partial(sys.modules.pop, "loaded"))
+    scale = {
+        "module": lambda block: block * loaded.gain,
+        "class": lambda block, kind=loaded.Fit: block * kind.gain,
+        "whole module": lambda block: block * vars(loaded)["gain"],
+    }[place]
+
+    def calibrated(step):
+        loaded.load(path)
+        return step.map_blocks(scale, dtype=float)
+
+    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
+    both = [transcripts.transcript_of({"x": arrays["phi"].map(calibrated)}) for _ in range(2)]
+    for transcript in both:  # The second call has loaded the value that was there already.
+        path.write_text("2")
+        replay = partial(transcripts.replay, transcript, leg, {"phi": leg["phi"]}, is_strict=True)
+        np.testing.assert_allclose(leg.values(replay()["x"]), 2 * PHI)
+        path.write_text("100")
+        with pytest.raises(ValueError, match="has built something else"):
+            replay()
+
+
+def replayed_beside_another(analysis, meanwhile=tuple):
+    """Returns the next leg and what builds the analysis there, once another of its job has gone on."""
+    phi = transcripts.noted_arrays(first_leg := square_grid((2,)))["phi"]
+    transcript, sim = transcripts.transcript_of({"x": analysis(phi), "other": 2 * phi}), square_grid((3, 2))
+    meanwhile()
+    replay = partial(transcripts.replay, transcript, first_leg, {"phi": sim["phi"]})
+    np.testing.assert_allclose(sim.values(replay()["other"]), 2 * PHI)
+    return sim, lambda: replay(is_strict=True)["x"]
+
+
+def test_an_operand_in_an_open_file_goes_on_and_a_function_that_holds_the_file_fails_alone(tmp_path):
+    with pytest.importorskip("h5py").File(tmp_path / "mesh.h5", "w") as file:
+        file["volume"] = RADIUS
+        sim, analysis = replayed_beside_another(lambda phi: phi.labelled(None) * file["volume"])
+        np.testing.assert_allclose(sim.values(analysis()), PHI * RADIUS)
+        _, analysis = replayed_beside_another(lambda phi: phi.map(lambda step: step * file["volume"][:]))
+    with pytest.raises(ValueError, match="file cannot be copied"):
+        analysis()
+
+
+def test_a_call_whose_copy_cannot_be_opened_fails_alone(monkeypatch):
+    monkeypatch.setattr(constants := pytest.importorskip("scipy.constants"), "m_e", 1.0)
+    _, analysis = replayed_beside_another(lambda phi: phi.map(lambda x: x * constants.m_e), monkeypatch.undo)
+    with pytest.raises(ValueError, match="m_e"):
+        analysis()
+
+
+def test_a_worker_may_have_a_release_of_dask_whose_functions_lie_on_other_lines(monkeypatch):
+    function = da.reductions.moment_chunk
+    upgrade = partial(monkeypatch.setattr, function, "__code__", function.__code__.replace(co_firstlineno=1))
+    sim, analysis = replayed_beside_another(lambda phi: phi.map(lambda step: step.std()), upgrade)
+    np.testing.assert_allclose(sim.values(analysis()), PHI.std(axis=(1, 2)))

@@ -7,19 +7,25 @@ the blocks that it had, and must build the same tasks. No digest is stored beyon
 
 import dis
 import secrets
+import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import pairwise
+from operator import itemgetter
 from threading import RLock
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from tailrace.campaign.identity import work_arrays
-from tailrace.campaign.identity.digests import Digests, digest
+from tailrace.campaign.identity.digests import COMPUTED_BYTES, Digests, digest
 from tailrace.executor import nested
 from tailrace.executor.copies import singletons
-from tailrace.executor.copies.ownership import is_library
+from tailrace.executor.copies.ownership import is_library, is_own
+from tailrace.executor.copies.variables import dotted_names
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph import VirtualArray
 from tailrace.graph.dask import tracing
@@ -60,20 +66,21 @@ class TaskDigests(Digests):
     def __init__(self, places: dict[int, int]) -> None:
         super().__init__({})
         self._places = places
+        self.code: list[FunctionType | ModuleType | type] = []
+        """All that it has met."""
 
     def parts(self, value: Any) -> Iterable[Any]:
+        if isinstance(value, FunctionType | ModuleType | type):
+            self.code.append(value)
         match value:
             case Expression():
                 return "argument", self._places.setdefault(id(value), len(self._places))
             case ModuleType() | type():
                 return "named", value.__name__
             case FunctionType():
-                return (
-                    "function",
-                    value.__code__.co_qualname,
-                    value.__code__.co_firstlineno,
-                    *_variables(value),
-                )
+                # A worker may have another release of a library, whose functions lie on other lines.
+                line = 0 if is_library(value.__code__.co_filename) else value.__code__.co_firstlineno
+                return "function", value.__code__.co_qualname, line, *_variables(value)
             case partial(func=partial() as inner):  # Python joins the two only until the inner is inspected.
                 joined = partial(inner.func, *inner.args, *value.args, **(inner.keywords | value.keywords))
                 return self.parts(joined)
@@ -81,6 +88,55 @@ class TaskDigests(Digests):
                 return "code", value.co_qualname
         # Each process has its own environment and global generators, which tasks may use as they run.
         return ("named", name) if (name := singletons.name_of(value)) else super().parts(value)
+
+
+class _LocalDigests(TaskDigests):
+    """These serve within one process, and load or compute nothing."""
+
+    def parts(self, value: Any) -> Iterable[Any]:
+        return (
+            ("object", id(value))
+            if may_be_unloaded(value) or isinstance(value, VirtualArray)
+            else super().parts(value)
+        )
+
+
+def may_be_unloaded(value: Any) -> bool:
+    is_large = isinstance(value, np.ndarray) and value.nbytes > COMPUTED_BYTES
+    return is_large or str(type(value).__module__).partition(".")[0] in ("dask", "xarray", "zarr")
+
+
+def _members_behind(values: Any) -> dict[tuple[Any, str], tuple[str, Any]]:
+    """The variables of copied modules and classes that the values reach: a digest and the value of each."""
+    digests, members = _LocalDigests({}), {}
+    with suppress(Exception):  # Digesting runs the analyst's code. What is missing counts as changed.
+        digests.of(values)
+    for code in digests.code:  # The list grows as more is met.
+        for owner, name in _members_of(code):
+            value, found = vars(owner)[name], secrets.token_hex()
+            with suppress(Exception):
+                found = digests.of(value)
+            members[owner, name] = found, value
+    return members
+
+
+def _members_of(code: FunctionType | ModuleType | type) -> Iterator[tuple[Any, str]]:
+    """The variables of a class, or those that a function names in modules: the owner and the name of each."""
+    if isinstance(code, type) and is_own(sys.modules.get(str(code.__module__))):
+        yield from _all_members(code)
+    elif isinstance(code, FunctionType) and not is_library(code.__code__.co_filename):
+        for owner, names in dotted_names(code):
+            for name in names:
+                if not (is_own(owner) and name in vars(owner)):
+                    break
+                yield owner, name
+                owner = vars(owner)[name]
+            if is_own(owner):  # The function may take anything from it.
+                yield from _all_members(owner)
+
+
+def _all_members(owner: Any) -> list[tuple[Any, str]]:
+    return [(owner, name) for name in vars(owner) if not name.startswith("__")]
 
 
 def _variables(function: FunctionType) -> list[Any]:
@@ -129,15 +185,27 @@ def call_and_digest(call: "partial[VirtualArray]", inputs: Sequence[VirtualArray
     arguments = nested.split([*map(_step_of, inputs)], Expression)[1]
     found, is_map = [], call.func.__name__ == "map"
 
+    code: list[Any] = []
+
     def add(value: Any) -> None:
         places = {id(argument): place for place, argument in enumerate(arguments)}
+        digests = TaskDigests(places)
         try:
-            found.append(TaskDigests(places).of(value))
+            found.append(digests.of(value))
         except Exception:  # Digesting runs the analyst's code, which must not make the call fail.
             found.append(secrets.token_hex())  # What is unknown equals nothing else.
+        code.extend(digests.code)
 
+    before = _members_behind((call.args, call.keywords))
     with _ZEROING_LOCK, work_arrays.zeroed(), tracing.outlined_to(add):
         result = call()
+    # The copy vouches for the variables of modules and classes, unless the function has just set them.
+    changed = [
+        (owner.__name__, name, value)
+        for (owner, name), (now, value) in _members_behind(code).items()
+        if now != before.get((owner, name), ("",))[0]
+    ]
+    add(sorted(changed, key=itemgetter(0, 1)))
     # The outline of a scan lists its outputs as they come, and that of a map by their keys.
     step = nested.with_sorted_keys(_step_of(result)) if is_map else _step_of(result)
     add(nested.split(step, Expression)[0])

@@ -13,10 +13,8 @@ from contextlib import contextmanager, suppress
 from importlib import import_module
 from typing import Any
 
-import numpy as np
-
-from tailrace.campaign.identity.digests import COMPUTED_BYTES, Digests, is_own_class
-from tailrace.campaign.identity.meanings import TaskDigests
+from tailrace.campaign.identity.digests import Digests, is_own_class
+from tailrace.campaign.identity.meanings import TaskDigests, may_be_unloaded
 from tailrace.executor import own_modules
 from tailrace.executor.reads.events import Event, event_log
 from tailrace.executor.reads.fingerprints import locate
@@ -79,8 +77,7 @@ class _VariableDigests(TaskDigests):
     """Nothing is loaded or computed for these, since they are made at each submit."""
 
     def parts(self, value: Any) -> Iterable[Any]:
-        is_large = isinstance(value, np.ndarray) and value.nbytes > COMPUTED_BYTES
-        if is_large or str(type(value).__module__).partition(".")[0] in ("dask", "xarray", "zarr"):
+        if may_be_unloaded(value):
             raise ValueError("its data may not be in memory")
         if is_own_class(value):
             return Digests.parts(self, value)
