@@ -14,7 +14,7 @@ By reading: `_VIEW_FUNCTIONS` lacks those functions, and `_compute` looks for `o
 ## Fix
 
 An `out` that is given by position is passed on by name, so it counts as the keyword does. The views of `einsum`, `diag`, `sliding_window_view`, `broadcast_arrays` and of `atleast_2d` with several arrays are followed, and a real array's `conj()` is that array.
-Dask cannot write through the `out` of `einsum`, so that is refused. `nan_to_num(a, False)` counts as a write. An `out` of floats stays one when booleans or integers are written to it.
+The `out` of `einsum` and `nan_to_num(a, False)` count as `a += b` does. An `out` of floats stays one when booleans or integers are written to it.
 
 The relatives came from a survey. It called every function of NumPy's that dispatches, and every method, with 26 or 10 lists of arguments, wrote to the result or to the operand, and compared the answers with NumPy's.
 

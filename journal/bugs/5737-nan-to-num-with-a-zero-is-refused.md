@@ -13,7 +13,7 @@ It showed in 3 of 3 runs. The control leaves out the 0, and passes. It is a regr
 
 ## Fix
 
-The fix of 5626 had refused every such call. It now counts as `a += b` does: the result is right, and the function is refused only if it uses the old array again.
+The fix of 5626 had refused every such call. It now counts as `a += b` does: the result is right, and the function is refused only if it uses the old array again. So does the `out` of `einsum`.
 
 ## Test
 

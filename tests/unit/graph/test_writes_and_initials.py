@@ -175,6 +175,14 @@ def test_nan_to_num_may_work_in_place_on_an_array_that_is_not_used_again():
     assert sim.values(sim["x"].map(f)) == [*map(f, CUBE)]
 
 
+def test_so_may_einsum():
+    def f(step):
+        return np.einsum("ij,jk->ik", step, step, out=np.zeros_like(step)).sum()
+
+    sim = Simulation({"x": CUBE}, (2, 2))
+    assert sim.values(sim["x"].map(f)) == [*map(f, CUBE)]
+
+
 def running_maximum(sim, initial):
     return scan(lambda top, now: (np.maximum(top, now),) * 2, initial, sim["x"].max(axis=1))
 

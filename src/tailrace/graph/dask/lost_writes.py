@@ -194,6 +194,9 @@ class Writes:
         args, options = _with_out_by_name(function, args, options)
         if function is np.nan_to_num and args[1:] and not args[1]:  # Dask would write to the very chunks.
             return self._replacing(args[0], self._compute(call, args[0], True, *args[2:], **options))
+        if function is np.einsum and isinstance(out := options.get("out"), da.Array):
+            others = {name: option for name, option in options.items() if name != "out"}
+            return self._replacing(out, self._compute(call, *args, **others).astype(out.dtype))
         if function.__name__ in _VIEWS_OF_EACH and len(args) > 1:
             return self._views_of_each(args, call(*args, **options))
         arrays = nested.split((args, options), da.Array)[1]
