@@ -19,10 +19,10 @@ Each mistake gave a wrong `ok`, and most hit programs that `b4ebbfcf` answered r
 
 ## Decision
 
-`evaluate` takes an xarray array as xarray shows it. The answer is then the one that the analyst's own Python gives for that array, and no history needs guessing. `datasets/provenance.py` is gone.
+`evaluate` applies no range to an xarray array, as xarray applies none. So no history needs guessing. It still masks netCDF's default fill value, which marks cells that were never written. `datasets/provenance.py` is gone.
 The range still counts in `replay`, and for the arrays of netCDF4, h5py, Zarr and SciPy, which are the file's own values.
 
 ## Cost
 
 A dead cell that only a `valid_range` marks is data if xarray opened the file, as it is in xarray and was in `b4ebbfcf`. The manual says so.
-The cases of 5501 and 5624 demand NaN there, so they are no longer among the tests. Three unit tests of the last rule went with it, and a fourth no longer has xarray among its openers.
+The cases of 5501 and 5624 demand NaN there, as the manual did then. The tester `functions`, which wrote neither, agrees with the limit, and asked to keep them with xarray's answer. That is `test_a_dead_cell_is_data_however_xarray_has_joined_cropped_or_transposed_its_files`. Three unit tests of the last rule went with it, and a fourth no longer has xarray among its openers.

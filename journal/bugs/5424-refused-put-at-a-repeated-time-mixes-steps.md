@@ -27,7 +27,7 @@ The one step that joins two puts of the same time is what is left of [5148](5148
 
 ## Cost
 
-Three messages have more fields. After a second try, a rank's next step is not accepted before the slowest rank has put it, nor while there is no scheduler. `put` itself does no more.
+Three messages have more fields. After a second try, a rank's next step is not accepted before the slowest rank has put it, nor while there is no scheduler. `put` itself does no more. A second try at a run's first step aborts it if the other ranks always give one time, against the manual's advice. The first form caused 5734.
 
 ## What else was tried or weighed
 

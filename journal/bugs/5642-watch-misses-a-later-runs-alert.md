@@ -22,4 +22,4 @@ The poll that looks for replacements also looks for new analyses, in every run s
 
 ## Cost
 
-Such an alert's first results can be printed up to 4 s late.
+If a run has only new analyses, their first results can be printed up to 4 s late. The first form of this fix caused 5718, and left 5719 and 5720.

@@ -186,8 +186,7 @@ class Rank(Machine):
         # Nothing is gained by waiting for a halted cluster, once the primary has all that the rank can give.
         is_stuck = links.halted_ticks >= TIMEOUTS.stuck and self.outbox.is_confirmed
         is_taken = links.silent_ticks < TIMEOUTS.abandon and not is_stuck
-        moving = (self.outbox.entries[step] for step in pending if step not in self._withheld)
-        draining = is_taken and any(entry.admitted for entry in moving)
+        draining = is_taken and any(self.outbox.entries[step].admitted for step in pending)
         return not firm and (cluster_gone or ticks > (TIMEOUTS.drain if draining else TIMEOUTS.abandon))
 
     def wants(self, name: str) -> bool:

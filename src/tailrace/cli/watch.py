@@ -21,6 +21,7 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.control.status import JobStatus
+from tailrace.protocol.state import legs
 
 POLL_S = 0.25
 JSON_FIELDS = ("step", "time", "status", "value", "reason", "run", "since")
@@ -45,8 +46,9 @@ def print_results(
     history = _published(job, status) if was_there and start is None else {}
     command = AlertCommand(on_alert, reading, history) if on_alert else None
     successors = _Successors(client, job, analyses, reading, start)
+    results = merged(_streams(job, reading, start), successors.new_streams, successors.note_run)
     with suppress(ClusterStopped):  # The alerts that have come still get their command.
-        for (source, analysis), result in merged(_streams(job, reading, start), successors.new_streams):
+        for (source, analysis), result in results:
             if isinstance(result, ResultsMissed):
                 note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
                 continue
@@ -90,6 +92,7 @@ class _Successors:
         self._seen = {job.id, *(job.id for job in self._namesakes() if not _is_coming(job))}
         self._reading = {job: set(reading)}
         self._earlier_runs = {run.run for run in job.runs()[:-1]}
+        self._noted_runs: set[str] = set()
 
     def new_streams(self, wait: bool) -> _Streams:
         """With `wait`, it waits for a recipe that has yet to have a run, and so has no analyses."""
@@ -106,15 +109,26 @@ class _Successors:
             time.sleep(POLL_S)
 
     def _added_to(self, job: Job) -> _Streams:
-        if self._analyses or not isinstance(job, RecipeJob):
+        if not isinstance(job, RecipeJob):
             return {}
         names = {
             name for run in job.known_runs() if run.run not in self._earlier_runs for name in run.analyses
         }
-        if added := sorted(names - self._reading[job]):
+        if added := sorted(names.intersection(self._analyses or names) - self._reading[job]):
             self._reading[job].update(added)
             note(f"Waiting for results of {_listed(added)} too")
-        return _streams(job, added, self._start)
+        streams = _streams(job, added, self._start)
+        return {key: filter(self._is_recent, stream) for key, stream in streams.items()}
+
+    def _is_recent(self, result: Result | ResultsMissed) -> bool:
+        return isinstance(result, ResultsMissed) or result.run not in self._earlier_runs
+
+    def note_run(self, result: Result | ResultsMissed) -> bool:
+        """Returns whether the result is the first of its run, which may have further analyses."""
+        if isinstance(result, ResultsMissed) or legs.whole_run(result.run) in self._noted_runs:
+            return False
+        self._noted_runs.add(legs.whole_run(result.run))
+        return True
 
     def _follow(self, entry: JobEntry | Campaign) -> _Streams:
         job = open_job(self._client.directory, entry)

@@ -28,11 +28,14 @@ def with_gaps(results: Iterator[Result]) -> Iterator[Result | ResultsMissed]:
 
 
 def merged(
-    streams: Mapping[K, Iterator[T]], more: Callable[[bool], Mapping[K, Iterator[T]]] = lambda _: {}
+    streams: Mapping[K, Iterator[T]],
+    more: Callable[[bool], Mapping[K, Iterator[T]]] = lambda _: {},
+    hints_at_more: Callable[[T], bool] = lambda _: False,
 ) -> Iterator[tuple[K, T]]:
     """Each item with its stream's name, as it comes. An error in any stream is raised here.
 
-    `more` is asked for further streams now and then, and with True once all have ended.
+    `more` is asked for further streams now and then, after an item that `hints_at_more`,
+    and with True once all have ended.
     """
     arrivals: Queue[tuple[K, T] | Exception | None] = Queue(maxsize=1)
     stopped = Event()
@@ -71,5 +74,7 @@ def merged(
                 unended -= 1
             else:
                 yield arrival
+                if hints_at_more(arrival[1]):
+                    asked_at -= MORE_S
     finally:
         stopped.set()

@@ -273,8 +273,12 @@ class _NetCDFSeries(Stored):
 
     @cached_property
     def dtype(self) -> np.dtype[Any]:
-        """A file whose scale is 1 gives integers, where the others give floats."""
-        packing = (self.attrs[key] for key in ("scale_factor", "add_offset") if key in self.attrs)
+        """A file whose scale is 1, or that has none, gives integers, where the others give floats."""
+        packing = {
+            np.result_type(getattr(part, key, False))
+            for part in self.array._recVar
+            for key in ("scale_factor", "add_offset")
+        }
         return np.result_type(super().dtype, *packing)
 
     def marked(self, values: NDArray[Any]) -> NDArray[Any]:

@@ -6,11 +6,13 @@ import signal
 import subprocess
 import sys
 from contextlib import ExitStack, contextmanager
+from queue import SimpleQueue
 
 import numpy as np
 import pytest
 
 import tailrace
+from tailrace.client import streams
 from tests.cluster.commands import Command, stand_ins, without_scheduler
 from tests.promises.harness.company import gated
 from tests.promises.harness.processes import paused as paused_processes
@@ -329,3 +331,37 @@ def test_watch_takes_up_the_alert_that_a_later_run_adds(cluster, client, tmp_pat
         job.cancel()
         assert watch.wait() == 0
     assert json.loads((tmp_path / "mail").read_text())["analysis"] == "v"
+
+
+def test_watch_runs_no_command_for_an_alert_from_before_its_start(cluster, client, tmp_path):
+    job, mail = client.submit(an_alert_for_each_array, name="job"), tmp_path / "mail"
+    put_one_step(cluster, 0, v=5)
+    put_one_step(cluster, 1, u=0)
+    with Command("watch", cluster.address, "job", "--start", -1, "--on-alert", f"cat >> {mail}") as watch:
+        watch.line("step 1")
+        put_one_step(cluster, 2, v=0)
+        watch.line("step 2")
+        job.cancel()
+        assert watch.wait() == 0
+    assert not mail.exists()
+
+
+def test_watch_takes_up_a_named_analysis_that_a_replacements_first_run_lacks(cluster, client):
+    client.submit(an_alert_for_each_array, name="job")
+    put_one_step(cluster, 0, u=0, v=0)
+    with Command("watch", cluster.address, "job", "--analysis", "u", "--analysis", "v") as watch:
+        watch.line("step 0")
+        client.submit(an_alert_for_each_array, name="job", replace=True)
+        put_one_step(cluster, 1, u=0)
+        watch.line("step 1")
+        put_one_step(cluster, 2, u=0, v=5)
+        assert watch.line("FIRED").split()[:2] == ["step", "2"]
+
+
+def test_an_item_can_bring_further_streams_before_the_next_poll(monkeypatch):
+    monkeypatch.setattr(streams, "MORE_S", 3600)
+    added, running = [{"v": iter(["fired"])}], SimpleQueue()
+    running.put("quiet")
+    items = streams.merged({"u": iter(running.get, None)}, lambda _: added.pop() if added else {}, bool)
+    assert [next(items), next(items)] == [("u", "quiet"), ("v", "fired")]
+    running.put(None)

@@ -293,7 +293,8 @@ def test_a_series_of_files_from_netcdf4_is_read_with_its_times_and_fill_values(t
             file.createVariable("time", "f8", ("time",))[:] = [number / 4]
             file.createVariable("x", "f8", ("x",))[:] = [5, 6]
             phi = file.createVariable("phi", "i2", ("time", "x"), fill_value=-1)
-            phi.scale_factor = 1.0 + number
+            if number:
+                phi.scale_factor = 2.0
             phi[:] = np.ma.array([[2, 4]], mask=[[0, number]])
     times, values = read(netCDF4.MFDataset, f"{tmp_path}/*.nc")
     assert times == [0, 0.25]
@@ -325,3 +326,12 @@ def test_a_variable_of_a_series_has_its_times_unless_the_files_disagree_or_are_c
     (tmp_path / "1.nc").write_bytes((tmp_path / "1.nc").read_bytes()[:-100])
     with pytest.raises(ValueError, match="truncated"):
         times()
+
+
+def test_a_dead_cell_is_data_however_xarray_has_joined_cropped_or_transposed_its_files(tmp_path):
+    for number in range(2):
+        variable = ("x", "time"), [[1.0], [-999.0]], {"valid_range": [0.0, 100.0]}
+        xr.Dataset({"phi": variable}, {"time": [number + 0.5]}).to_netcdf(tmp_path / f"{number}.nc")
+    with xr.open_mfdataset(f"{tmp_path}/*.nc") as both:
+        for dataset in both, both.transpose("time", ...), both.sel(time=slice(1, None)), both.compute():
+            assert read(nullcontext, dataset)[1][-1].tolist() == [1, -999]

@@ -191,9 +191,8 @@ class RequestHandler:
         if last_step >= run.first_step:
             return m.Answer(last_step=last_step)
         if job and not campaign and legs.is_other_leg(job.run, run.id) and run.first_step:
-            return m.Answer(
-                last_step=run.first_step - 1
-            )  # It was cancelled in its first leg, so it has no spans.
+            # It was cancelled in its first leg, so it has no spans.
+            return m.Answer(last_step=run.first_step - 1)
         own = campaign.spans if campaign else []
         ends = [
             span.end
