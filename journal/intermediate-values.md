@@ -70,4 +70,4 @@ It now counts with its saved size. That is a little more for a POD, whose limit 
 
 ## What is left
 
-The states that open saves hold are in no plan.
+The states that open saves hold are in no plan. Since [5695](bugs/5695-frequent-saves-fill-the-workers.md) only the two latest saves hold any.

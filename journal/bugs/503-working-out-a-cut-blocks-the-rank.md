@@ -18,7 +18,7 @@ A job's static arrays have the same budget, and beyond it their boxes overlap.
 
 A cut with over 500 reads is worked out in a thread of its own, while the rank goes on voting under its old contract.
 
-What remains: with thousands of probes, steps are also skipped for about half a second before the rank begins that work. The likely cause is the scheduler or the workers taking the job in, which was not profiled.
+What remains: with thousands of probes, steps are also skipped for about half a second before the rank begins that work. In a profile with 8,000 probes, the scheduler's loop took 0.13 s to plan the job, a worker's 0.12 s to take its document in, and the rank 0.19 s for the cut. No fix for that was built.
 
 ## Test
 
@@ -29,7 +29,7 @@ The test of 502. In the case the alert now skips none of 87 steps.
 With a step every 10 ms and the work drawn out to 1.5 s, an alert skipped 22 to 39 steps in ten runs before, and none in ten after.
 With a step every 4 ms and 8,000 real probes, it skipped 155 and 178 steps before, and 103 and 104 after. In one more run, all 95 skips came before the work began.
 
-What remains has no expected failure, and we tried none. It is a matter of real processor time, which the simulator does not count, and its cause must be profiled before a unit test can pin it.
+`tests/known/cases/leads/many_probes_cost_an_alert_steps.py` shows what remains, by chance. The alert skipped 33 and 37 steps in 2 of 5 runs, and none in 4 runs of the control.
 
 ## Cost
 

@@ -172,6 +172,24 @@ def test_saves_in_quick_succession_let_go_of_the_earlier_ones_states():
     assert held[0].isdisjoint(held[-1])
 
 
+def test_frequent_saves_do_not_pile_up_states():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose(Edition())
+    run = Run(world, "first", 0, 0.2)
+    assert world.run(20, run.is_admitted)
+    (job,), admission = campaign.placement.jobs, campaign.cluster.scheduler.machine.registry.admission
+    pipeline, named = job.by_name()["chunked"].id, []
+    run.put()
+    for _ in range(8):
+        world.run(0.5)
+        before = admission.run_state.cursors[pipeline].watermark.state_versions
+        tell(campaign, Operator(world, Pin(job.campaign)))
+        named.insert(0, {*before, *admission.run_state.cursors[pipeline].watermark.state_versions})
+    world.run(0.2)
+    assert set(admission.run_state.cursors[pipeline].held) <= set().union(*named[:2])
+
+
 def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_path):
     campaign = Campaign(0)
     campaign.path, world, campaign.world.task_s = tmp_path, campaign.world, 0.001

@@ -7,7 +7,9 @@ checkpoint that it has found. Each slower analysis keeps its state of that one u
 A new scheduler knows none of this, which costs a save another try, or a goal.
 """
 
+from collections import deque
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,6 +20,14 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 
 PIN_TICKS = 50
 """A save has this long to reach the workers, before the states that it has named may be dropped."""
+OPEN_SAVES = 2
+"""Only a recipe's latest saves keep states, however frequent they are. An older one tries again."""
+
+
+class _Save(NamedTuple):
+    until: int
+    states: set[tuple[int, int]]
+    """Each is a pipeline and a version."""
 
 
 @dataclass
@@ -36,31 +46,36 @@ class Pins:
         self._held_until: dict[tuple[int, int], int] = {}
         """By pipeline and version: the tick at which a state is let go."""
         self._goals: dict[int, _Goal] = {}
-        """By recipe."""
+        self._saves: dict[int, deque[_Save]] = {}
+        """Both are by recipe."""
 
     def pin_present(self, campaign: Campaign, ticks: int) -> None:
         """Keeps the present states of the campaign's pipelines for a short time."""
-        for _, pipeline in self._histories.live_pipelines(campaign):
-            for version in self._histories.watermark(pipeline).state_versions:
-                self._held_until[pipeline.id, version] = ticks + PIN_TICKS
+        self._held_until |= dict.fromkeys(self._present(campaign), ticks + PIN_TICKS)
         self._tell_workers()
 
     def begin_save(self, campaign: Campaign, ticks: int) -> list[Snapshot]:
         """Pins what a save is to write. Returns the states that were kept for it, beside the present ones."""
         goal = self._goals.pop(campaign.id, None)
         kept = goal.states if goal else []
-        self._held_until |= {state.id: ticks + PIN_TICKS for state in kept}
+        save = _Save(ticks + PIN_TICKS, self._present(campaign) | {state.id for state in kept})
+        self._saves.setdefault(campaign.id, deque(maxlen=OPEN_SAVES)).append(save)
         if goal and goal.behind:
             self._goals[campaign.id] = _Goal(goal.run, goal.step, goal.behind)
         elif campaign.recorded and self._registry.run:
             self._goals[campaign.id] = self._next_goal(campaign, self._registry.run.id)
-        self.pin_present(campaign, ticks)
+        self._tell_workers()
         live = {pipeline.id for _, pipeline in self._histories.live_pipelines(campaign)}
         return [state for state in kept if state.pipeline in live]  # A job's end frees all that it held.
 
     def advance(self, ticks: int) -> None:
         """Lets go of old pins, and keeps the goals' new states. Call it before a run state goes out."""
         self._held_until = {state: until for state, until in self._held_until.items() if ticks < until}
+        for recipe, saves in list(self._saves.items()):
+            while saves and saves[0].until <= ticks:
+                saves.popleft()
+            if not saves:
+                del self._saves[recipe]
         for recipe, goal in list(self._goals.items()):
             campaign = self._registry.table.campaigns.get(recipe)
             if not (campaign and campaign.is_active and campaign.recorded):
@@ -68,6 +83,13 @@ class Pins:
             elif goal.behind:
                 self._follow(campaign, goal)
         self._tell_workers()
+
+    def _present(self, campaign: Campaign) -> set[tuple[int, int]]:
+        return {
+            (pipeline.id, version)
+            for _, pipeline in self._histories.live_pipelines(campaign)
+            for version in self._histories.watermark(pipeline).state_versions
+        }
 
     def _next_goal(self, campaign: Campaign, run: str) -> _Goal:
         watermarks = {
@@ -94,4 +116,5 @@ class Pins:
 
     def _tell_workers(self) -> None:
         for_goals = {state.id for goal in self._goals.values() for state in goal.states}
-        self._registry.admission.hold_states(self._held_until.keys() | for_goals)
+        for_saves = (save.states for saves in self._saves.values() for save in saves)
+        self._registry.admission.hold_states(for_goals.union(self._held_until, *for_saves))
