@@ -33,7 +33,7 @@ On real processes: `test_saved_runs_show_a_return_to_the_abandoned_one` in `test
 
 ## Cost
 
-A rollback's own restart could meet the second rule by chance. None did in the 900 random stories of `test_a_rollbacks_own_restart_finds_no_contender`. The factors are a judgement, and were not measured on real codes.
+A rollback's own restart could meet the second rule by chance. None did in the 1,500 random stories of `test_a_rollbacks_own_restart_finds_no_contender`. The factors are a judgement, and were not measured on real codes.
 
 ## What did not work
 

@@ -16,6 +16,8 @@ A run that marks no checkpoints may have one at any step. It now contends with t
 
 Two runs seldom kept the times of the same steps, so nothing showed whether their clocks differ. Each now also keeps its *landmarks*, which include the times of the steps that are powers of two.
 
+Since [5713](5713-one-mark-a-job-passes-for-none.md), a mark that a restart has left counts like any other. So a member can still be followed wrongly once either run has been restarted from.
+
 **No fix is possible for members with the same times.** These two stories make the same calls, without names, times or marks: one run puts steps 0 to 19, the next 0 to 24, and the third begins at 20.
 
 | What happened | The right answer |

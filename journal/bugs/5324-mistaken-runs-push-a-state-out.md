@@ -14,20 +14,20 @@ Memory has room for three states outside the latest run's ancestry, and among ru
 
 A run that has forgotten `first_step` counts from 0, but its time goes on. So the state from whose time it goes on now keeps a place, however many such runs there are and however far they come (`side_states._forgotten_origins`).
 
-Without times, the last of the three places goes to the oldest run of that name. A batch script with this mistake makes it every time, so only its first run is true.
+That holds among runs of one name ([5715](5715-spin-up-pushes-a-member-out.md)), if each mistaken run has read the true checkpoint. Four that each go on from the one before still push it out. Following that chain back was not built.
 
-**No fix is possible for the rest.** Let six runs without times, names or a directory each put steps 0 to 19. Any one of the first five may be the true one, with trials before it and mistakes after it. The five stories have the same calls, and each needs another state.
+**No fix is possible without times.** Let six runs without times, names or a directory each put steps 0 to 19. Any one of the first five may be the true one, with trials before it and mistakes after it. The five stories have the same calls, and each needs another state.
 The workers' memory is bounded, so some number of runs exceeds any room. Starting afresh with a state to adopt needs that state too, and refusing the next run would stop whoever merely repeats a simulation. A directory keeps them all.
 
 ## Test
 
-In `tests/unit/campaign/test_lineage.py`: the original `test_runs_that_forget_their_first_step_leave_the_true_state_in_memory`, and the two that end in `mistakes`. The story with a trial before the true run is an expected failure.
+`test_the_times_keep_the_true_state_through_any_number_of_longer_mistakes` in `tests/unit/campaign/test_lineage.py`. The original story has no times, and stays an expected failure.
 On real processes: `test_a_state_outlasts_many_runs_that_forget_their_first_step` in `tests/cluster/campaign/test_coverage.py`.
 
 ## Cost
 
-Without times, a true run that was not the first now outlasts two mistaken runs that come as far. It outlasted three.
+Unnamed members of a scan that go on from a spin-up's time make the same calls, so the spin-up's state takes one of their places.
 
 ## What did not work
 
-The oldest run does not keep its place if there are no times and one mistake comes further than all other runs. That one's two checkpoints go first, by the rule of 3527.
+Giving the last place to the oldest run cured the original story, but only moved the loss to others ([5714](5714-first-try-pushes-the-true-state-out.md)). It was undone.

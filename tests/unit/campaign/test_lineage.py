@@ -563,6 +563,8 @@ def test_a_return_that_is_far_from_the_rollbacks_time_does_not_follow_it():
         lambda random: random.uniform(0.9, 1.1),
         lambda random: random.uniform(0.1, 2),
         lambda random: random.choice([0.1, 0.2, 0.4]),
+        lambda random: random.choice([1, 2]) / 1024,
+        lambda random: random.choice([1, 2]) / 7,
     ],
 )
 def test_a_rollbacks_own_restart_finds_no_contender(time_step):
@@ -613,16 +615,29 @@ def test_the_times_keep_the_true_state_through_any_number_of_longer_mistakes(ste
     assert ("a", step) in kept_after(runs)
 
 
-def test_without_times_the_first_run_keeps_its_state_through_any_number_of_mistakes():
-    runs = [timed(run, 0, range(20), (10, 20)) for run in "abdefgh"]
-    assert ("a", 20) in kept_after(runs)
+def test_a_first_try_takes_no_place_from_the_true_run():
+    runs = [timed("t", 0, range(3), (3,))]
+    runs += [timed(run, 0, range(10 * n, 10 * n + 10), (10,)) for n, run in enumerate("abde")]
+    assert ("a", 10) in kept_after(runs)
+
+
+def test_a_spin_up_takes_no_place_from_a_named_member():
+    members = [named(run.upper(), run, 0, range(10, 20), (10,)) for run in "abde"]
+    assert ("a", 10) in kept_after([named("spin-up", "s", 0, range(10), (10,)), *members])
+
+
+def test_a_run_whose_only_mark_was_restarted_from_is_no_contender():
+    old, new = uneven_times(0, 0, 60), uneven_times(1, 0, 21)
+    runs = [timed("a", 0, old[:30], (30,)), timed("d", 30, old[30:], (60,), "a")]
+    assert parent([*runs, timed("b", 0, new[:20], (20,))], 20, new[20]) == "b"
+
+
+def test_an_empty_run_with_a_mistyped_first_step_leaves_no_rival():
+    runs = [timed("a", 0, range(20), (20,)), timed("b", 200, [], follows="a")]
+    assert parent([*runs, timed("d", 20, range(20, 30), (30,), "a")], 40, 40) == "d"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5324")
-def test_without_times_a_run_between_a_trial_and_many_mistakes_keeps_its_state():
-    assert ("a", 20) in kept_after([timed(run, 0, range(20), (20,)) for run in "tabdef"])
-
-
 def test_runs_that_forget_their_first_step_leave_the_true_state_in_memory():
     runs = [timed(run, 0, range(20), (20,)) for run in "abdef"]
     history = History(runs, [checkpoint(run.run, 20) for run in runs])

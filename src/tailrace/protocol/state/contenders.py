@@ -4,7 +4,8 @@ With uneven time steps no pace leads exactly to that time, so it proves nothing.
 and the restart then follows neither run.
 """
 
-from math import isclose
+from fractions import Fraction
+from math import isclose, isfinite
 
 from tailrace.protocol.state.run_times import (
     CLEAR_MISS,
@@ -29,11 +30,12 @@ def contenders(history: History, new: Segment, first: Moment, favourite: str) ->
     expected = _times_of(history, favourite)
     if first.step < step or _has_had(expected, step, first):
         return []
+    is_marked = any(run.run == favourite and step in run.clock.checkpoints for run in history.segments)
 
     def contends(run: Segment) -> bool:
         times = _times_of(history, run.run)
         is_member = ancestry.isdisjoint(surviving_in(history.segments, run.run)) and not run.is_dismissed
-        if is_member and not _marks_checkpoints(history, run) and _have_parted(times, expected):
+        if is_member and not (run.clock.checkpoints or is_marked) and _have_parted(times, expected):
             return _may_lead_to(times, step, first)  # Any of its steps may have been a checkpoint.
         return _is_much_likelier(times, expected, step, first)
 
@@ -52,11 +54,6 @@ def _times_of(history: History, run: str) -> dict[int, float]:
 def _has_had(times: dict[int, float], step: int, first: Moment) -> bool:
     """Whether the run had that very time at the same step, or at the checkpoint, which some codes repeat."""
     return first.time in (times.get(first.step), times.get(step - 1))
-
-
-def _marks_checkpoints(history: History, run: Segment) -> bool:
-    """A restart leaves a mark in its parent too, which says nothing of the simulation's code."""
-    return not {*run.clock.checkpoints} <= {segment.first_step for segment in history.segments}
 
 
 def _have_parted(times: dict[int, float], expected: dict[int, float]) -> bool:
@@ -92,9 +89,18 @@ def _is_much_likelier(times: dict[int, float], expected: dict[int, float], step:
     if abs(own[-1].time - other[-1].time) <= ROUNDING * longest or longest <= 0:
         return False
     is_round = isclose(first.time, float(f"{first.time:.6g}"), rel_tol=1e-12)
-    if _has_had(times, step, first) and not is_round:
-        return True
     last_pace, pace = paces_of([*own[-2:], first])
+    may_meet = is_round or last_pace <= 0 or _is_simple((own[-1].time - other[-1].time) / last_pace)
+    if _has_had(times, step, first) and not may_meet:
+        return True
     (favourites_pace,) = paces_of([other[-1], first])
     is_likely = last_pace / LIKELY_FACTOR < pace < last_pace * LIKELY_FACTOR
     return is_likely and not -CLEAR_MISS * longest <= favourites_pace <= UNLIKELY_STEP * longest
+
+
+def _is_simple(ratio: float) -> bool:
+    """Whether two spans of time may be multiples of one unit, in single or in double precision."""
+    return not isfinite(ratio) or any(
+        abs(Fraction(ratio).limit_denominator(most_parts) - ratio) < tolerance
+        for most_parts, tolerance in ((16, 1e-4), (1024, 1e-9))
+    )

@@ -176,6 +176,8 @@ def _rivalries(history: History, runs: Sequence[Segment], step: int) -> Iterator
         rivals, furthest, is_served = [latest], _reach(history, step, latest), _has_fed_states(latest)
         while earlier and furthest < step:
             run = earlier.pop()
+            if step < run.first_step >= run.end and is_empty(history, run):
+                continue  # Its first step may have been mistyped.
             reach = step if run.first_step >= step else _reach(history, step, run)
             if run.first_step >= step:  # Its ancestry has come to the step, if only unrecorded.
                 run = next(iter(_offered(history, [run], step)), latest)

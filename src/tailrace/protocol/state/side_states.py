@@ -116,7 +116,7 @@ def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
     """The last states in the ancestry of each of these runs. Their last checkpoints come first."""
     segments = history.segments
     ranked: list[tuple[int, Snapshot]] = []
-    for head in _in_turn(history, heads):
+    for head in (segment.run for segment in reversed(segments) if segment.run in heads):
         stops = surviving_in(segments, head)
         own = _ascending(
             [state for state in history.snapshots if state.state_version < stops.get(state.run, 0)]
@@ -130,21 +130,6 @@ def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
                     (-1, state) for state in (end, *reversed(marked)) if state.is_checkpoint or len(stops) > 1
                 ]
     return [*{id(state): state for _, state in sorted(ranked, key=lambda pair: pair[0])}.values()]
-
-
-def _in_turn(history: History, heads: Set[str]) -> list[str]:
-    """These runs, the latest first. The last place in memory goes to the latest run's oldest namesake.
-
-    A batch script that forgets `first_step` does so every time, and then only its first run is true.
-    """
-    runs = [segment for segment in reversed(history.segments) if segment.run in heads]
-    with_states = {state.run for state in history.snapshots}
-    namesakes = [
-        run
-        for run in runs[KEPT_CHECKPOINTS:]
-        if run.simulation == history.segments[-1].simulation and run.run in with_states
-    ]
-    return [*dict.fromkeys(run.run for run in (*runs[:KEPT_CHECKPOINTS], *namesakes[-1:], *runs))]
 
 
 def _is_furthest(run: str, heads: Sequence[Segment]) -> bool:
@@ -181,12 +166,14 @@ def _forgotten_origins(history: History) -> list[Snapshot]:
     latest = takewhile(
         lambda run: not run.first_step or legs.is_later_leg(run.run), reversed(history.segments)
     )
-    for first in (run.clock.times[0] for run in latest if run.clock.times and not run.first_step):
+    for run in (run for run in latest if run.clock.times and not run.first_step):
+        first = run.clock.times[0]
+        namesakes = {other.run for other in history.segments if other.simulation == run.simulation}
         passed = [
             (last, state)
             for state in history.snapshots
             if (began := state.times.first) is not None and (last := state.times.last) is not None
-            if began < last <= first.time and state.state_version > first.step
+            if began < last <= first.time and state.state_version > first.step and state.run in namesakes
         ]
         if passed:
             return [*{state.analysis: state for _, state in sorted(passed, key=itemgetter(0))}.values()]
