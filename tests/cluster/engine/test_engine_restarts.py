@@ -19,6 +19,8 @@ def recipe(arrays):
 STORIES = {
     "a stop between outputs": (50, [[0, 10, 20, 25], [30, 40]], range(0, 41, 10)),
     "two stops between the same outputs": (50, [[0, 10, 20, 25], [27], [30, 40]], range(0, 41, 10)),
+    "two such stops that are repeated": (50, [[0, 10, 20, 25], [25, 27], [27, 30, 40]], range(0, 41, 10)),
+    "a stop soon after a rollback": (40, [[25, 35, 45], [45, 47], [47, 55, 65]], range(25, 66, 10)),
     "a checkpoint between outputs": (25, [[0, 10, 20, 30, 40], [30, 40]], range(0, 41, 10)),
     "a checkpoint out of turn": (100, [[0, 10, 20, 23, 30, 40], [30, 40]], range(0, 41, 10)),
     "the checkpoint before the last": (20, [[0, 10, 20, 30, 40, 50], [30, 40]], range(0, 41, 10)),

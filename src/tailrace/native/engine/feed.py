@@ -146,8 +146,8 @@ class Feed:
         outputs = [*self._first_outputs.items()]
         (latest, first), *later = outputs[place:]
         self._first_outputs, interval = {}, self._settings.interval or 1
-        for iteration, step in outputs[:place]:
-            self._note_extra(step, iteration, number_of(latest, interval), first.time)
+        for _, step in outputs[:place]:
+            self._note_extra(step, number_of(latest, interval), first.time)
         for _ in range(number_of(self._regular_iteration, interval), number_of(latest, interval)):
             self.bridge.give_up_step()  # The run before has had this step, so a recipe takes it for a repeat.
         is_new_leg = self._go_to(first, latest, 0)
@@ -165,14 +165,13 @@ class Feed:
             self._put_regular(step, iteration, latest, is_patient)
             return
         self._extras[iteration] = step, latest
-        self._note_extra(step, iteration, self.bridge.position, self._regular_time)
+        self._note_extra(step, self.bridge.position, self._regular_time)
         if len(self._extras) > MOST_HELD:
             self._settle(min(self._extras), is_on_beat=False, is_patient=False)
 
-    def _note_extra(self, extra: Step, iteration: int, next_step: int, regular_time: float | None) -> None:
+    def _note_extra(self, extra: Step, next_step: int, regular_time: float | None) -> None:
         """A restart that repeats this output may join a step too early, which its own time shows."""
-        is_early = number_of(iteration, self._settings.interval or 1) == next_step - 1
-        if is_early and extra.time is not None and isfinite(extra.time) and extra.time != regular_time:
+        if extra.time is not None and isfinite(extra.time) and extra.time != regular_time:
             self.bridge.note_extra(next_step, float(extra.time))
 
     def _settle(self, extra: int, is_on_beat: bool, is_patient: bool) -> None:

@@ -30,6 +30,7 @@ def first_new_step(run: Run, history: History) -> int:
     repeats_an_extra = any(
         (run.first_step + 1, run.first_time) in segment.clock.extras or _repeats_the_stop(run, segment)
         for segment in history.segments
+        if not _took_a_stop_for_regular(segment, run.first_step, history)
     )
     return run.first_step + (repeats_an_extra or after > before)
 
@@ -42,6 +43,21 @@ def _repeats_the_stop(run: Run, earlier: Segment) -> bool:
     stop, clock = run.first_step + 1, earlier.clock
     same_time = [moment.step for moment in clock.times if moment.time == run.first_time]
     return same_time == [stop] and clock.times[-1].step == stop and clock.checkpoints[-1:] == (stop,)
+
+
+def _took_a_stop_for_regular(segment: Segment, step: int, history: History) -> bool:
+    """Whether the run's output at this step only repeated the one with which another had stopped."""
+    stops = {
+        other.clock.times[-1]
+        for other in history.segments
+        if other is not segment and other.clock.times and other.clock.checkpoints[-1:] == (step,)
+        if other.end == step + 1 and other.clock.times[-1] in other.clock.extras
+    }
+    return (
+        segment.first_step == step
+        and segment.end <= step + 2
+        and not stops.isdisjoint(segment.clock.times[:1])
+    )
 
 
 def beginning_at(job: JobEntry, step: int) -> JobEntry:
