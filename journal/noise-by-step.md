@@ -11,7 +11,7 @@ So two analyses of one noisy array disagreed after one had moved (5523). Tests t
 
 A generator's own sequence serves as noise in one copy only, which is the job's only one that draws and has run since the first step.
 Every other copy that takes noise is seeded before each call, from the generator's state on the call's line and the number of the step.
-Without a seed, a random number of the compiler's sets the calls and jobs apart. On blocks, the partition and the block's values count too.
+Without a seed, a random number of the compiler's sets the calls and jobs apart. In a `map`, the number of the block's task counts too. For an elementwise function, the partition and the tile's values do.
 
 So a copy needs to know nothing of the others, and a step that runs again gets the same noise.
 
@@ -31,7 +31,7 @@ But a function that draws a table once and also remembers its steps looks the sa
 ## Cost
 
 A seeded call that feeds several pipelines, and remembers nothing, no longer gets the seed's own sequence, and its function is called once more. A generator in a scan's state keeps the sequence.
-Each noisy call seeds its generator, and on blocks it hashes its arguments. Until a copy without the own sequence has taken noise, its arguments that are objects are pickled for each call. None of that was timed.
+Each noisy call seeds its generator, and on tiles it hashes its arguments. Until a copy without the own sequence has taken noise, its arguments that are objects are pickled for each call. None of that was timed.
 
 ## What else was weighed
 

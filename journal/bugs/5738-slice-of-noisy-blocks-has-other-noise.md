@@ -1,6 +1,6 @@
 # 5738: A slice of noisy blocks has other noise than the whole, if their arrays lie on different ranks (rest of 5523; rare)
 
-State: open. Harm: wrong. Found by the tester `functions`, a model.
+State: fixed. Harm: wrong. Found by the tester `functions`, a model.
 
 ## How it showed
 
@@ -13,8 +13,16 @@ By reading, and not traced: `Watcher._seeded` names a block by its partition and
 
 ## Fix
 
-None has landed.
+A task of a `map` is named by its number in the traced graph, which all pipelines share, and no longer by its partition and its values. See [the rule](../noise-by-step.md).
 
 ## Test
 
-`tests/known/cases/leads/slice_of_noisy_blocks_has_other_noise.py`, as an expected failure.
+`test_slices_of_noisy_blocks_have_those_blocks_noise_wherever_they_run` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+
+## Cost
+
+A program whose function holds a generator without a seed has one more object for each block. For 4,096 blocks it took 1.3 MB and 1.3 s to compile, against 57 kB and 0.5 s with a seed (one run). By reading, two analyses still differ for `elementwise=True` if they read different boxes.
+
+## What did not work
+
+Leaving the partition out made the case pass, but gave blocks with equal values the same noise. Three tests failed.

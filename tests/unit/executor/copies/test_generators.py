@@ -213,6 +213,18 @@ def test_two_pipelines_see_the_same_noise_on_blocks():
     np.testing.assert_array_equal(one, other)
 
 
+@pytest.mark.parametrize("has_whole", [True, False])
+def test_slices_of_noisy_blocks_have_those_blocks_noise_wherever_they_run(has_whole):
+    halves = [((0, 4, 1),), ((4, 8, 1),)]
+    splits = {"u": dict(enumerate(halves)), "v": dict(enumerate(halves[::-1]))}
+    sim, rng = Simulation(dict.fromkeys("uv", np.zeros((2, 8))), splits), np.random.default_rng()
+    noisy = (sim["u"] + sim["v"]).map_blocks(lambda block: block + rng.random(block.shape), dtype=float)
+    analyses = {"left": noisy[::2, :2], "right": noisy[::3, 4:6]} | ({"whole": noisy} if has_whole else {})
+    left, right, *whole = (sim.values(spec)[0] for spec in compile_job("job", analyses, None).analyses)
+    assert len({*left, *right}) == 4
+    assert all([*left, *right] == [*values[[0, 1, 4, 5]]] for values in whole)
+
+
 def in_batches(rng, size):
     batch = []
 

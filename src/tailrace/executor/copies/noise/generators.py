@@ -107,6 +107,16 @@ class Keeper:
 
 
 _KEEPER = ContextVar[Keeper | None]("keeper", default=None)
+_BLOCK = ContextVar[Hashable]("block", default=None)
+
+
+def in_block(number: int, function: Callable[..., Any], *arguments: Any) -> Any:
+    """Runs the task of a `map` that has this number in every pipeline, wherever each has placed it."""
+    token = _BLOCK.set(number)
+    try:
+        return function(*arguments)
+    finally:
+        _BLOCK.reset(token)
 
 
 @dataclass(eq=False)
@@ -199,9 +209,10 @@ class Watcher:
         """Makes the call with the noise of this step and block. Also returns which generators gave any."""
         if not (sources := [watched for watched in self._watched if watched.is_noise or watched in on_trial]):
             return call(*arguments), []
-        step, is_spread = self._keeper.step, sources[0].claim.is_spread
-        # The blocks of one partition come in any order, so their values name them.
-        block = (self._keeper.partition, repeats.digest_of_arrays(arguments)) if is_spread else None
+        step, block = self._keeper.step, _BLOCK.get()
+        if block is None and sources[0].claim.is_spread:
+            # An elementwise function's tiles come in any order, so their values name them.
+            block = self._keeper.partition, repeats.digest_of_arrays(arguments)
         turns = self._turns.setdefault(step, Counter())
         for watched in sources:
             key = repr((watched.seed, int(step), block, turns[block])).encode()
