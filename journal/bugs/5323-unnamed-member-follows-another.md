@@ -12,11 +12,14 @@ A run that has ended at the restart's step goes before one that has passed it wi
 
 ## Fix
 
-A run that marks no checkpoints may have one at any step. It now contends with the run that the steps prefer, if it began at about the same time, then had other times, and may have had the restart's first one (`state/contenders.py`). The restart starts afresh, and names the state to adopt. An exact fit still decides.
+A run that marks no checkpoints may have one at any step. It now contends with the run that the steps prefer, if it ran after that one, began at about the same time, then had other times, and may have had the restart's first one (`state/contenders.py`). The restart starts afresh, and names the state to adopt. An exact fit still decides.
 
 Two runs seldom kept the times of the same steps, so nothing showed whether their clocks differ. Each now also keeps its *landmarks*, which include the times of the steps that are powers of two.
 
 Since [5713](5713-one-mark-a-job-passes-for-none.md), a mark that a restart has left counts like any other. So a member can still be followed wrongly once either run has been restarted from.
+
+At first an earlier run contended too, which cured the original story. The tester `restarts` showed that this resets a plain one with the same calls: a simulation starts over after a longer try, and then restarts where it has ended.
+An ordinary chain must resume (G7), so that part was undone. **The original story has no fix,** and stays an expected failure.
 
 **No fix is possible for members with the same times.** These two stories make the same calls, without names, times or marks: one run puts steps 0 to 19, the next 0 to 24, and the third begins at 20.
 
@@ -29,7 +32,7 @@ Starting afresh is wrong for the first story, since K6 promises that the right `
 
 ## Test
 
-`test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_other` in `tests/unit/campaign/test_lineage.py`. `test_an_unmarked_uneven_run_goes_on_beside_a_longer_copy_or_a_forgotten_first_step` guards the other side, and the members with the same times are an expected failure there.
+`test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_earlier_one` in `tests/unit/campaign/test_lineage.py`. `test_an_unmarked_uneven_run_goes_on_beside_a_longer_copy_or_a_forgotten_first_step` guards the other side, and the members with the same times are an expected failure there.
 
 ## Cost
 

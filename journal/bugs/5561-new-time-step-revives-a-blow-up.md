@@ -24,7 +24,7 @@ That also covers two relatives: the abandoned run's known end is before the chec
 
 ## Cost
 
-A return from an unnamed trial now needs `adopt` if production changed its time step after the trial's last step. It already did with one time step.
+A return from an unnamed trial now needs `adopt` if production changed its time step after the trial's last step. It already did with one time step. The same goes for a return after a rollback that put no step, which leaves a gap until that `adopt`.
 
 ## What did not work
 

@@ -591,6 +591,17 @@ def test_an_unnamed_member_with_the_same_times_and_no_marks_follows_no_other():
     assert parent([timed("a", 0, range(20)), timed("b", 0, range(25))], 20, 20) != "a"
 
 
+def test_an_unmarked_uneven_run_goes_on_after_a_longer_try():
+    times = uneven_times(1, 0, 21)
+    assert parent([timed("a", 0, uneven_times(0, 0, 25)), timed("b", 0, times[:20])], 20, times[20]) == "b"
+
+
+def test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_earlier_one():
+    times = uneven_times(0, 0, 25)
+    assert parent([timed("b", 0, uneven_times(1, 0, 20)), timed("a", 0, times)], 20, times[20]) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5323")
 def test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_other():
     times = uneven_times(0, 0, 25)
     assert parent([timed("a", 0, times), timed("b", 0, uneven_times(1, 0, 20))], 20, times[20]) != "b"

@@ -5,6 +5,7 @@ and the restart then follows neither run.
 """
 
 from fractions import Fraction
+from itertools import dropwhile
 from math import isclose, isfinite
 
 from tailrace.protocol.state.run_times import (
@@ -31,11 +32,17 @@ def contenders(history: History, new: Segment, first: Moment, favourite: str) ->
     if first.step < step or _has_had(expected, step, first):
         return []
     is_marked = any(run.run == favourite and step in run.clock.checkpoints for run in history.segments)
+    later = {run.run for run in dropwhile(lambda run: run.run != favourite, history.segments)}
 
     def contends(run: Segment) -> bool:
         times = _times_of(history, run.run)
         is_member = ancestry.isdisjoint(surviving_in(history.segments, run.run)) and not run.is_dismissed
-        if is_member and not (run.clock.checkpoints or is_marked) and _have_parted(times, expected):
+        if (
+            is_member
+            and run.run in later
+            and not (run.clock.checkpoints or is_marked)
+            and _have_parted(times, expected)
+        ):
             return _may_lead_to(times, step, first)  # Any of its steps may have been a checkpoint.
         return _is_much_likelier(times, expected, step, first)
 
