@@ -17,7 +17,7 @@ From reading: `ImportedFiles` keeps a module's text, but nothing of what its imp
 Such an analysis is `failed` in that leg, names the file and keeps its state, as one does whose compiled module has been rebuilt. The job's other analyses go on.
 
 A later leg's compiler observes what each module reads as it is imported (`campaign/imports/import_inputs.py`). A module has changed if one of those files is newer than the job, and its variables are not shown to equal those at the job's start.
-So a plain table goes on after a `touch`, and once the file is put back. A write to a file that the module keeps open is data, as it is without legs.
+So a plain table goes on after a `touch`, and once the file is put back. A write to a file that the module keeps open is data, unless a variable differs. Testers found two faults in the first version: 5751 and 5752.
 A recipe is checked in the same way, since no definition shows what a factorisation holds.
 
 From reading, these changes are still not noticed: a file that is removed where the module has a fallback, a changed listing, a folder that is exchanged for an older one, and anything that a compiled module or a worker's separate copy reads.

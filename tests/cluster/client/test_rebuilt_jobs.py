@@ -170,6 +170,8 @@ def heat(u):
 FACTORS = "LU = scipy.sparse.linalg.splu(scipy.sparse.csc_array([[1 / int(FILE.read_text())]]))"
 MODELS = {
     "number": ("GAIN = int(FILE.read_text())", "GAIN", [1, 3, "failed", 7]),
+    "closed": ("with open(FILE) as file:\n    GAIN = int(file.read())", "GAIN", [1, 3, "failed", 7]),
+    "left open": ("OPEN = open(FILE)\nGAIN = int(OPEN.read())", "GAIN", [1, 3, "failed", 7]),
     "attribute": ("class Fit:\n    gain = numpy.loadtxt(FILE)", "Fit.gain", [1, 3, "failed", 7]),
     "factors": (FACTORS, "LU.solve(numpy.ones(1))[0]", [1, 3, "failed", "failed"]),
     "open": ("OPEN = open(FILE, 'rb', 0)", "int(OPEN.seek(0) or OPEN.read())", [1, 3, 303, 307]),
@@ -187,14 +189,16 @@ def test_no_leg_takes_up_a_file_that_has_changed_since_a_modules_import(
     monkeypatch.syspath_prepend(gain.parent)
     tailrace.import_on_workers(model := importlib.import_module(source.stem))
     request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
-    request.addfinalizer(lambda: kind == "open" and model.OPEN.close())
+    request.addfinalizer(lambda: "open" in kind and model.OPEN.close())
 
     def analyses(arrays):
         heat = arrays["u"].apply(model.heat, shape=(), dtype=float)
         return {"sum": running_sum(heat), "other": running_sum(arrays["u"][:, 0])}
 
     job = client.submit(analyses(client.arrays()) if is_dict else analyses)
-    four_legs(rank, job, tuple, partial(gain.write_text, "100"), partial(gain.write_text, "1"))
+    four_legs(
+        rank, job, partial(gain.chmod, 0o640), partial(gain.write_text, "100"), partial(gain.write_text, "1")
+    )
     assert (values(job, "sum"), values(job, "other")) == (sums, [0, 1, 3, 6])
 
 
@@ -222,6 +226,10 @@ def test_no_state_or_lag_mixes_the_values_of_other_blocks(client, rank, is_dict,
             "change of last": last - last.lag(1),
             "beside a sum": running_sum(total) + first - first.lag(1),
             "change of total": total - total.lag(1),
+            "summed changes": running_sum((2 * (sums - sums.lag(1)) / 3).sum(axis=1) + 1),
+            "summed sizes": abs(sums - sums.lag(1)).sum(axis=1),
+            "squared": ((rise := sums - sums.lag(1)) * rise).sum(axis=1),
+            "weighted": ((sums - sums.lag(1)) * np.array([1, 2])).sum(axis=1),
             "total": running_sum(total),
             "moment": running_sum(moments[:, :, 0].sum(axis=1)),
             "accumulated": running_sum(np.cumsum(sums, axis=1)[:, -1]),
@@ -241,7 +249,28 @@ def test_no_state_or_lag_mixes_the_values_of_other_blocks(client, rank, is_dict,
         rank.bridge.put({"u": [np.ones(size) for _, size in spans]})
     assert values(job, "first") == values(job, "taken") == [2, 4, 6, 12]
     assert values(job, "change") == values(job, "change of last") == ["warmup", 0, "warmup", 0]
+    for name in "summed sizes", "squared", "weighted":
+        assert values(job, name) == ["warmup", 0, "warmup", 0], name
+    assert values(job, "summed changes") == ["warmup", 1, 2, 3]
     assert values(job, "beside a sum") == ["warmup", 16, "warmup", 32]
     assert values(job, "change of total") == ["warmup", 0, 0, 0]
     for name in "total", "moment", "accumulated", "element":
         assert values(job, name) == [8, 16, 24, 32], name
+
+
+@pytest.mark.parametrize("is_dict", [False, True])
+def test_nor_does_one_whose_index_picks_among_the_old_blocks_alone(client, rank, is_dict):
+    def analyses(arrays):
+        first = arrays["u"].map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)[:, 0]
+        return {"sum": running_sum(first), "change": first - first.lag(1)}
+
+    job = None
+    for size in 4, 8, 4, 8:
+        assert rank.bridge.wait_for_analysis(60) if job else client.arrays()
+        starts = range(0, LENGTH, size)
+        rank.blocks["u"] = [tailrace.Block((LENGTH,), (at,), (size,), float, dims=("r",)) for at in starts]
+        rank.redistribute(client)
+        job = job or client.submit(analyses(client.arrays()) if is_dict else analyses)
+        assert rank.bridge.wait_for_analysis(60)
+        rank.bridge.put({"u": [np.ones(size) for _ in starts]})
+    assert (values(job, "sum"), values(job, "change")) == ([4, 8, 4, 8], ["warmup"] * 4)

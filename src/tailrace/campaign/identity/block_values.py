@@ -11,13 +11,16 @@ from math import prod
 from typing import Any, NamedTuple, TypeAlias
 
 from tailrace.executor import nested
-from tailrace.graph import Analysis
+from tailrace.graph import Analysis, VirtualArray
 from tailrace.graph.api.reactions import as_reaction
 from tailrace.graph.ir.expressions import Expression
 
 PICKING = {"__getitem__", "isel", "sel", "take"}
 ACROSS_BLOCKS = {"sort", "partition", "cumsum", "nancumsum", "cumprod", "accumulate"}
 """An element of what these give belongs to no one block: the last may be the total, or the greatest."""
+SUMS = {"sum", "mean"}
+LINEAR = {*SUMS, "add", "subtract", "negative", "lag", "derivative", "window"}
+"""A sum over the blocks gives the same before these calls as after them."""
 
 
 class Call(NamedTuple):
@@ -25,7 +28,7 @@ class Call(NamedTuple):
 
     name: str
     inputs: list[Any]
-    """The virtual arrays that it was given."""
+    """The virtual arrays that it was given, each once."""
 
 
 Calls: TypeAlias = Mapping[int, Call]
@@ -34,10 +37,18 @@ _NO_CALL = Call("", [])
 
 
 def name_of(name: str, arguments: BoundArguments) -> str:
-    """That of a public call, or of the function or the ufunc's method that NumPy has passed on to it."""
+    """That of a public call, or of the function or the ufunc that NumPy has passed on to it."""
     if name == "__array_function__":
         return str(arguments.args[1].__name__)
-    return str(arguments.args[2]) if name == "__array_ufunc__" else name
+    if name != "__array_ufunc__":
+        return name
+    _, ufunc, method, first, *others = arguments.args
+    if method != "__call__":
+        return str(method)
+    called = str(getattr(ufunc, "__name__", ""))
+    # Neither `1 / x` nor `x * x` is linear, which their inputs would not show.
+    is_inverse = called == "divide" and not isinstance(first, VirtualArray)
+    return "power" if is_inverse or any(other is first for other in others) else called
 
 
 class BlockValues:
@@ -66,6 +77,26 @@ class BlockValues:
     def is_for_each_block(self, array: Analysis) -> bool:
         other = self._undivided.get(id(array), array)
         return other is None or _shapes(array) != _shapes(other)
+
+    def uses_single_blocks_of(self, names: Iterable[str], analysis: Analysis) -> bool:
+        """Whether a call of these names takes values for each block, of which more counts than their sum."""
+        seen, unvisited = set(), [(analysis, False)]
+        while unvisited:
+            result, is_summed = unvisited.pop()
+            if (id(result), is_summed) in seen:
+                continue
+            seen.add((id(result), is_summed))
+            name, inputs = self._call_of(result)
+            by_block = [*map(self.is_for_each_block, inputs)]
+            if self.is_for_each_block(result):
+                is_scaled = sum(by_block) == 1 and (name == "multiply" or (name == "divide" and by_block[0]))
+                is_summed &= name in LINEAR or is_scaled
+            else:
+                is_summed = name in SUMS and by_block == [True]
+            if name in names and any(by_block) and not is_summed:
+                return True
+            unvisited += [(array, is_summed) for array in inputs]
+        return False
 
     def has_picked_blocks(self, arrays: list[Analysis]) -> bool:
         """Whether an index has picked among the blocks, on the way to any of the arrays."""

@@ -6,6 +6,7 @@ Or it takes in the values of single blocks, which `block_values` finds.
 
 from collections.abc import Mapping, Set
 from contextlib import suppress
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -24,6 +25,10 @@ from tailrace.graph.compile.states import map_state
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.restarts.block_digests import digest_of_blocks
+from tailrace.protocol.state import legs
+from tailrace.protocol.state.snapshots import Signature
+from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
 
 
@@ -36,6 +41,44 @@ class ByBlock(NamedTuple):
 
     scans: bool = False
     lags: bool = False
+    picked_scans: bool = False
+    """Whether an index among the blocks is a reason for `scans`."""
+
+    @classmethod
+    def of(cls, signature: Signature) -> "ByBlock":
+        return cls(signature.is_by_block, signature.has_lags_by_block)
+
+    def added_to(self, signature: Signature) -> Signature:
+        known = self.of(signature)
+        return replace(
+            signature, is_by_block=known.scans or self.scans, has_lags_by_block=known.lags or self.lags
+        )
+
+
+def latest_in_run(order: Compile) -> dict[str, Signature]:
+    """By analysis: that of its latest state from an earlier leg of the same run."""
+    own = (state for state in order.earlier if legs.is_other_leg(state.run, order.run))
+    return {state.analysis: state.signature for state in sorted(own, key=attrgetter("state_version"))}
+
+
+def with_findings(order: Compile, found: Mapping[str, ByBlock]) -> Compile:
+    """Notes in the order's states what has been found of their analyses."""
+    earlier = [
+        replace(x, signature=found.get(x.analysis, ByBlock()).added_to(x.signature)) for x in order.earlier
+    ]
+    return replace(order, earlier=earlier)
+
+
+def with_first_leg_judged(order: Compile, recognition: Recognition, first_leg: Run, leg: Run) -> Compile:
+    """An index may pick among the old blocks alone. Only a later leg's were judged when it began."""
+    if not recognition.present.definitions.may_show_blocks:
+        return order
+    blocks, analyses = digest_of_blocks(first_leg.layouts), recognition.present.analyses
+    names = {name for name, old in latest_in_run(order).items() if old.blocks == blocks and name in analyses}
+    if not names or blocks == digest_of_blocks(leg.layouts):
+        return order
+    found = by_block(names, recognition, first_leg)
+    return with_findings(order, {name: ByBlock(own.picked_scans, own.lags) for name, own in found.items()})
 
 
 def by_block(names: Set[str], recognition: Recognition, run: Run) -> dict[str, ByBlock]:
@@ -71,9 +114,11 @@ def _by_traces(names: Set[str], here: Trace, undivided: Trace) -> dict[str, ByBl
 
 def _judged(analysis: Analysis, values: BlockValues, has_same_shapes: bool) -> ByBlock:
     scanned, lagged = (values.inputs_of(names, analysis) for names in (WITH_STATE, LOOKING_BACK))
+    is_picked = values.has_picked_blocks(scanned)
     return ByBlock(
-        scans=not has_same_shapes or values.has_picked_blocks(scanned),
-        lags=any(map(values.is_for_each_block, lagged)) or values.has_picked_blocks(lagged),
+        scans=not has_same_shapes or is_picked,
+        picked_scans=is_picked,
+        lags=values.uses_single_blocks_of(LOOKING_BACK, analysis) or values.has_picked_blocks(lagged),
     )
 
 

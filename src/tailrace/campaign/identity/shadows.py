@@ -50,7 +50,9 @@ class Shadows:
         assert isinstance(call, partial)
         with_holes, inputs = nested.split((call.args, call.keywords), VirtualArray)
         results = flattened(result := call())
-        made_by = block_values.Call(block_values.name_of(name, arguments), inputs)
+        made_by = block_values.Call(
+            block_values.name_of(name, arguments), [*{id(x): x for x in inputs}.values()]
+        )
         for own in results:
             self._calls.setdefault(id(own), (own, made_by))
         if name in WITH_STATE:
