@@ -74,3 +74,35 @@ def test_a_function_still_writes_to_the_store_of_a_zarr_array(tmp_path):
     sim, saved = Simulation({"x": np.ones((1, 8))}), zarr.create_array(tmp_path, shape=8, dtype=float)
     sim.values(sim["x"].apply(lambda x: saved.__setitem__(..., x) or 0, shape=(), dtype=int))
     assert saved[:].sum() == 8
+
+
+@pytest.mark.parametrize("options", [{}, {"cache": False}, {"chunks": {}}])
+@pytest.mark.parametrize(
+    "pick",
+    [
+        lambda file: file.t,
+        lambda file: file.t[1],
+        lambda file: file.t[1, 2],
+        lambda file: file.t.T[::-1],
+        lambda file: file.t[[0, 2], [1, 3]],
+        lambda file: file.t.isel(level=("n", [0, 2]), x=("n", [1, 3])),
+        lambda file: file.scale,
+    ],
+)
+def test_a_change_in_place_lasts_only_as_long_as_it_would_with_the_file(pick, options, tmp_path):
+    def lowered(file):
+        values = pick(file).values
+        values -= 1
+        return values.tolist()
+
+    saved = xr.Dataset({"t": (("level", "x"), np.arange(12.0).reshape(3, 4)), "scale": 2.0})
+    saved.to_zarr(tmp_path, consolidated=False)
+    file = xr.open_dataset(tmp_path, engine="zarr", consolidated=False, **options)
+    copied = Copy([file], "it", lazy_bytes=1000).open().value(0)
+    assert [lowered(copied) for _ in range(2)] == [lowered(file) for _ in range(2)]
+
+
+def test_a_zarr_array_keeps_its_name_and_stays_read_only(tmp_path):
+    write(tmp_path, 1.0)
+    copied = Copy([zarr.open_group(tmp_path, mode="r")["w"]], "it", lazy_bytes=1000).open().value(0)
+    assert (copied.name, copied.basename, copied.read_only, copied[:].sum()) == ("/w", "w", True, 8)

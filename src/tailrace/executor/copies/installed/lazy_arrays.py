@@ -7,6 +7,7 @@ A Zarr array that is open for writing stays as it is, since a function may save 
 import pickle
 from contextlib import suppress
 from dataclasses import dataclass
+from importlib import import_module
 from math import prod
 from typing import Any, NoReturn
 
@@ -35,7 +36,9 @@ class LazyArrays:
             if (nbytes := prod(item.shape) * item.dtype.itemsize) <= self._room_bytes:
                 values = _read(item, (slice(None),) * len(item.shape))
                 self._room_bytes -= nbytes
-                return (type(item), (values,)) if _is_xarrays(item) else (_zarr, (item.metadata, values))
+                return (
+                    (_xarray, (values,)) if _is_xarrays(item) else (_zarr, (item.metadata, item.path, values))
+                )
             if self._samples_left:
                 self._samples_left -= 1
                 return _unchanged, (pickle.dumps(item), _sample_of(item))
@@ -77,11 +80,23 @@ def _unchanged(pickled: bytes, sample: int) -> Any:
     if found == sample:
         return item
     changed = _Changed(item.shape, item.dtype, len(item.shape))
-    if not _is_xarrays(item):
-        return changed
-    from xarray.core.indexing import LazilyIndexedArray
+    return _lazy_variable(changed) if _is_xarrays(item) else changed
 
-    return type(item)(LazilyIndexedArray(changed))
+
+def _lazy_variable(source: Any) -> Any:
+    indexing = import_module("xarray.core.indexing")
+    return indexing.CopyOnWriteArray(indexing.LazilyIndexedArray(source))
+
+
+def _xarray(values: Any) -> Any:
+    return _lazy_variable(values.view(_LikeFile))
+
+
+class _LikeFile(np.ndarray[Any, Any]):
+    """Each read gives a new array, which the reader may change."""
+
+    def __getitem__(self, key: Any) -> Any:
+        return np.array(self.view(np.ndarray)[key])
 
 
 @dataclass
@@ -101,10 +116,10 @@ class _Changed:
     __array__ = __array_function__ = __getitem__
 
 
-def _zarr(metadata: Any, values: Any) -> Any:
+def _zarr(metadata: Any, path: str, values: Any) -> Any:
     import zarr
     from zarr.storage import MemoryStore, StorePath
 
-    array = zarr.Array(zarr.AsyncArray(metadata, StorePath(MemoryStore())))
-    array[...] = values
-    return array
+    chunks: dict[str, Any] = {}
+    zarr.Array(zarr.AsyncArray(metadata, StorePath(MemoryStore(chunks), path)))[...] = values
+    return zarr.Array(zarr.AsyncArray(metadata, StorePath(MemoryStore(chunks, read_only=True), path)))
