@@ -29,6 +29,8 @@ def test_the_analyst_chooses_between_a_short_rollback_and_the_run_that_came_furt
         if raises:
             raise ArithmeticError
     eventually(lambda: job.latest().ending)
+    # A run can end before its last step is analysed, and a save has only the states so far.
+    assert [result.value for result in job.latest().results("sum", timeout=30)] == [1003]
     job.save(tmp_path)
     job.cancel()
     job = client.submit(RECIPE, "edge", resume=tmp_path)
