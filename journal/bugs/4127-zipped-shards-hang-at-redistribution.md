@@ -10,8 +10,8 @@ streams.md's own example, `zip(upper, lower)` of two shards, hangs at the first 
 
 ## Fix
 
-The tester did not have the work that followed `b4ebbfcf`. With that work the case passed, in one run. The cure is probably that of [3422](3422-a-streams-state-starts-afresh.md), but that was not traced, and the case's relatives have not been tried.
+We first took this for cured by [3422](3422-a-streams-state-starts-afresh.md), after one passing run. It was not. [5755](5755-zipped-shards-stop-at-a-redistribution.md) has the fix.
 
 ## Test
 
-See 3422. It has none of its own yet.
+That of 5755.

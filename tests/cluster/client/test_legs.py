@@ -443,6 +443,19 @@ def test_zipped_shards_start_although_the_ranks_redistribute_before_the_last_rea
             assert len({part.step for part in parts.result()}) == 1
 
 
+def test_zipped_shards_that_keep_up_go_on_in_each_leg(client, rank, pool):
+    shard = partial(client.stream, {"u": client.array("u")}, "halves", timeout=20)
+    with shard(shard=(0, 2)) as upper, shard(shard=(1, 2)) as lower:
+        pairs = zip(upper, lower, strict=True)
+        for step, legs in enumerate([0, 1, 2]):
+            pair = pool.submit(next, pairs)
+            for _ in range(legs):
+                assert rank.bridge.wait_for_analysis(60)
+                rank.redistribute(client)
+            rank.put()
+            assert [(part.step, part.status) for part in pair.result()] == [(step, "ok")] * 2
+
+
 def test_a_recording_has_skipped_rows_for_the_legs_that_had_no_program(cluster, client, rank, tmp_path):
     shut, kept = tmp_path / "shut", tmp_path / "kept"
     (path := tmp_path / "edge.py").write_text(

@@ -9,6 +9,7 @@ import sys
 import time
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import dask.array as da
@@ -20,6 +21,8 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import submitted, transcripts
+from tailrace.campaign.identity import digests
+from tailrace.campaign.imports.import_inputs import ImportInputs
 from tailrace.campaign.imports.imported_files import MOST_TEXT_BYTES
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
 from tailrace.protocol.arrays.labels import Labels
@@ -261,3 +264,14 @@ def test_a_worker_may_have_a_release_of_dask_whose_functions_lie_on_other_lines(
     upgrade = partial(monkeypatch.setattr, function, "__code__", function.__code__.replace(co_firstlineno=1))
     sim, analysis = replayed_beside_another(lambda phi: phi.map(lambda step: step.std()), upgrade)
     np.testing.assert_allclose(sim.values(analysis()), PHI.std(axis=(1, 2)))
+
+
+def test_a_submit_does_not_walk_all_entries_of_a_module_that_workers_import(monkeypatch):
+    module = SimpleNamespace(
+        plain={(n, 0): [n] for n in range(50_000)}, objects=[SimpleNamespace(n=n) for n in range(50_000)]
+    )
+    monkeypatch.setitem(sys.modules, "many_lines", module)
+    made, digest = [], digests.digest
+    monkeypatch.setattr(digests, "digest", lambda *parts: made.append(None) or digest(*parts))
+    ImportInputs(["many_lines"])
+    assert 0 < len(made) < 20_000

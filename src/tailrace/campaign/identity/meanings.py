@@ -24,7 +24,7 @@ from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.digests import COMPUTED_BYTES, Digests, digest
 from tailrace.executor import nested
 from tailrace.executor.copies import singletons
-from tailrace.executor.copies.ownership import is_library, is_own
+from tailrace.executor.copies.ownership import is_library, is_own, marks_of
 from tailrace.executor.copies.variables import dotted_names
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph import VirtualArray
@@ -94,11 +94,10 @@ class _LocalDigests(TaskDigests):
     """These serve within one process, and load or compute nothing."""
 
     def parts(self, value: Any) -> Iterable[Any]:
-        return (
-            ("object", id(value))
-            if may_be_unloaded(value) or isinstance(value, VirtualArray)
-            else super().parts(value)
-        )
+        is_uncopied = isinstance(value, FunctionType) and marks_of(str(value.__module__))
+        if is_uncopied or may_be_unloaded(value) or isinstance(value, VirtualArray):
+            return "object", id(value)
+        return super().parts(value)
 
 
 def may_be_unloaded(value: Any) -> bool:

@@ -5,7 +5,9 @@ stand for one: the import reads a file that is newer than the job, and the modul
 be as they were. A file may merely have been touched, and the analyst may have changed a variable by hand.
 """
 
+import hashlib
 import io
+import marshal
 import os
 import sys
 import time
@@ -30,6 +32,8 @@ from tailrace.executor.reads.subjects import Observed, Picker
 from tailrace.executor.reads.watcher import birth_ns, is_open
 from tailrace.protocol.restarts.reads import Subject
 
+MOST_VALUES = 20_000
+"""A variable with more parts is not compared, since that would slow each submit."""
 FILE_CLOCK = 5
 """Linux dates files by this clock, CLOCK_REALTIME_COARSE, for which Python has no name."""
 _HANDLES = (io.IOBase, np.lib.npyio.NpzFile, *LOCKS)
@@ -115,7 +119,19 @@ def _dates_of(file: Subject, observed: Observed) -> _Dates:
 class _VariableDigests(TaskDigests):
     """Nothing is loaded or computed for these, since they are made at each submit."""
 
+    _values_left = MOST_VALUES
+
+    def of(self, value: Any) -> str:
+        self._values_left -= 1
+        if self._values_left < 0:
+            raise ValueError("it has too many parts")
+        return super().of(value)
+
     def parts(self, value: Any) -> Iterable[Any]:
+        if type(value) in (dict, list, tuple) and len(value) > MOST_VALUES // 100:
+            with suppress(ValueError):  # It holds more than plain data.
+                # This version of the format does not show which parts are the same object.
+                return ("plain", hashlib.sha256(marshal.dumps(value, 2)).hexdigest())
         if isinstance(value, _HANDLES) or str(type(value).__module__).partition(".")[0] in _FILE_LIBRARIES:
             return ("handle",)
         if may_be_unloaded(value):

@@ -247,8 +247,19 @@ class Subscription:
                 await self.directory.caller.ask(SCHEDULER, replace(self._hold(), keep=False), m.Answer)
 
     def _hold(self) -> m.Hold:
-        finished = self.finished.id if self.finished else 0
+        finished = self._latest_read_out() or (self.finished.id if self.finished else 0)
         return m.Hold(self._job.result().id, keep=True, reader=self.number, finished=finished)
+
+    def _latest_read_out(self) -> int:
+        """The last job that has no step left for it. The program may be awaiting another shard meanwhile."""
+        placement = self.directory.placement
+        chain = chains.chain(placement, self._job.result().id)
+        for job in (placement.job(span.job) for span in reversed(chain.spans if chain else ())):
+            if job and job.state == "finished" and (ended := job.pipelines[0].ended):
+                unread = job.pipelines[0].steps.between(max(self._first_unread, ended.first), ended.end)
+                if not unread or (self.finished and self.finished.id == job.id):
+                    return job.id
+        return 0
 
     async def _confirm(self, first_job: int) -> None:
         while True:
