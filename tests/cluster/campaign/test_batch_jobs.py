@@ -69,10 +69,10 @@ def test_a_directory_of_each_release_opens_whole_and_goes_on(batch_job, tmp_path
     batch_job(range(4, 5))
     assert values(kept) == {step: expected[step] for step in range(5)}
     assert tailrace.open_results(kept)["sum"].since[-1] == since
-    batch_job(
-        range(6, 7)
-    )  # Only the run that blew up has a state for this step, and the other may be a trial.
-    assert values(kept)[6] == 6
+    # Only the run that blew up has a state for this step, and the other may be a trial.
+    batch_job(range(6, 7))
+    assert values(kept) == {6: 6}
+    assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 10
     assert "could adopt" in str(tailrace.open_results(kept)["sum"].reason[-1].item())
 
 

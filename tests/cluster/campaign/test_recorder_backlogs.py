@@ -79,7 +79,11 @@ def test_a_checkpoint_is_not_called_saved_before_its_rows_however_long_they_take
         assert statuses(tmp_path, "high") == {0: "ok", 1: "ok"}
 
 
-def test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind(cluster, client, keeping, tmp_path):
+@pytest.mark.parametrize("is_alert_served", [False, True])
+def test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind(
+    cluster, client, keeping, tmp_path, is_alert_served
+):
+    """Only a step that the next leg accepts tells the recorder of the checkpoint again."""
     client.submit(lambda arrays: {"hot": tailrace.alert(arrays["u"], above=1e6)}, name="alert", priority=1)
     with (
         keeping(RECIPE.replace("0.0, u[:, 0]", "0.0, gated(u)")) as command,
@@ -89,7 +93,9 @@ def test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind(cluster
         put(bridge, range(2))
         bridge.redistribute({"u": tailrace.Block((2,), (0,), (2,), "float64")})
         bridge.put({"u": np.zeros(2)}, time=2.0).wait(PATIENCE_S)
-        eventually(lambda: saved(tmp_path).segments[-1].first_step == 2)
+        if is_alert_served:
+            eventually(lambda: bridge.put({"u": np.zeros(2)}).wait(PATIENCE_S) == "accepted")
+        eventually(lambda: [leg.first_step for leg in saved(tmp_path).segments[-1:]] == [2])
         time.sleep(10 * POLL_S)
         assert SAVED not in "".join(command.err)
         (tmp_path / "gate").touch()

@@ -223,6 +223,7 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
         assert [(row[0], row[2]) for row in rows] == [
             (result.step, result.value["=density"]) for result in published
         ]
+        assert saved_table(page.locator("#stalls figure"))[0] == ["step", "value"]
 
         # The alert's row leads to the picture of its peak, which stays while the run goes on.
         expect(page.locator("#alerts tbody td").nth(2)).to_have_text("5")
