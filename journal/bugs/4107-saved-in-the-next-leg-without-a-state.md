@@ -16,7 +16,9 @@ The recorder looked only at the present leg's jobs, of which there were none yet
 
 ## Test
 
-`test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind` in `tests/cluster/campaign/test_recorder_backlogs.py`. Without the fix it fails because the checkpoint is never announced. Only the tester's case shows the early announcement, and it passes now.
+`test_a_checkpoint_is_not_called_saved_while_the_leg_before_is_behind` in `tests/cluster/campaign/test_recorder_backlogs.py`. The tester's case passes too.
+
+A reviewer, a model, put both causes back, and the test still passed, since the next leg had accepted no step. It now has a second form that waits for one, which failed on the early announcement in 3 of 3 runs.
 
 ## Cost
 

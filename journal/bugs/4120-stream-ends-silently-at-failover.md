@@ -20,6 +20,8 @@ Rules 3 and 5 of [one record for each job](../one-record-for-each-job.md): it en
 
 `test_a_stream_goes_on_while_the_scheduler_names_no_open_run` in `tests/cluster/client/test_legs.py`. It plants the stand-in's answer.
 
+A reviewer, a model, had the stream end again where no run is open, and the test failed: the stream ended after step 0, so the rank waited in vain for a job.
+
 ## Cost
 
 None.

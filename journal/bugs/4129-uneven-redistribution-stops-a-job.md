@@ -24,6 +24,8 @@ The job is still refused whole for that leg while a lost worker has not been rep
 
 `test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_missing`, in the same file, is expected to fail: the same planted refusal stops the whole job for the leg. It passes if no worker is killed.
 
+A reviewer, a model, had the scheduler leave no analysis out, and the first test failed because the rest of the job skipped step 9.
+
 ## Cost
 
 An analysis that is left out stays so until the next redistribution or a replacement, even if workers are added.

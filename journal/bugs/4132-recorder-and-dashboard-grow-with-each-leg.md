@@ -20,6 +20,8 @@ It lets go of the programs that the cluster has forgotten. A reader keeps one pr
 
 `test_a_reader_follows_a_dict_through_more_legs_than_the_cluster_keeps` in `tests/cluster/client/test_legs.py`.
 
+A reviewer, a model, had the client keep the forgotten programs, and the test failed with 52 held where it allows 39.
+
 ## Cost
 
 None. A client may still hold the labels of all 32 legs that the cluster keeps.

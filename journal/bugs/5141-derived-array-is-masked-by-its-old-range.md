@@ -14,6 +14,8 @@ xarray keeps `attrs` through arithmetic, and drops `encoding`. `_Xarray` applies
 
 The range counts only while xarray still has the array's encoding, which any maths drops.
 
+That rule has since gone: [the range no longer counts for xarray's arrays](../valid-ranges.md).
+
 ## Test
 
 `test_a_valid_range_counts_in_any_type_but_not_for_what_is_computed_from_it` in `tests/unit/client/test_saved_formats.py`.

@@ -19,6 +19,8 @@ Arrays and reactions never change, so `copy.copy` and `copy.deepcopy` return the
 
 `test_a_dict_of_copied_analyses_goes_on` in `tests/cluster/client/test_rebuilt_jobs.py`.
 
+A reviewer, a model, put the old `__copy__` back, and both forms failed: `copy` left no job after the redistribution, as in the report, and `deepcopy` raised a `TypeError`.
+
 ## Cost
 
 None.

@@ -26,5 +26,3 @@ A gradient with even spacing learns its type from three elements.
 
 Such a recipe's limit comes from a measurement, and may differ a little between two plans. `roll`, `repeat` and the others still take memory for each index.
 Only `plan` knows the figure. A refusal by the scheduler, and `plan --memory-limit`, still go by the reservations alone.
-
-The room for compiling also raised the limit of `test_a_capture_larger_than_a_worker_outlives_one_and_its_quota_says_what_it_drops` from 270 to 320 MB. Its field grew by 15%, so that the capture is still larger than a worker.

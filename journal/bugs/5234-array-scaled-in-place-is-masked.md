@@ -15,9 +15,11 @@ The fix of 5141 assumes that any maths drops xarray's encoding. Maths in place k
 
 The file is asked. The range counts only if the file's variable holds all values of the array's first slab that is not blank. That also holds for a crop.
 
+That rule has since gone: [the range no longer counts for xarray's arrays](../valid-ranges.md).
+
 ## Test
 
-`test_a_valid_range_does_not_count_for_values_that_were_changed_in_place` in `tests/unit/client/test_saved_formats.py`, and the tester's case.
+`test_an_xarray_array_with_a_valid_range_is_taken_as_xarray_shows_it` in `tests/unit/client/test_saved_formats.py`, and the tester's case.
 
 ## Cost
 

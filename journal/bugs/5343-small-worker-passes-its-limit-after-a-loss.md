@@ -25,6 +25,8 @@ Small limits rise by 44 MB. The long checks' least limits are now 647 MB (`tight
 A derivative, a PCA and an alert at the size of Halden need 12.5 GB, after 12.4 GB at `b4ebbfcf`.
 A store that is nearly full faults in fresh pages more often. That was not timed.
 
+The room for compiling also raised the limit of `test_a_capture_larger_than_a_worker_outlives_one_and_its_quota_says_what_it_drops` from 270 to 320 MB. Its field grew by 15%, so that the capture is still larger than a worker.
+
 ## What did not work
 
 The line in the plan alone left the three seeds at 100 to 102%, since idle buffers took what it had added.

@@ -18,6 +18,8 @@ A rank gives the Unix time at which its process started, which no delay changes.
 
 `test_a_rank_that_is_slow_to_reach_the_cluster_does_not_pass_for_a_later_one` in `tests/simulated/recovery/test_splices.py`.
 
+A reviewer, a model, had the rank measure its age only once again, and the test failed because the ranks were not refused.
+
 ## Cost
 
 The age had been chosen so as to need no common clock. Now the line between a rival and a later simulation is off by as much as the rank's clock differs from the scheduler's.
