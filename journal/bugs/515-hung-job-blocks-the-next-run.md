@@ -6,6 +6,7 @@ State: fixed. Harm: stops. Known in 0.5.0, and shown by the record tester. This 
 
 A recipe keeps its reservation, so its healthy analyses go on in the next run. A plain job waits for a slow job's loans, and is refused with the name of the job to cancel if a hung one holds its room. Promise 6 now says so.
 See `tests/simulated/jobs/test_recipe_memory.py`, and `test_the_next_runs_job_is_told_to_cancel_a_hung_one_that_holds_the_least_memory` in `tests/simulated/jobs/test_memory.py`.
+The tester's case still demands a start, and so fails, on `b4ebbfcf` too. The refusal is not confined to the least memory: see [the old cases](../testers/old-cases.md).
 
 The sections below tell how things stood before that.
 
