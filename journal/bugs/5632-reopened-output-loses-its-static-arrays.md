@@ -26,3 +26,7 @@ A rank drops them if one of its other arrays has changed its shape, or has no bl
 The copies of the static arrays now stay until the process ends.
 
 A rank cannot see what the others put. So a program whose blocks move as it reopens its output must put its static arrays anew. Even then the declarations clash if a rank loses all blocks of a static array and keeps some of every other.
+
+## What it broke
+
+That rule was too wide, and caused 5783 and 5784. The output must now be appended to, and the rank's other blocks must be the same.

@@ -63,6 +63,32 @@ for first in 0, 2:
         assert [next(results).value for _ in range(4)] == ([0, 2, 12, 18] if puts_anew else [0, 2, 4, 6])
 
 
+@pytest.mark.parametrize(("mode", "border", "masses"), [("w", 2, [2, 2, 4, 4]), ("a", 3, [2, 2, 2, 2])])
+def test_no_static_array_passes_to_a_new_output_or_to_other_blocks(mode, border, masses, launch, client):
+    program = f"""
+for first, mode, border in (0, "w", 2), (2, {mode!r}, {border}):
+    start, count = [(0, border), (border, 4 - border)][rank]
+    with adios2.Stream(io, "unused", mode) as stream:
+        for step in first, first + 1:
+            stream.begin_step()
+            if step == 0:
+                stream.write("wall", np.ones(1), [2], [rank], [1])
+            if (step, mode, rank) == (2, "a", 0):
+                stream.write("wall", np.ones(2), [2], [0], [2])
+            stream.write("u", np.ones(count), [4], [start], [count])
+            stream.end_step()
+"""
+
+    def recipe(arrays):
+        return {"mass": arrays["u"].sum(axis=1) - (arrays["wall"].sum() if "wall" in arrays else 0)}
+
+    with submitted(client, recipe, f"reopened-{mode}") as job:
+        results = job.results("mass", timeout=PATIENCE_S)
+        ended = launch(program, ranks=2, Static="wall")
+        assert ended.returncode == 0, ended.stderr
+        assert [next(results).value for _ in range(4)] == masses
+
+
 def test_a_large_buffer_may_be_reused_after_perform_data_write(launch, client):
     program = """
 scratch = np.zeros(1 << 20)

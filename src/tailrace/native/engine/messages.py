@@ -36,6 +36,7 @@ class Call(Struct, tag=True, tag_field="call"):
 
 class Open(Call):
     parameters: dict[str, str]
+    appends: bool
 
 
 class Put(Call):

@@ -42,6 +42,11 @@ class Series:
         self._put(step)
         return True
 
+    def begin_output(self) -> None:
+        """Between runs, an output that is not appended to may be another simulation's."""
+        if self.feed is None:
+            self._statics = LeftStatics({}, {}, {})
+
     def end_run(self, failure: str = "") -> None:
         try:
             if self.feed and not failure:

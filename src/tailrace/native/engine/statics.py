@@ -1,4 +1,4 @@
-"""The static arrays that a run leaves to the process' next, as when a program appends to its output."""
+"""The static arrays that a run leaves to the process' next, if the program appends to its output."""
 
 from dataclasses import replace
 from typing import NamedTuple
@@ -11,16 +11,16 @@ from tailrace.native.engine.steps import Step, Variable
 class LeftStatics(NamedTuple):
     fields: dict[str, Variable]
     grids: dict[str, Grid]
-    shapes: dict[str, tuple[int, ...]]
-    """The global shapes of the other arrays of which this rank had blocks."""
+    layouts: dict[str, object]
+    """The `layout_of` each other array of which this rank had blocks."""
 
     def added_to(self, first: Step, settings: Settings) -> Step:
         """A run's first step, with the static arrays that the program has not put again.
 
-        A missing array or another shape shows a new simulation, or a rank whose blocks have gone to others.
+        If this rank's other blocks have moved, its static ones may now be another rank's, and so are dropped.
         """
-        shapes = {name: field.shape for name, field in first.fields.items()}
-        if not self.shapes.items() <= shapes.items():
+        layouts = {name: layout_of(field) for name, field in first.fields.items()}
+        if not self.layouts.items() <= layouts.items():
             return first
         fields = {
             name: field
@@ -29,3 +29,7 @@ class LeftStatics(NamedTuple):
         }
         grids = {name: grid for name, grid in self.grids.items() if name in fields}
         return replace(first, fields=fields | first.fields, grids=grids | first.grids)
+
+
+def layout_of(field: Variable) -> object:
+    return field.shape, [(start, values.shape) for start, values in field.chunks]

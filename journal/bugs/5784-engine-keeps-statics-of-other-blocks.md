@@ -1,0 +1,24 @@
+# 5784: A simulation that puts all its arrays anew on other blocks is aborted for an overlap (from the fix of 5632; works in f548b603 and b4ebbfcf)
+
+State: fixed. Harm: stops. Found by the tester `takeovers`, a model.
+
+## How it showed
+
+Two ranks close their output, balance their load, and append to it. They put every array anew, also the static `wall`, of which rank 1 now has no part. Both die of "the blocks of 'wall' on ranks 0, 1 overlap", although the program's blocks do not (E1, E5, U1). The cost of 5632 foresees this. The manual does not name it, and says that the old arrays hold "unless it puts them anew".
+It showed in 3 of 3 runs. The control keeps its blocks, and passes. It is a regression: f548b603 and b4ebbfcf give all six results.
+
+## Cause
+
+By reading: rank 1 has put no `wall`, so `LeftStatics.added_to` declares its old block (native/engine/statics.py).
+
+## Fix
+
+A rank keeps its static arrays only if all its other blocks are where they were.
+
+## Test
+
+`test_no_static_array_passes_to_a_new_output_or_to_other_blocks` in `tests/cluster/engine/test_engine_steps.py`.
+
+## Cost
+
+The declarations still clash, with an error, if a rank loses all of a static array while none of its other blocks moves.
