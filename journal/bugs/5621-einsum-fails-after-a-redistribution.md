@@ -19,7 +19,7 @@ There were three causes, and each is removed without weakening the comparison.
 - The results of a `map` are digested by their keys. A replay then gives each dict the order that it had in the client, since lags and later functions may go by that order.
 - A dict or a list in which a task's function only stores items does not count for that function. It still counts for any other that reads it.
 
-From reading, a `scan` whose state or output is a dict in the order of a set still fails. So does a sum or a stack over a set of names, whose tasks do differ.
+A `scan` with such dicts followed as 5758. From reading, a sum or a stack over a set of names still fails, since its tasks do differ.
 
 ## Test
 

@@ -285,12 +285,11 @@ def _make_call(line: _Line, inputs: list[VirtualArray], checks_meaning: bool) ->
         call = partial(function, *arguments, **keywords)
         if line.meaning is None:
             return call()
-        returned, meaning = (
-            meanings.call_and_digest(call, inputs) if checks_meaning else (call(), line.meaning)
-        )
+        if not checks_meaning:
+            return line.meaning.in_order(call)
+        returned, meaning = meanings.call_and_digest(call, inputs, line.meaning)
     if meaning.digest != line.meaning.digest:
         raise _ChangedError
-    line.meaning.put_in_order(returned)
     return returned
 
 

@@ -143,11 +143,17 @@ def ordered_by_sets(phi):
 
     names = {"min", "max", "sum", "mean", "std"}
     statistics = phi.map(lambda step: {name: getattr(step, name)() for name in names})
+
+    def add(totals, step):
+        return ({name: totals[name] + getattr(step, name)() for name in names},) * 2
+
     contractions = "ij,ij->", "ab,ab->", "xy,yx->", "pq,pq->", "...k,...k->..."
     return {axes: phi.map(lambda step, axes=axes: np.einsum(axes, step, PHI[0])) for axes in contractions} | {
         "tensordot": phi.map(lambda step: np.tensordot(step, step, 2)),
         "scan": tailrace.scan(lambda total, step: (total + da.einsum("mn,mn->", step, step),) * 2, 0.0, phi),
         "weighted": phi.map(weighted),
+        "totals": tailrace.scan(add, dict.fromkeys(names, 0.0), phi)["min"],
+        "made totals": tailrace.scan(add, lambda step: dict.fromkeys(names, 0.0), phi)["std"],
         "by name": statistics["max"],
         "by place": statistics.map(lambda found: da.stack([*found.values()])),
     }

@@ -28,7 +28,7 @@ from tailrace.executor.copies.ownership import is_library, is_own, marks_of
 from tailrace.executor.copies.variables import dotted_names
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph import VirtualArray
-from tailrace.graph.dask import tracing
+from tailrace.graph.dask import scans, tracing
 from tailrace.graph.ir.expressions import Expression
 
 CALLING_AT_ONCE = {"map", "scan"}
@@ -43,13 +43,26 @@ class Meaning(NamedTuple):
     digest: str
     orders: list[list[str]]
     """The keys of each dict in the result. If they come from a set, each process has its own order."""
+    state_orders: list[list[str]]
+    """The same for a scan's initial state, if a function has made that."""
 
-    def put_in_order(self, result: VirtualArray) -> None:
-        """Gives a new result's dicts the first order, by which lags are numbered and functions may go."""
-        for items, order in zip(_dicts_in(_step_of(result)), self.orders, strict=False):
-            keys = {repr(key): key for key in items}
-            for key in map(keys.get, order) if keys.keys() == set(order) else ():
-                items[key] = items.pop(key)
+    def in_order(self, call: "partial[VirtualArray]") -> VirtualArray:
+        """Makes the call. Its dicts get their first order, by which states and lags are numbered."""
+        with scans.initials_shown_to(partial(_put_in_order, self.state_orders)):
+            result = call()
+        _put_in_order(self.orders, _step_of(result))
+        return result
+
+
+def _orders_in(value: Any) -> list[list[str]]:
+    return [[*map(repr, items)] for items in _dicts_in(value)]
+
+
+def _put_in_order(orders: list[list[str]], value: Any) -> None:
+    for items, order in zip(_dicts_in(value), orders, strict=False):
+        keys = {repr(key): key for key in items}
+        for key in map(keys.get, order) if keys.keys() == set(order) else ():
+            items[key] = items.pop(key)
 
 
 def _dicts_in(value: Any) -> list[dict[Any, Any]]:
@@ -179,11 +192,15 @@ def _only_added_to(instructions: list[dis.Instruction]) -> set[str]:
     return {name for name, _, _ in loads} - read
 
 
-def call_and_digest(call: "partial[VirtualArray]", inputs: Sequence[VirtualArray]) -> tuple[Any, Meaning]:
-    """Makes a call of `map` or `scan` on these virtual arrays. Returns its result, and what that means."""
-    arguments = nested.split([*map(_step_of, inputs)], Expression)[1]
-    found, is_map = [], call.func.__name__ == "map"
+def call_and_digest(
+    call: "partial[VirtualArray]", inputs: Sequence[VirtualArray], first: Meaning | None = None
+) -> tuple[Any, Meaning]:
+    """Makes a call of `map` or `scan` on these virtual arrays. Returns its result, and what that means.
 
+    `first` is what the same call has meant at first, if it is being repeated.
+    """
+    arguments = nested.split([*map(_step_of, inputs)], Expression)[1]
+    found, state_orders = [], list[list[str]]()
     code: list[Any] = []
 
     def add(value: Any) -> None:
@@ -196,8 +213,9 @@ def call_and_digest(call: "partial[VirtualArray]", inputs: Sequence[VirtualArray
         code.extend(digests.code)
 
     before = _members_behind((call.args, call.keywords))
-    with _ZEROING_LOCK, work_arrays.zeroed(), tracing.outlined_to(add):
-        result = call()
+    noting_orders = scans.initials_shown_to(lambda state: state_orders.extend(_orders_in(state)))
+    with _ZEROING_LOCK, work_arrays.zeroed(), tracing.outlined_to(add), noting_orders:
+        result = first.in_order(call) if first else call()
     # The copy vouches for the variables of modules and classes, unless the function has just set them.
     changed = [
         (owner.__name__, name, value)
@@ -205,10 +223,8 @@ def call_and_digest(call: "partial[VirtualArray]", inputs: Sequence[VirtualArray
         if now != before.get((owner, name), ("",))[0]
     ]
     add(sorted(changed, key=itemgetter(0, 1)))
-    # The outline of a scan lists its outputs as they come, and that of a map by their keys.
-    step = nested.with_sorted_keys(_step_of(result)) if is_map else _step_of(result)
-    add(nested.split(step, Expression)[0])
-    return result, Meaning(digest(*found), [[*map(repr, items)] for items in _dicts_in(_step_of(result))])
+    add(nested.split(nested.with_sorted_keys(step := _step_of(result)), Expression)[0])
+    return result, Meaning(digest(*found), _orders_in(step), state_orders)
 
 
 def _step_of(array: VirtualArray) -> Any:

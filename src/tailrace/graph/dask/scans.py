@@ -1,7 +1,8 @@
 """Traces the function of an analyst's scan, until its state has settled on a shape and a type."""
 
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from itertools import accumulate, product
 from operator import itemgetter
 from typing import Any
@@ -16,7 +17,7 @@ from tailrace.executor.program import ABSENT, ALWAYS, APPLY, INPUT, LITERAL, REC
 from tailrace.executor.templates import Varying
 from tailrace.graph.blockwise.scans import Scan, Scanned, State, keys_of
 from tailrace.graph.dask.chunks import map_chunks
-from tailrace.graph.dask.tracing import LAZY, Trace, is_sized, lazy_leaves, stand_in, tracing
+from tailrace.graph.dask.tracing import LAZY, Trace, holes_by_keys, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.dask.workspaces import noting_chunks
 from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.history import Ticks
@@ -29,6 +30,17 @@ from tailrace.protocol.restarts import kept_blocks
 
 SPARE_TRACES = 3
 """A scan may be traced this often, and once more for each array, since a delay line widens one at a time."""
+_SEE_INITIAL: ContextVar[Callable[[Any], None] | None] = ContextVar("see_initial", default=None)
+
+
+@contextmanager
+def initials_shown_to(see: Callable[[Any], None]) -> Iterator[None]:
+    """Gives it each initial state that a function returns meanwhile, before the scan uses that."""
+    token = _SEE_INITIAL.set(see)
+    try:
+        yield
+    finally:
+        _SEE_INITIAL.reset(token)
 
 
 class _TracedState(State):
@@ -78,13 +90,15 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     with tracing(arguments), noting_chunks() as chunks:
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(_recut(stand_in(value)))
+            if see := _SEE_INITIAL.get():
+                see(initial)
         start, states, updates, output = _settle(f, initial, value, ticks.warmup)
         skeleton, outputs = lazy_leaves(output, "scan")
         parts, exact = [*updates, *outputs], _unsigned_parts(f, initial, value, ticks.warmup)
         for number, (key, part) in enumerate(zip(_part_keys(start, outputs), parts, strict=True)):
             if key in exact and is_sized(part) and part.dtype == np.float64:
                 parts[number] = part.map_blocks(guards.exact_integers, dtype=part.dtype)
-    trace = Trace(parts, chunks)
+    trace = Trace(parts, chunks, [*range(len(updates)), *(len(updates) + n for n in holes_by_keys(skeleton))])
     for number, state in enumerate(states):
         state.update, state.turnover = trace.making(number), trace.turnover(number)
     numbers = range(len(updates), len(trace.collections))

@@ -1,0 +1,21 @@
+# 5758: A dict's scan over a set of names fails after a redistribution
+
+State: fixed. Harm: lost. Found by the tester `borders`, a model.
+
+## How it showed
+
+B1, X4, U1. No fault. A dict's scan keeps `{name: totals[name] + ... for name in NAMES}`, where `NAMES` is a set of eight strings. After a redistribution to the same blocks, its accepted steps are `failed` with "has built something else than at first", and the advice is about files and random numbers.
+The entry of 5621 admits this from reading, but is marked as fixed, and the README does not name it.
+It showed in 2 of 2 runs. The control, with a list, passes. It is a regression from b4ebbfcf, which gives 0, 8, 24, 48. It fails on f548b603 too.
+
+## Cause
+
+From reading: only a `map`'s results are digested by their keys (`call_and_digest`, campaign/identity/meanings.py). A scan's come in the set's order, which differs between processes.
+
+## Fix
+
+The reading was right. A scan's outputs are now digested by their keys too, and a replay gives them their first order. So it does to an initial state that a function makes.
+
+## Test
+
+`test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py` now has two such scans.
