@@ -48,7 +48,7 @@ MOST_BYTES = 1 << 20
 MOST_ARGUMENT_BYTES = 8 << 20
 """A call with larger arguments is not noted, since copying and compressing them would slow every submit."""
 LAZY_BYTES = MOST_BYTES // 16
-"""A call's room for values that it has yet to read from files. More could cost a job its whole transcript."""
+"""A call's room for values that it has yet to read from files. They are left out if all would not fit."""
 RAISED = "building it again for the ranks' new blocks raised {}"
 CHANGED = (
     "the function of its {} was called again for the ranks' new blocks, and has built something else than at "
@@ -85,6 +85,8 @@ class _Call:
     """False if some argument could not be copied as it was."""
     fault: str = ""
     """Why it cannot be made again, if it cannot."""
+    lighter: Copy | None = None
+    """The arguments with only samples of their lazy arrays, if they have the values of any."""
     number: int = field(default_factory=count().__next__)
 
 
@@ -145,6 +147,13 @@ def transcript_of(analyses: Mapping[str, Analysis], *, is_recipe: bool = False) 
     calls = sorted(_behind(results.values())[0], key=attrgetter("number"))
     if is_recipe and not all(call.is_exact for call in calls):
         return b""
+    if (transcript := _packed(calls, analyses, results)) or not any(call.lighter for call in calls):
+        return transcript
+    lighter = [dataclasses.replace(call, arguments=call.lighter or call.arguments) for call in calls]
+    return _packed(lighter, analyses, results)
+
+
+def _packed(calls: list[_Call], analyses: Mapping[str, Analysis], results: Mapping[str, _Origin]) -> bytes:
     lines = [
         _Line(
             call.number,
@@ -354,16 +363,16 @@ def _copy_of(call: "partial[Any]", is_digested: bool) -> _Call | None:
     constant_bytes = sum(constant.nbytes for constant in nested.split(with_holes, np.ndarray)[1])
     if constant_bytes > MOST_ARGUMENT_BYTES or not all(id(array) in _origins for array in inputs):
         return None
-    copy = Copy(
-        [with_holes],
-        call.func.__name__,
-        builds_analyses=True,
-        lazy_bytes=_room_for_lazy_arrays(with_holes, is_digested),
-    )
+    copied = partial(Copy, [with_holes], call.func.__name__, builds_analyses=True)
+    copy = copied(lazy_bytes=_room_for_lazy_arrays(with_holes, is_digested))
     if sum(len(table.contents) for table, _ in copy.tables) > MOST_ARGUMENT_BYTES:
         return None
     return _Call(
-        call.func.__module__, call.func.__qualname__, copy, [_origins[id(array)] for array in inputs]
+        call.func.__module__,
+        call.func.__qualname__,
+        copy,
+        [_origins[id(array)] for array in inputs],
+        lighter=copied(lazy_bytes=0) if copy.has_lazy_values else None,
     )
 
 

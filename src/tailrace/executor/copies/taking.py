@@ -63,6 +63,7 @@ class Copy:
         self.data, self.classes = written.file.getvalue(), written.classes
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
+        self.has_lazy_values = bool(written.lazy and written.lazy.has_values)
         self._uncopied = written.uncopied
         self._undefined = set(_undefined(self._functions))
         reach = Reach(written.functions, written.by_name)
@@ -144,7 +145,7 @@ class _Writer(bytecode.Pickler):
         lazy_bytes: int | None,
     ) -> None:
         self.file, self._shared, self._keeps_axes = io.BytesIO(), shared, keeps_axes
-        self._lazy = None if lazy_bytes is None else LazyArrays(lazy_bytes)
+        self.lazy = None if lazy_bytes is None else LazyArrays(lazy_bytes)
         self.buffers: list[memoryview] = []
         self.arrays: list[Any] = []
         self.classes: list[type] = []
@@ -212,7 +213,7 @@ class _Writer(bytecode.Pickler):
         if quantities.is_pints(item):
             self._pints.append(item)
         if not issubclass(kind, np.ndarray):
-            return (self._lazy and self._lazy.reduce(item)) or super()._reduce_object(item)
+            return (self.lazy and self.lazy.reduce(item)) or super()._reduce_object(item)
         is_ours = kind.__module__.startswith("tailrace.")
         if is_ours and self._keeps_axes and getattr(item, "dims", None):
             return NotImplemented

@@ -13,6 +13,7 @@ import zarr
 from msgspec.structs import replace
 
 from tailrace.campaign import transcripts
+from tailrace.campaign.identity.digests import Digests
 from tailrace.executor.copies.taking import Copy
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
@@ -106,3 +107,21 @@ def test_a_zarr_array_keeps_its_name_and_stays_read_only(tmp_path):
     write(tmp_path, 1.0)
     copied = Copy([zarr.open_group(tmp_path, mode="r")["w"]], "it", lazy_bytes=1000).open().value(0)
     assert (copied.name, copied.basename, copied.read_only, copied[:].sum()) == ("/w", "w", True, 8)
+
+
+@pytest.mark.parametrize("room_bytes", [0, 1000])
+def test_copying_leaves_the_analysts_array_as_it_was(room_bytes, tmp_path):
+    write(tmp_path, 1.0)
+    before = Digests({}).of(weights := zarr.open_array(tmp_path / "w", mode="r"))
+    Copy([weights], "it", lazy_bytes=room_bytes)
+    assert Digests({}).of(weights) == before
+
+
+def test_many_small_operands_from_a_file_leave_a_job_its_transcript(tmp_path):
+    values = np.random.default_rng(0).random((20, 8000))
+    xr.Dataset({"w": (("mode", "x"), values)}).to_zarr(tmp_path, consolidated=False)
+    sim = Simulation({"x": np.ones((1, 8000))})
+    run = SimpleNamespace(id="run", layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
+    x, patterns = transcripts.noted_arrays(run)["x"], opened(tmp_path, chunks=None)["w"]
+    rebuilt = transcripts.rebuilt({str(mode): x * patterns[mode] for mode in range(20)}, run)
+    np.testing.assert_array_equal(sim.values(rebuilt["19"]), values[19:])

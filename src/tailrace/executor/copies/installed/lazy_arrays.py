@@ -27,21 +27,22 @@ class LazyArrays:
 
     def __init__(self, room_bytes: int) -> None:
         self._room_bytes, self._samples_left = room_bytes, MOST_SAMPLED
+        self.has_values = False
 
     def reduce(self, item: Any) -> tuple[Any, ...] | None:
-        """None for any other object."""
+        """None for any other object. It reads a duplicate, since reading fills caches that digests see."""
         if not (_is_xarrays(item) or _is_zarrs(item)):
             return None
         with suppress(Exception):  # Its file cannot be read, which matters only if the function uses it.
             if (nbytes := prod(item.shape) * item.dtype.itemsize) <= self._room_bytes:
-                values = _read(item, (slice(None),) * len(item.shape))
-                self._room_bytes -= nbytes
+                values = _read(pickle.loads(pickle.dumps(item)), (slice(None),) * len(item.shape))
+                self._room_bytes, self.has_values = self._room_bytes - nbytes, True
                 return (
                     (_xarray, (values,)) if _is_xarrays(item) else (_zarr, (item.metadata, item.path, values))
                 )
             if self._samples_left:
                 self._samples_left -= 1
-                return _unchanged, (pickle.dumps(item), _sample_of(item))
+                return _unchanged, (pickled := pickle.dumps(item), _sample_of(pickle.loads(pickled)))
         return None
 
 
@@ -76,7 +77,7 @@ def _sample_of(item: Any) -> int:
 def _unchanged(pickled: bytes, sample: int) -> Any:
     item, found = pickle.loads(pickled), sample
     with suppress(Exception):  # A function that uses it will say so.
-        found = _sample_of(item)
+        found = _sample_of(pickle.loads(pickled))
     if found == sample:
         return item
     changed = _Changed(item.shape, item.dtype, len(item.shape))

@@ -1,0 +1,20 @@
+# 5787: A Pint constant of a cgs registry gives SI base units on the workers (rest of 5402; no regression)
+
+State: open. Harm: wrong. Found by the tester `takeovers`, a model.
+
+## How it showed
+
+A function takes `(u.mean() * spacing).to_base_units().magnitude`, where `spacing` is 2 km of `UnitRegistry(system="cgs")`. The result is `ok` 2,000 for Python's 200,000 (L8). The entry of 5402 and the README know only of failed steps.
+It showed in 3 of 3 runs. The control, whose function also names the registry, passes. It is no regression: f548b603 and b4ebbfcf are wrong too.
+
+## Cause
+
+By reading: the copy holds no registry, so the quantity takes the worker's default one (executor/copies/installed/quantities.py). Nothing compares its system or definitions with the analyst's.
+
+## Fix
+
+None has landed.
+
+## Test
+
+`tests/known/cases/leads/quantity_loses_its_system_of_units.py`, as an expected failure.
