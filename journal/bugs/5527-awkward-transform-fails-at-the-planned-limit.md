@@ -15,7 +15,7 @@ It allocates most of those in C++, where the `tracemalloc` of `test_footprint.py
 ## Fix
 
 A transform also reserves its work arrays, by the factors of its lengths (`executor/kernels/slabs.py`). So does a transform by Dask, which took up to 4.3 times its estimate.
-A transform that lengthens one axis before it shortens another reserves for the longer of each: one took 45 MiB against an estimate of under 1.
+A transform that lengthens one axis before it shortens another reserves for its largest stage: one took 45 MiB against an estimate of under 1.
 
 We compared the estimates of 40 expressions with the peak address space of a forked process, on lines of a million elements. No transform is now over its estimate, nor any sort, quantile, matrix norm or product.
 Dask's SVD was, and so were `np.isin`, `np.interp` and `np.digitize` with tables of a million numbers.
@@ -27,7 +27,9 @@ Dask's SVD was, and so were `np.isin`, `np.interp` and `np.digitize` with tables
 ## Cost
 
 The case's planned limit is 3,410 MB in place of 1,590. A plain length reserves 8 bytes more for each element of one or two lines.
+A transform that pads first does need its large middle stage: `fft2(u, s=(64, 2048))` on 2,048 by 64 took 25 bytes for each of 2,048 by 2,048 elements, and reserves 56.
 
 ## What did not work
 
+Taking the longer of both lengths for each axis reserved far too much for a transform that crops first.
 The new class of field at first had a name of its own in the digests by which saved states know their lags. Reading found that before it landed.

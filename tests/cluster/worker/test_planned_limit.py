@@ -61,7 +61,7 @@ def test_a_transform_of_long_lines_whose_length_is_prime(tmp_path, transform):
 
 @pytest.mark.parametrize("matrix", ["step", "step.rechunk(-1)"])
 def test_the_singular_values_of_a_large_square(tmp_path, matrix):
-    values = f"u.map(lambda step: np.linalg.svd({matrix}, compute_uv=False))"
+    values = f"u.map(lambda step: np.linalg.svd({matrix})[1])"
     assert_runs_within_its_plan(tmp_path, values, (2000, 2000), [((4, 1), 1)], workers=2, most_mb=1400)
 
 

@@ -19,6 +19,8 @@ ANALYSES = {
     "whole transform": lambda u: np.fft.fftn(u, axes=SPACE),
     "transform across ranks": lambda u: np.fft.fft(u, axis=1),
     "padded transform": lambda u: np.fft.fft(u, n=200),
+    "padded, then cropped": lambda u: np.fft.fft2(u[:, :2], s=(4, 4096)),
+    "inverse, padded first": lambda u: np.fft.irfft2(u[:, :2], s=(8192, 4)),
     "there and back": lambda u: np.fft.irfft2(np.fft.rfft2(u)),
     "many transforms": lambda u: sum(np.fft.fft(u * n) for n in range(1, 6)),
     "two uses": lambda u: np.fft.fft(u) * np.fft.fft(u, axis=2).conj(),
@@ -113,3 +115,24 @@ def test_a_search_in_a_large_table_makes_no_copy_of_it(invert):
     found = np.isin(sim["u"], table, invert=invert)
     np.testing.assert_array_equal(sim.values(found), [np.isin(values, table, invert=invert)])
     assert peak_bytes(sim, found) < table.nbytes
+
+
+def test_a_search_in_a_large_unsorted_table_of_dense_labels_sorts_nothing_in_a_step():
+    table = np.random.default_rng(0).permutation(np.arange(0, 2_000_000, 2))
+    sim = harness.Simulation({"u": np.arange(200)[None]})
+    spec = sim.compile(np.isin(sim["u"], table).sum(axis=1))
+    with mock.patch("numpy.unique", side_effect=AssertionError("NumPy has fallen back on sorting")):
+        assert sim.values(spec) == [100]
+
+
+def test_a_transform_that_crops_before_it_pads_reserves_for_no_larger_stage():
+    sim = harness.Simulation({"u": np.zeros((1, 64, 8192), "f4")}, (1,))
+    plain, turned = (sim.compile(np.fft.fft2(sim["u"], s=s).sum(axis=(1, 2))) for s in (None, (8192, 64)))
+    assert turned.working_bytes <= plain.working_bytes
+
+
+def test_the_singular_values_of_one_chunk_take_no_room_for_vectors():
+    sim = harness.Simulation({"u": (steps := np.random.default_rng(0).random((1, 300, 200), "f4"))}, (1,))
+    spec = sim.compile(sim["u"].map(lambda step: np.linalg.svd(step, compute_uv=False)))
+    np.testing.assert_allclose(sim.values(spec), np.linalg.svdvals(steps), rtol=1e-5, strict=True)
+    assert spec.working_bytes <= 10 * steps.nbytes

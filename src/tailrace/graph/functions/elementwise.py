@@ -95,6 +95,8 @@ def _as_array(value: Any) -> Any:
 @implements(np.interp, np.digitize, np.isin)
 def _lookup(function: Any, x: VirtualArray, **options: Any) -> VirtualArray:
     tables = {name: deepcopy(_as_array(option)) for name, option in options.items()}
-    if function is np.isin and np.size(tables["test_elements"]) > slabs.SLAB_ELEMENTS:
-        function = slabs.isin
+    table = tables.get("test_elements")
+    if isinstance(table, np.ndarray) and table.size > slabs.SLAB_ELEMENTS and not table.dtype.hasobject:
+        # Sorted, each slab is as dense as the whole, and NumPy looks dense integers up far faster.
+        function, tables["test_elements"] = slabs.isin, np.sort(table, axis=None)
     return apply_elementwise(partial(function, **tables), x)
