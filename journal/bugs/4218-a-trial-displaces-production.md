@@ -18,7 +18,7 @@ The trial and production are [rivals](../parent-runs.md#a-trial-or-a-rollback), 
 
 `test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
 
-A reviewer, a model, took out the rivals: the first test's 8 forms then followed the trial, and the cluster test's 4 were offered one state for two.
+A reviewer, a model, took out the rivals: the first test's 8 forms then followed the trial, and the cluster test's 4 were offered only one of the two states.
 
 ## What did not work
 

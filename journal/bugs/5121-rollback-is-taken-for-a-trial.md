@@ -22,4 +22,4 @@ The finder's script looks up row 19 for its message, which is now hidden as afte
 
 `test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
 
-A reviewer, a model, took out the rivals and offered the superseded run again: the first test's 8 forms then followed the abandoned run, and the cluster test's 4 were offered one state for two.
+A reviewer, a model, took out the rivals and offered the superseded run again: the first test's 8 forms then followed the abandoned run, and the cluster test's 4 were offered no state to adopt.
