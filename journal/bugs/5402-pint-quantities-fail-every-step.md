@@ -21,7 +21,7 @@ So are those among the call's arguments, such as a state (`executor/copies/insta
 
 ## Cost
 
-By reading, three forms still need `import_on_workers`: a constant in a unit that the analyst has defined, a function that names the application registry, and one that names two registries.
+By reading, three forms still need `import_on_workers`: a constant in a unit that the analyst has defined, a function that names the application registry, and one that names two registries. A constant whose function names no registry loses its system of units (5787).
 
 ## What else was tried or weighed
 

@@ -13,8 +13,13 @@ By reading: the copy holds no registry, so the quantity takes the worker's defau
 
 ## Fix
 
-None has landed.
+None has landed. A function that also names its registry gets the right units.
 
 ## Test
 
 `tests/known/cases/leads/quantity_loses_its_system_of_units.py`, as an expected failure.
+
+## What did not work
+
+A quantity whose registry has another system than Pint's default took that registry along. The case then passed, and so did scans with such a state.
+But each call added 63 kB to the job's transcript, against about 30 bytes. So some 17 calls would end a dict at a redistribution, as in 5785. And a quantity's digest was the same in both systems, so a state would have gone on after that edit, as in 5461.
