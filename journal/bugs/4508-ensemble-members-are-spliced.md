@@ -44,4 +44,5 @@ Rank 0 of one simulation and rank 1 of another may put steps before either's oth
 If the late halves' processes existed by that first step, the run is aborted as they join, and its reason says why. If they did not, or never join, everything looks like one simulation after another, and nothing is reported.
 The only rule that excludes this is to refuse every simulation without a name or a launcher.
 
-A new scheduler knows when the run formed, but not when its first step was put. It therefore misses a process that was started between the two.
+A new scheduler at first knew only when the run had formed, and missed a process that was started between that and the first step. The reviewer, a model, saw that this argument does not cover that. Workers now report when they last saw the run without a step (`test_a_new_scheduler_knows_a_rival_that_began_between_the_forming_and_the_first_step`).
+If the first step falls into a time without a scheduler, they learn of it late. A second simulation that is started in that time then counts as a rival too.

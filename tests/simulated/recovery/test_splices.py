@@ -116,6 +116,19 @@ def test_a_rival_is_told_from_a_later_simulation_whatever_the_clocks_say(skew_s,
         assert story.run.instances == ["first0", "first1"]
 
 
+def test_a_new_scheduler_knows_a_rival_that_began_between_the_forming_and_the_first_step():
+    story = ByHand()
+    story.join(*story.first.nodes)
+    story.world.run(20)
+    story.first.start()
+    story.world.run(10)
+    story.world.kill(story.cluster.scheduler)
+    story.cluster.restart_scheduler()
+    story.world.run(10)
+    story.join(*story.second.nodes, age_s=30)
+    assert story.are_refused(story.nodes)
+
+
 @pytest.mark.parametrize("paused", ["rank", "scheduler"])
 def test_a_rank_whose_question_is_held_up_on_its_way_does_not_pass_for_a_later_one(paused):
     story = ByHand()

@@ -82,11 +82,10 @@ class Lobby:
 
     def advance(self, view: View, now: float) -> None:
         self._claimants.advance(now)
-        if (run := view.run) and whole_run(run.id) not in self._runs.at:
-            is_new = (
-                run.unvouched and not run.earlier_legs and view.run_state.schedule.reached == run.first_step
-            )
-            self._runs.at = {whole_run(run.id): now} if is_new else {}
+        if run := view.run:
+            self._runs.keep_only({whole_run(run.id)})
+            if run.unvouched and not run.earlier_legs and view.run_state.schedule.reached == run.first_step:
+                self._runs.at[whole_run(run.id)] = now
         self._report(now)
 
     def _hear_age(self, link: Link, age_s: float) -> None:

@@ -112,7 +112,7 @@ class LobbyReport(Message):
     claimant_ages_s: dict[str, float] = {}
     """By the instance of each claimant that waits: for how long its process has existed."""
     run_ages_s: dict[str, float] = {}
-    """By id: how long ago an unvouched run formed, if the worker knew it before its first step."""
+    """By id: how long ago the worker last saw an unvouched run that had yet to put a step."""
 
     def joins(self) -> dict[Link, Join]:
         return {
