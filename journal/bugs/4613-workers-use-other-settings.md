@@ -20,7 +20,7 @@ A large package is followed for 100 functions. The difference itself is a fact. 
 A library's option is no variable that code names. So `library_options.py` lists those of `decimal`, mpmath, JAX, Matplotlib and xarray. A copy takes along the changed ones of the libraries that it uses, and they hold while its call runs.
 That gives Python's answer, whether the script or a helper's import has set them. A changed precision counts in a state's definition.
 
-A third fixer added a private attribute with numbers, if a public method of a small package sets it to its argument. That is a setting and no cache.
+A third fixer added a private attribute with numbers, if a public method of a small package sets it to its argument. That is a setting and no cache. A tester found that setters with arithmetic, annotations or tuples are still missed.
 
 Still open: other options and registries of large libraries, compiled code's own state, the environment, other private attributes, and a dict that the called code both reads as settings and writes to.
 

@@ -1,6 +1,6 @@
 # 5402: A function with quantities of a Pint registry fails every step
 
-State: fixed. Harm: stops. Found among the manual's rough edges, where earlier testers, all models, had left it.
+State: open. Harm: stops. Found among the manual's rough edges, where earlier testers, all models, had left it.
 
 ## How it showed
 
@@ -12,17 +12,16 @@ A quantity's own pickle leaves its registry behind, and takes the default one of
 
 ## Fix
 
-The repair is narrower than the two that failed. It acts only where a copy already holds one registry, and that is not the application's. Once such a copy is loaded, the registry's quantities and units are given back to it.
-So are those among the call's arguments, such as a state (`executor/copies/installed/quantities.py`). No quantity takes a registry along, and the pickles of states are as they were.
+None holds. Use `import_on_workers` for the module with the registry.
 
 ## Test
 
-`tests/cluster/own_code/test_quantities.py`. The cases of 5468, 5542 and 5543 still pass.
-
-## Cost
-
-By reading, three forms still need `import_on_workers`: a constant in a unit that the analyst has defined, a function that names the application registry, and one that names two registries. A constant whose function names no registry loses its system of units (5787).
+`tests/cluster/own_code/test_quantities.py`, as an expected failure.
 
 ## What else was tried or weighed
 
 A quantity was first sent with a copy of its registry. That broke `pint.Quantity` beside an application registry (5468), and the digest missed its definitions (5461). One shared copy of the application registry mended those, but not a package's constants (5542), nor quantities in a state (5543), which is pickled apart. Those were worse than this bug, so both fixes were undone.
+
+A third fix acted only where a copy already held one registry, and gave its quantities back to it, also those among the call's arguments. The test and the earlier cases passed. But a pickled state does not say which registry its quantities came from, so those of the default one were moved too (5788). It was undone as well.
+
+Left to try: make every registry the worker's application registry, and send only the definitions and options in which it differs.

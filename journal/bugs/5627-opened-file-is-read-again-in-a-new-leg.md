@@ -1,6 +1,6 @@
 # 5627: An operand from an opened file silently takes the file's new values at a redistribution
 
-State: fixed. Harm: wrong. Found by the tester `clients`, a model.
+State: partly fixed. Harm: wrong. Found by the tester `clients`, a model.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 5628: A function's array from open_dataset changes its values when a worker crashes
 
-State: fixed. Harm: wrong. Found by the tester `clients`, a model.
+State: partly fixed. Harm: wrong. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -22,7 +22,8 @@ A recipe's own copy still names the file, so each run reads it anew, and saved s
 
 ## Cost
 
-A call reads those values. A change of a larger array is missed if it spares the sample, or if no process loads the copy again. A read-only Zarr array no longer shows what another program writes to it later.
+An array whose file is not open in the copying process still only names it (5789), which is an expected failure in that test file. By reading, that includes a dataset that is opened outside its recipe's function.
+A call reads the other values. A change of a larger array is missed if it spares the sample, or if no process loads the copy again. A read-only Zarr array no longer shows what another program writes to it later.
 
 ## What else was weighed
 

@@ -13,7 +13,7 @@ By reading: the copy holds no registry, so the quantity takes the worker's defau
 
 ## Fix
 
-None has landed. A function that also names its registry gets the right units.
+None has landed. The control passed only with the fix of 5402, which is undone. Make the quantity inside the function, or use `import_on_workers`.
 
 ## Test
 

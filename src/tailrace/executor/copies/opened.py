@@ -3,7 +3,7 @@
 import io
 import pickle
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from types import FunctionType, ModuleType
@@ -14,7 +14,7 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEY
 from cloudpickle.cloudpickle import subimport
 
 from tailrace.executor.copies import caches, compiled, rebuilding
-from tailrace.executor.copies.installed import library_options, quantities
+from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.settings import Setting, compare
 from tailrace.executor.copies.noise import generators, repeats
 from tailrace.executor.copies.ownership import import_folder
@@ -45,10 +45,7 @@ class Opened:
         """What `sys.modules` had in the places that the copies now take."""
         self._fortran: dict[ModuleType, dict[tuple[str, str], Any]] = {}
         """This call's Fortran variables. While it runs, those that they have replaced."""
-        self._registry: Any = None
-        """The copy of the analyst's Pint registry, if it has one."""
         own: dict[Any, Any] = {
-            quantities.rejoin: self._rejoin,
             compiled.set_fortran_variables: self._fortran.__setitem__,
             rebuilding.new_module: self._new_module,
             rebuilding.new_class: self._new_class,
@@ -183,26 +180,14 @@ class Opened:
             CLASS_KEYS[self._classes[key]] = key
         return self._classes[key]
 
-    def _rejoin(self, registry: Any, members: Sequence[Any]) -> None:
-        self._registry = registry
-        quantities.rejoin(registry, members)
-
-    def _counterpart(self, item: Any) -> Any:
-        if isinstance(item, type):
-            return self._classes.get(CLASS_KEYS.get(item), item)
-        return quantities.moved_to(self._registry, item) if self._takes_quantity(item) else item
-
-    def _takes_quantity(self, item: Any) -> bool:
-        return self._registry is not None and quantities.is_member(item)
-
     def _adopted(self, value: Any) -> Any:
         """A copy whose objects belong to this call's classes, or the value itself if they do already."""
         if _is_numbers(value):
             return value
         kept: list[Any] = []
         with suppress(Exception):  # It may hold what has no pickle, such as a C library's factorisation.
-            _Splitter(file := io.BytesIO(), kept, self._takes_quantity).dump(value)
-            own = [*map(self._counterpart, kept)]
+            _Splitter(file := io.BytesIO(), kept).dump(value)
+            own = [self._classes.get(CLASS_KEYS.get(x), x) if isinstance(x, type) else x for x in kept]
             if any(new is not old for new, old in zip(own, kept, strict=True)):
                 return _Joiner(io.BytesIO(file.getvalue()), own).load()
         return value
@@ -228,9 +213,7 @@ class _WatchedCall:
         function = self._function
         if copy is not self._opened:
             counterparts = dict(zip(map(id, self._opened.values), copy.values, strict=True))
-            _Splitter(file := io.BytesIO(), kept := list[Any](), lambda item: id(item) in counterparts).dump(
-                function
-            )
+            _Splitter(file := io.BytesIO(), kept := list[Any](), counterparts).dump(function)
             function = _Joiner(io.BytesIO(file.getvalue()), [counterparts.get(id(x), x) for x in kept]).load()
         return copy.call_unwatched(function, 0, *arguments)
 
@@ -242,13 +225,13 @@ def _is_numbers(value: Any) -> bool:
 class _Splitter(pickle.Pickler):
     """Pickles objects, and sets their code, their arrays and any wanted parts aside in a list."""
 
-    def __init__(self, file: io.BytesIO, kept: list[Any], is_wanted: Callable[[Any], bool]) -> None:
+    def __init__(self, file: io.BytesIO, kept: list[Any], other_ids: Container[int] = ()) -> None:
         super().__init__(file)
-        self._kept, self._is_wanted = kept, is_wanted
+        self._kept, self._other_ids = kept, other_ids
 
     def persistent_id(self, item: Any) -> int | None:
         is_code = isinstance(item, type | FunctionType | ModuleType | caches.CACHE)
-        if not (is_code or _is_numbers(item) or self._is_wanted(item)):
+        if not (is_code or _is_numbers(item) or id(item) in self._other_ids):
             return None
         self._kept.append(item)
         return len(self._kept) - 1

@@ -15,7 +15,7 @@ import numpy as np
 
 from tailrace.executor import bytecode
 from tailrace.executor.copies import compiled, jitted, singletons, views
-from tailrace.executor.copies.installed import library_options, quantities
+from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.installed_code import Reach
 from tailrace.executor.copies.installed.lazy_arrays import LazyArrays
 from tailrace.executor.copies.installed.settings import settings_behind
@@ -154,7 +154,6 @@ class _Writer(bytecode.Pickler):
         self.uncopied: set[str] = set()
         self.generators: list[Any] = []
         self._postponed: list[Variable] = []
-        self._pints: list[Any] = []
         self._jitted: set[int] = set()
         self._integers: dict[int, Holder] = {}
         super().__init__(self.file, 5, partial(_keep_inside, self.buffers))
@@ -205,13 +204,9 @@ class _Writer(bytecode.Pickler):
         kind = type(item)
         if kind is _Postponed:
             variables, self._postponed = self._postponed, []
-            if not variables and (together := quantities.with_their_registry(self._pints)):
-                return quantities.rejoin, together
             return len, ([*variables, _Postponed()] if variables else [],)
         if issubclass(kind, kinds.KINDS) and not singletons.name_of(item):
             self.generators.append(item)
-        if quantities.is_pints(item):
-            self._pints.append(item)
         if not issubclass(kind, np.ndarray):
             return (self.lazy and self.lazy.reduce(item)) or super()._reduce_object(item)
         is_ours = kind.__module__.startswith("tailrace.")

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import dask.array as da
 import numpy as np
+import psutil
 import pytest
 import xarray as xr
 import zarr
@@ -125,3 +126,27 @@ def test_many_small_operands_from_a_file_leave_a_job_its_transcript(tmp_path):
     x, patterns = transcripts.noted_arrays(run)["x"], opened(tmp_path, chunks=None)["w"]
     rebuilt = transcripts.rebuilt({str(mode): x * patterns[mode] for mode in range(20)}, run)
     np.testing.assert_array_equal(sim.values(rebuilt["19"]), values[19:])
+
+
+@pytest.mark.parametrize("room_bytes", [0, 1000])
+@pytest.mark.parametrize("is_closed_first", [False, True])
+def test_a_copy_keeps_no_file_open_that_its_function_has_not_read(room_bytes, is_closed_first, tmp_path):
+    xr.Dataset({"w": ("x", np.ones(8))}).to_netcdf(path := tmp_path / "history.nc")
+    file = xr.open_dataset(path)
+    if is_closed_first:
+        file.close()
+    copy = Copy([file], "it", lazy_bytes=room_bytes)
+    if not is_closed_first:
+        file.close()
+    loaded = copy.open()
+    assert str(path) not in [found.path for found in psutil.Process().open_files()]
+    assert loaded.value(0)["w"].sum() == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5628")
+def test_an_array_of_a_closed_dataset_keeps_its_values(tmp_path):
+    xr.Dataset({"w": ("x", np.ones(8))}).to_netcdf(path := tmp_path / "weights.nc")
+    (file := xr.open_dataset(path)).close()
+    copy = Copy([file], "it", lazy_bytes=1000)
+    xr.Dataset({"w": ("x", np.zeros(8))}).to_netcdf(path)
+    assert copy.open().value(0)["w"].sum() == 8

@@ -2,8 +2,10 @@
 
 So a copy takes their values. One that has no room takes a sample, which the file must then match.
 A Zarr array that is open for writing stays as it is, since a function may save its results in it.
+So does an array of a closed file, since HDF5's lock would keep other programs from writing to that.
 """
 
+import io
 import pickle
 from contextlib import suppress
 from dataclasses import dataclass
@@ -34,16 +36,28 @@ class LazyArrays:
         if not (_is_xarrays(item) or _is_zarrs(item)):
             return None
         with suppress(Exception):  # Its file cannot be read, which matters only if the function uses it.
+            duplicate, closed_files = _loaded(pickled := pickle.dumps(item))
+            if closed_files:
+                return None
             if (nbytes := prod(item.shape) * item.dtype.itemsize) <= self._room_bytes:
-                values = _read(pickle.loads(pickle.dumps(item)), (slice(None),) * len(item.shape))
+                values = _read(duplicate, (slice(None),) * len(item.shape))
                 self._room_bytes, self.has_values = self._room_bytes - nbytes, True
                 return (
                     (_xarray, (values,)) if _is_xarrays(item) else (_zarr, (item.metadata, item.path, values))
                 )
             if self._samples_left:
                 self._samples_left -= 1
-                return _unchanged, (pickled := pickle.dumps(item), _sample_of(pickle.loads(pickled)))
+                return _unchanged, (pickled, _sample_of(duplicate))
         return None
+
+
+def _loaded(pickled: bytes) -> tuple[Any, list[Any]]:
+    """The array, and xarray's managers of those of its files that this process does not have open."""
+    item = (unpickler := pickle.Unpickler(io.BytesIO(pickled))).load()
+    files: list[Any] = [
+        part for part in unpickler.memo.copy().values() if type(part).__name__ == "CachingFileManager"
+    ]
+    return item, [file for file in files if file._key not in file._cache]
 
 
 def _is_xarrays(item: Any) -> bool:
@@ -76,8 +90,11 @@ def _sample_of(item: Any) -> int:
 
 def _unchanged(pickled: bytes, sample: int) -> Any:
     item, found = pickle.loads(pickled), sample
+    duplicate, closed_files = _loaded(pickled)
     with suppress(Exception):  # A function that uses it will say so.
-        found = _sample_of(pickle.loads(pickled))
+        found = _sample_of(duplicate)
+    for file in closed_files:
+        file.close()
     if found == sample:
         return item
     changed = _Changed(item.shape, item.dtype, len(item.shape))
