@@ -83,6 +83,7 @@ class Bridge:
     _may_repeat = False
     """As in `Join`. A simulation that gives `first_step` itself knows where it has restarted."""
     _first_time: float | None = None
+    _first_lead: int | None = None
 
     def __init__(
         self,
@@ -135,6 +136,7 @@ class Bridge:
                 is_named=is_named(),
                 may_repeat=self._may_repeat,
                 first_time=self._first_time,
+                first_lead=self._first_lead,
             ),
             blocks,
         )

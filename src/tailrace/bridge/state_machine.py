@@ -26,7 +26,7 @@ from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state import legs
-from tailrace.protocol.state.snapshots import Moment
+from tailrace.protocol.state.snapshots import Moment, OutputBeat
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -57,7 +57,8 @@ class Rank(Machine):
         self.checkpoints: tuple[int, ...] = ()
         """The last two steps that were put as checkpoints."""
         self.extras: tuple[Moment, ...] = ()
-        """As in `Clock`."""
+        self.beat: OutputBeat | None = None
+        """These two are as in `Clock`."""
         self.promise = Promise(join.first_step)
         self.outbox = Outbox(self._ship)
         self.statics = Statics(blocks)
@@ -432,6 +433,7 @@ class Rank(Machine):
             self._awaits_commit,
             self.second_tries,
             self.extras,
+            self.beat,
         )
 
     @property

@@ -20,7 +20,16 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.coverage import Coverage, Gap
-from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
+from tailrace.protocol.state.snapshots import (
+    Clock,
+    History,
+    Moment,
+    OutputBeat,
+    Segment,
+    Signature,
+    Snapshot,
+    Times,
+)
 
 S = TypeVar("S", bound=Struct)
 
@@ -59,6 +68,7 @@ class _Run(Struct):
     is_dismissed: bool = False
     landmarks: tuple[tuple[int, float], ...] = ()
     extras: tuple[tuple[int, float], ...] = ()
+    beat: tuple[int, int] | None = None
 
 
 class _Identity(Struct):
@@ -160,7 +170,7 @@ def _fields_of(stored: Struct, *left_out: str) -> dict[str, Any]:
 def encode_history(history: History) -> bytes:
     """Folders are stored by their names alone, so that the directory can be moved."""
     runs = [
-        _stored(_Run, run, **{name: getattr(run.clock, name) for name in ("checkpoints", *_MOMENTS)})
+        _stored(_Run, run, **{name: getattr(run.clock, name) for name in ("checkpoints", "beat", *_MOMENTS)})
         for run in history.segments
     ]
     states = [
@@ -182,7 +192,7 @@ def encode_history(history: History) -> bytes:
 def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
     manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
-        Segment(**_fields_of(run, "checkpoints", *_MOMENTS), clock=_clock(run))
+        Segment(**_fields_of(run, "checkpoints", "beat", *_MOMENTS), clock=_clock(run))
         for run in manifest.history.segments
     ]
     states = [
@@ -219,7 +229,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
 
 def _clock(run: _Run) -> Clock:
     moments: dict[str, Any] = {name: tuple(map(Moment._make, getattr(run, name))) for name in _MOMENTS}
-    return Clock(run.checkpoints, **moments)
+    return Clock(run.checkpoints, beat=OutputBeat(*run.beat) if run.beat else None, **moments)
 
 
 def _signature(stored: _Identity) -> Signature:

@@ -17,7 +17,7 @@ from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
-from tailrace.protocol.state.snapshots import Moment
+from tailrace.protocol.state.snapshots import Moment, OutputBeat
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
 
@@ -42,6 +42,7 @@ class SolverState(NamedTuple):
     awaits_commit: bool
     second_tries: SecondTries
     extras: tuple[Moment, ...]
+    beat: OutputBeat | None
 
 
 class RunSession:
@@ -258,6 +259,7 @@ class RunSession:
             solver.second_tries.first_repeat,
             bool(solver.second_tries.unchecked),
             solver.extras,
+            solver.beat,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)

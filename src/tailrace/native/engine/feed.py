@@ -14,6 +14,7 @@ from tailrace.native.engine.iterations import (
     first_regular,
     interrupted_beat,
     is_regular,
+    lead_of,
     likeliest_regular,
     number_of,
 )
@@ -77,6 +78,7 @@ class Feed:
                 first_step=number,
                 may_repeat=bool(first.iteration and settings.interval and settings.first_step is None),
                 first_time=None if first.time is None else float(first.time),
+                first_lead=_first_lead(first.iteration, settings),
             )
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
@@ -194,6 +196,8 @@ class Feed:
 
     def _put_regular(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
         regular, ahead = self._regular_iteration, self._steps_ahead(iteration)
+        if (interval := self._settings.interval) and (iteration - regular) % interval == 0:
+            self.bridge.note_beat(lead_of(iteration, interval))
         is_new_leg = self._go_to(step, iteration, ahead - 1)
         # A code adds an output where it writes a checkpoint out of turn.
         if latest != regular or self._settings.has_checkpoint(regular, iteration):
@@ -309,6 +313,14 @@ class Feed:
                 f"this rank's blocks of {name!r} have changed: if it is not put on every step, name it in "
                 "Static or Ignore, and if blocks move between ranks, set RedistributeInterval"
             )
+
+
+def _first_lead(iteration: int | None, settings: Settings) -> int | None:
+    """As in `Join`. A code that counts from its restart begins a beat one interval after a checkpoint."""
+    if iteration is None or not (interval := settings.interval):
+        return None
+    may_be_new_beat = settings.has_checkpoint(iteration - interval, iteration - interval + 1)
+    return None if may_be_new_beat else lead_of(iteration, interval)
 
 
 def _forms(step: Step) -> dict[str, object]:

@@ -17,6 +17,11 @@ def number_of(iteration: int, interval: int) -> int:
     return -(-iteration // interval)
 
 
+def lead_of(iteration: int, interval: int) -> int:
+    """By how many iterations `number_of` rounds up."""
+    return -iteration % interval
+
+
 def first_regular(iterations: Sequence[int], interval: int) -> int | None:
     """The place of the first regular output among a run's first ones. None if those do not tell yet.
 
@@ -28,11 +33,19 @@ def first_regular(iterations: Sequence[int], interval: int) -> int | None:
 
 
 def likeliest_regular(iterations: Sequence[int], interval: int) -> int:
-    """The best guess at `first_regular`. A multiple counts double, unless the run may have stopped there."""
+    """The best guess at `first_regular`. A multiple counts double, unless the run may have stopped there.
+
+    A beat comes last if the run has passed one of its iterations without an output.
+    """
     beats = [iteration % interval for iteration in iterations]
     votes = Counter(beats)
     votes[0] += beats[:-1].count(0)
-    return beats.index(max(beats, key=lambda beat: (votes[beat], beat == 0 and votes[0] > 1)))
+
+    def likelihood(beat: int) -> tuple[bool, int, bool]:
+        due = range(iterations[0] + (beat - iterations[0]) % interval, iterations[-1] + 1, interval)
+        return len(due) == beats.count(beat), votes[beat], beat == 0 and votes[0] > 1
+
+    return beats.index(max(beats, key=likelihood))
 
 
 def is_regular(iteration: int, regular: int, extras: Sequence[int], interval: int) -> bool:

@@ -12,7 +12,7 @@ from tailrace.protocol.control.room_votes import RoomVotes
 from tailrace.protocol.control.run_state import Repeats
 from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
-from tailrace.protocol.state.snapshots import Clock, Moment
+from tailrace.protocol.state.snapshots import Clock, Moment, OutputBeat
 from tailrace.protocol.state_machine import Message
 
 NO_REVISION = -1
@@ -230,6 +230,8 @@ class ProgressReport(Message):
     """The serial of the latest run state that every worker has, and that no fault can therefore undo."""
     extras: tuple[Moment, ...] = ()
     """Rank 0's `Clock.extras`. No timestamp can carry those, since the run may have no further step."""
+    beat: OutputBeat | None = None
+    """Rank 0's `Clock.beat`."""
 
     @property
     def present(self) -> bool:
@@ -256,6 +258,7 @@ class ProgressReport(Message):
             clock=self.clock or other.clock,
             serial=min(self.serial, other.serial),
             extras=self.extras or other.extras,
+            beat=self.beat or other.beat,
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:

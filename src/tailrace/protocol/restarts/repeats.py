@@ -1,15 +1,18 @@
 """A code may write the output of its checkpoint again as it restarts, and the ADIOS2 engine cannot tell.
 
-The campaign's states can. If they are from just after the run's first step, and not from just before it, they
-hold that step already. The recipe then begins with the next. If there are both, the time of its first
-output shows whether that is one that an earlier run has written between two steps.
+The campaign can, since it knows the beat of the earlier runs. A run whose first output comes before the
+regular one of its first step has yet to write that. If it comes after, the recipe begins with the next step.
+
+Otherwise the states tell. If they are from just after the run's first step, and not from just before it, they
+hold that step already. If there are both and no beat is known, the time of the first output shows whether
+that is one that an earlier run has written between two steps.
 """
 
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import History, Segment, usable
+from tailrace.protocol.state.snapshots import History, Segment, surviving, usable
 from tailrace.protocol.wire.documents import Run
 
 
@@ -21,18 +24,43 @@ def first_new_step(run: Run, history: History) -> int:
         if segment.run == run.id and not segment.unserved:
             return segment.first_step
 
-    def analyses_that_go_on(step: int) -> set[str]:
+    def restarted_at(step: int) -> History:
         segment = lineage.new_segment(run.id, step, run.layouts, run.launch, run.simulation)
-        restarted, names = lineage.with_run(history, segment), {state.analysis for state in history.snapshots}
+        return lineage.with_run(history, segment)
+
+    def analyses_that_go_on(step: int) -> set[str]:
+        restarted, names = restarted_at(step), {state.analysis for state in history.snapshots}
         return {name for name in names if any(state.is_exact_for(step) for state in usable(restarted, name))}
 
     before, after = analyses_that_go_on(run.first_step), analyses_that_go_on(run.first_step + 1)
+    ancestors = _ancestors(restarted_at(run.first_step + 1))
+    beats = filter(None, (ancestor.clock.beat for ancestor in ancestors))
+    beat = next((beat for beat in beats if beat.since_step <= run.first_step), None)
+    if beat and run.first_lead is not None:
+        if run.first_lead > beat.lead:
+            return run.first_step
+        is_past = run.first_lead < beat.lead and _has_checkpoint(run.first_step + 1, ancestors)
+        return run.first_step + (is_past or after > before)
     repeats_an_extra = any(
         (run.first_step + 1, run.first_time) in segment.clock.extras or _repeats_the_stop(run, segment)
         for segment in history.segments
         if not _took_a_stop_for_regular(segment, run.first_step, history)
     )
     return run.first_step + (repeats_an_extra or after > before)
+
+
+def _ancestors(history: History) -> list[Segment]:
+    """Those of the latest run, the nearest first."""
+    by_run = {segment.run: segment for segment in history.segments}
+    return [by_run[run] for run in surviving(history.segments)][1:]
+
+
+def _has_checkpoint(step: int, runs: list[Segment]) -> bool:
+    """Whether one of the runs may have written a checkpoint between this step and the one before."""
+    return any(
+        run.clock.may_have_checkpoint(step) or any(extra.step == step for extra in run.clock.extras)
+        for run in runs
+    )
 
 
 def _repeats_the_stop(run: Run, earlier: Segment) -> bool:

@@ -70,6 +70,8 @@ class Run(Struct, frozen=True):
     unvouched: Unvouched | None = None
     first_time: float | None = None
     """As in `Join`."""
+    first_lead: int | None = None
+    """As in `Join`."""
 
     @property
     def size(self) -> int:

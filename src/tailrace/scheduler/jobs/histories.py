@@ -137,7 +137,9 @@ class Histories:
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress = self._registry.admission.progress
         clock = (
-            replace(progress.clock or Clock(), extras=progress.extras) if reached and progress else Clock()
+            replace(progress.clock or Clock(), extras=progress.extras, beat=progress.beat)
+            if reached and progress
+            else Clock()
         )
         segments = [
             replace(segment, end=max(segment.end, reached), clock=segment.clock.merge(clock))

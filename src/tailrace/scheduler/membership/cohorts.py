@@ -181,4 +181,5 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         may_repeat=ordered[0].may_repeat and not ordered[0].cohort,
         unvouched=_unvouched(ordered),
         first_time=ordered[0].first_time,
+        first_lead=ordered[0].first_lead,
     )

@@ -195,4 +195,5 @@ def count_votes(
         ),
         stall_s=max([0.0, *{status.stall_s for status in known}]),
         extras=sessions[0].status.extras if 0 in sessions and sessions[0].status else (),
+        beat=sessions[0].status.beat if 0 in sessions and sessions[0].status else None,
     )

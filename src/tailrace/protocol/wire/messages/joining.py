@@ -57,6 +57,8 @@ class Join(Message):
     """For how long the process of `place.claimant` had existed when it asked."""
     first_time: float | None = None
     """With `may_repeat`: the simulation's time at its first output."""
+    first_lead: int | None = None
+    """With `may_repeat`: the `OutputBeat.lead` of that output. None if it may well begin a new beat."""
 
 
 class Age(Message):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.room_votes import RoomVotes
-from tailrace.protocol.state.snapshots import Moment
+from tailrace.protocol.state.snapshots import Moment, OutputBeat
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.bounds import (
     RankNumber,
@@ -114,6 +114,7 @@ class RankStatus(Message):
     """As in `Repeats.steps`."""
     wants_repeats: bool = False
     extras: tuple[Moment, ...] = ()
+    beat: OutputBeat | None = None
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
