@@ -63,17 +63,26 @@ for first in 0, 2:
         assert [next(results).value for _ in range(4)] == ([0, 2, 12, 18] if puts_anew else [0, 2, 4, 6])
 
 
-@pytest.mark.parametrize(("mode", "border", "masses"), [("w", 2, [2, 2, 4, 4]), ("a", 3, [2, 2, 2, 2])])
-def test_no_static_array_passes_to_a_new_output_or_to_other_blocks(mode, border, masses, launch, client):
+@pytest.mark.parametrize(
+    ("has_new_io", "mode", "border", "masses"),
+    [(False, "w", 2, [2, 2, 4, 4]), (True, "a", 2, [2, 2, 4, 4]), (False, "a", 3, [2, 2, 2, 2])],
+)
+def test_no_static_array_passes_to_a_new_output_or_to_other_blocks(
+    has_new_io, mode, border, masses, launch, client
+):
     program = f"""
 for first, mode, border in (0, "w", 2), (2, {mode!r}, {border}):
     start, count = [(0, border), (border, 4 - border)][rank]
+    if first and {has_new_io}:
+        parameters, io = io.parameters(), (second := adios2.Adios()).declare_io("second")
+        io.set_engine("plugin")
+        io.set_parameters(parameters)
     with adios2.Stream(io, "unused", mode) as stream:
         for step in first, first + 1:
             stream.begin_step()
             if step == 0:
                 stream.write("wall", np.ones(1), [2], [rank], [1])
-            if (step, mode, rank) == (2, "a", 0):
+            if (step, border, rank) == (2, 3, 0):
                 stream.write("wall", np.ones(2), [2], [0], [2])
             stream.write("u", np.ones(count), [4], [start], [count])
             stream.end_step()
@@ -82,7 +91,7 @@ for first, mode, border in (0, "w", 2), (2, {mode!r}, {border}):
     def recipe(arrays):
         return {"mass": arrays["u"].sum(axis=1) - (arrays["wall"].sum() if "wall" in arrays else 0)}
 
-    with submitted(client, recipe, f"reopened-{mode}") as job:
+    with submitted(client, recipe, f"reopened-{border}-{mode}") as job:
         results = job.results("mass", timeout=PATIENCE_S)
         ended = launch(program, ranks=2, Static="wall")
         assert ended.returncode == 0, ended.stderr

@@ -77,8 +77,8 @@ def test_a_worker_that_goes_by_its_own_flag_is_caught_as_it_drops_the_copy():
     assert "dropped the last copy" in found[0].what
 
 
-def _report_what_was_heard(store, *arguments, report=Store._report):
-    whole = report(store, *arguments)
+def _report_what_was_heard(store, *arguments, report=Store._report, **options):
+    whole = report(store, *arguments, **options)
     return whole if store.view.run_state.vacated else replace(whole, timestamps=[])
 
 

@@ -23,6 +23,7 @@ class Series:
         self._was_flowing = True
         """Whether the last step of that run was not skipped. Otherwise the next run waits for nothing."""
         self._statics = LeftStatics({}, {}, {})
+        self._last_io = ""
         self._uses_steps = False
         """Whether the program begins or ends steps, instead of only closing files."""
         self._blank: Output | None = None
@@ -42,10 +43,11 @@ class Series:
         self._put(step)
         return True
 
-    def begin_output(self) -> None:
-        """Between runs, an output that is not appended to may be another simulation's."""
-        if self.feed is None:
+    def begin_output(self, io: str, appends: bool) -> None:
+        """Between runs, only appending through the same IO shows that the same simulation goes on."""
+        if self.feed is None and not (appends and io == self._last_io):
             self._statics = LeftStatics({}, {}, {})
+        self._last_io = io
 
     def end_run(self, failure: str = "") -> None:
         try:

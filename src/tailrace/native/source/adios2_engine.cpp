@@ -113,7 +113,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
         Members parameters;
         for (const auto &[key, value] : io.Parameters()) parameters.emplace_back(key, json(value));
         const std::string appends = mode == adios2::Mode::Append ? "true" : "false";
-        send("Open", {{"parameters", object(parameters)}, {"appends", appends}});
+        send("Open", {{"parameters", object(parameters)}, {"io", json(io.Name())}, {"appends", appends}});
     }
 
     adios2::StepStatus BeginStep(adios2::StepMode, float) override {
