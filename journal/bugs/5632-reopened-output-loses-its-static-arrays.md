@@ -1,6 +1,6 @@
 # 5632: The engine forgets its static arrays when a code closes its output and appends to it
 
-State: fixed. Harm: stops. Found by the tester `clients`, a model.
+State: open. Harm: stops. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -13,20 +13,20 @@ The static arrays belong to the `Feed`. `Series._close` hands only the next step
 
 ## Fix
 
-A run leaves its static arrays to the process' next one, whose first step gets those that the program has not put again (`native/engine/statics.py`).
-
-A rank drops them if one of its other arrays has changed its shape, or has no block there any more. Otherwise its old blocks would clash with those that other ranks put anew.
+None holds. Put the static arrays again on the first step after the output is opened anew.
 
 ## Test
 
-`test_static_arrays_outlast_an_output_that_is_closed_and_appended_to` in `tests/cluster/engine/test_engine_steps.py`.
+`tests/known/cases/clients/reopened_output_loses_its_static_arrays.py`, as an expected failure.
 
-## Cost
+## What else was tried or weighed
 
-The copies of the static arrays now stay until the process ends.
+A run first left its static arrays to the process' next one. Each narrowing of that rule met a new fault.
 
-A rank cannot see what the others put. So a program whose blocks move as it reopens its output must put its static arrays anew. Even then the declarations clash if a rank loses all blocks of a static array and keeps some of every other.
+| The arrays pass on if | What broke |
+|---|---|
+| The other arrays keep their shapes | A second simulation got the first one's mask (5783). A rank that had lost its part declared the old one, and the overlap killed the simulation (5784). |
+| The output is appended to, and this rank's blocks are the same | A second simulation that appends got the mask (5831). If only some ranks' blocks moved, the gap killed the simulation (5834). |
 
-## What it broke
-
-That rule was too wide, and caused 5783 and 5784. The output must now be appended to, and the rank's other blocks must be the same.
+In 5784 and 5834 a rank sees the same: its blocks have moved, and it has put no static array. It must drop its part in one and keep it in the other, and it cannot see what the other ranks put.
+Both programs work on `b4ebbfcf`, and a killed simulation is worse than this bug. So the fix was undone. The cluster could decide it, if a declaration could mark blocks as left over.

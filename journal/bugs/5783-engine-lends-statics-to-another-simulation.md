@@ -13,7 +13,7 @@ By reading: `LeftStatics.added_to` asks only whether the other arrays have their
 
 ## Fix
 
-Static arrays pass only to an output that is opened with `Append`. That is the program's own word that it goes on, where equal shapes were a guess.
+The fix of 5632 is undone, so no static array passes to a later run. That entry has the narrower rules that were tried first.
 
 ## Test
 
@@ -21,4 +21,4 @@ Static arrays pass only to an output that is opened with `Append`. That is the p
 
 ## Cost
 
-A program that begins a new file after several steps must put its static arrays again, as on `b4ebbfcf`.
+5632 is open again.

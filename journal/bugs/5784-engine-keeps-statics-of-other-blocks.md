@@ -13,7 +13,7 @@ By reading: rank 1 has put no `wall`, so `LeftStatics.added_to` declares its old
 
 ## Fix
 
-A rank keeps its static arrays only if all its other blocks are where they were.
+The fix of 5632 is undone, so no static array passes to a later run. That entry has the narrower rules that were tried first.
 
 ## Test
 
@@ -21,4 +21,4 @@ A rank keeps its static arrays only if all its other blocks are where they were.
 
 ## Cost
 
-The declarations still clash, with an error, if a rank loses all of a static array while none of its other blocks moves.
+5632 is open again.

@@ -13,16 +13,16 @@ From reading: `Open` carries the mode but not the output's name, so `Series.begi
 
 ## Fix
 
-The output must also be opened through the same IO, which is where ADIOS2 keeps a program's variables. The manual says so.
+The fix of 5632 is undone, so no static array passes to a later run. That entry has the narrower rules that were tried first.
 
 ## Test
 
-The form with a new IO of `test_no_static_array_passes_to_a_new_output_or_to_other_blocks` in `tests/cluster/engine/test_engine_steps.py`.
+`test_no_static_array_passes_to_a_new_output_or_to_other_blocks` in `tests/cluster/engine/test_engine_steps.py`.
 
 ## Cost
 
-None.
+5632 is open again.
 
 ## What else was tried or weighed
 
-Comparing the name that ADIOS2 gives to a plugin's constructor changed nothing: it is the same for every output.
+Comparing the name that ADIOS2 gives to a plugin's constructor changed nothing: it is the same for every output. Comparing the IO's name worked.

@@ -36,33 +36,6 @@ def counts(arrays):
     return {"all": arrays["e"].count(), "some": arrays["e"][arrays["e"]["x"] > 3].count()}
 
 
-@pytest.mark.parametrize("puts_anew", [False, True])
-def test_static_arrays_outlast_an_output_that_is_closed_and_appended_to(puts_anew, launch, client):
-    """Where they are put anew, rank 0 has also taken rank 1's blocks."""
-    program = f"""
-for first in 0, 2:
-    has_moved = first and {puts_anew}
-    count = 2 - 2 * rank if has_moved else 1
-    with adios2.Stream(io, "unused", "a" if first else "w") as stream:
-        for step in first, first + 1:
-            stream.begin_step()
-            if count and (step == 0 or has_moved):
-                stream.write("volume", np.full(count, 1.0 + first), [2], [rank], [count])
-            if count:
-                stream.write("u", np.full(count, float(step)), [2], [rank], [count])
-            stream.end_step()
-"""
-
-    def masses(arrays):
-        return {"mass": (arrays["u"] * arrays["volume"]).sum(axis=1)}
-
-    with submitted(client, masses, "appended") as job:
-        results = job.results("mass", timeout=PATIENCE_S)
-        ended = launch(program, ranks=2, Static="volume")
-        assert ended.returncode == 0, ended.stderr
-        assert [next(results).value for _ in range(4)] == ([0, 2, 12, 18] if puts_anew else [0, 2, 4, 6])
-
-
 @pytest.mark.parametrize(
     ("has_new_io", "mode", "border", "masses"),
     [(False, "w", 2, [2, 2, 4, 4]), (True, "a", 2, [2, 2, 4, 4]), (False, "a", 3, [2, 2, 2, 2])],
@@ -96,6 +69,24 @@ for first, mode, border in (0, "w", 2), (2, {mode!r}, {border}):
         ended = launch(program, ranks=2, Static="wall")
         assert ended.returncode == 0, ended.stderr
         assert [next(results).value for _ in range(4)] == masses
+
+
+def test_a_simulation_outlives_an_append_at_which_only_some_ranks_blocks_move(launch, client):
+    program = """
+for mode, edges in ("w", [0, 2, 4, 6]), ("a", [0, 2, 5, 6]):
+    start, count = edges[rank], edges[rank + 1] - edges[rank]
+    with adios2.Stream(io, "unused", mode) as stream:
+        for step in range(2):
+            stream.begin_step()
+            for name in ["u", "wall"] if (mode, step) == ("w", 0) else ["u"]:
+                stream.write(name, np.ones(count), [6], [start], [count])
+            stream.end_step()
+"""
+    with submitted(client, lambda arrays: {"mass": arrays["u"].sum(axis=1)}, "some-move") as job:
+        results = job.results("mass", timeout=PATIENCE_S)
+        ended = launch(program, ranks=3, Static="wall")
+        assert ended.returncode == 0, ended.stderr
+        assert [next(results).value for _ in range(4)] == [6] * 4
 
 
 def test_a_large_buffer_may_be_reused_after_perform_data_write(launch, client):

@@ -76,8 +76,6 @@ class Engines:
             series = self._series[engine.settings.address] = Series(engine.settings, self._report)
         try:
             match call:
-                case m.Open():
-                    series.begin_output(call.io, call.appends)
                 case m.Put() if call.type != m.TEXT and 0 not in call.count:
                     self._put(engine, series, call)
                 case m.EndStep():

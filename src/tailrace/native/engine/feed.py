@@ -19,7 +19,6 @@ from tailrace.native.engine.iterations import (
     number_of,
 )
 from tailrace.native.engine.settings import Settings, matches
-from tailrace.native.engine.statics import LeftStatics, layout_of
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.labels import MOST_COORDINATES
@@ -57,8 +56,6 @@ class Feed:
         }
         """The program may put them only once, but the bridge needs them again whenever blocks have moved."""
         self._forms, self._boxes = _forms(first), self._boxes_in(first)
-        layouts = {name: layout_of(first.fields[name]) for name in self._boxes}
-        self.left_statics = LeftStatics(self._statics, first.grids, layouts)
         self._moving = settings.window_starts_m()
         self._grids = {name: at_start(grid, self._moving) for name, grid in first.grids.items()}
         if unknown := self._moving.keys() - {label for grid in self._grids.values() for label in grid.axes}:

@@ -36,9 +36,6 @@ class Call(Struct, tag=True, tag_field="call"):
 
 class Open(Call):
     parameters: dict[str, str]
-    io: str
-    """The name of the IO. ADIOS2 does not tell a plugin that of the output."""
-    appends: bool
 
 
 class Put(Call):

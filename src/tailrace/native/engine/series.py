@@ -7,7 +7,6 @@ from tailrace.bridge import exits
 from tailrace.native.engine import openpmd, plain
 from tailrace.native.engine.feed import Feed
 from tailrace.native.engine.settings import Settings
-from tailrace.native.engine.statics import LeftStatics
 from tailrace.native.engine.steps import Output, Step
 
 
@@ -22,8 +21,6 @@ class Series:
         """The step at which its last run has ended."""
         self._was_flowing = True
         """Whether the last step of that run was not skipped. Otherwise the next run waits for nothing."""
-        self._statics = LeftStatics({}, {}, {})
-        self._last_io = ""
         self._uses_steps = False
         """Whether the program begins or ends steps, instead of only closing files."""
         self._blank: Output | None = None
@@ -42,12 +39,6 @@ class Series:
             return False
         self._put(step)
         return True
-
-    def begin_output(self, io: str, appends: bool) -> None:
-        """Between runs, only appending through the same IO shows that the same simulation goes on."""
-        if self.feed is None and not (appends and io == self._last_io):
-            self._statics = LeftStatics({}, {}, {})
-        self._last_io = io
 
     def end_run(self, failure: str = "") -> None:
         try:
@@ -87,9 +78,7 @@ class Series:
     def _put(self, step: Step) -> None:
         if self.feed is None:
             number = self.settings.first_number(step.iteration, self._next_number)
-            first = self._statics.added_to(step, self.settings)
-            self.feed = Feed(self.settings, first, number, self._was_flowing, self._report)
-            self._statics = self.feed.left_statics
+            self.feed = Feed(self.settings, step, number, self._was_flowing, self._report)
             # In a Python program the bridge closes as Python ends. A later handler runs before that.
             self._forget_exit = exits.call_at_exit(self._put_held_at_exit)
         self.feed.put(step)

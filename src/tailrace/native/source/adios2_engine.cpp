@@ -112,8 +112,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
             throw std::invalid_argument("tailrace: the engine only writes, but " + io.Name() + " reads");
         Members parameters;
         for (const auto &[key, value] : io.Parameters()) parameters.emplace_back(key, json(value));
-        const std::string appends = mode == adios2::Mode::Append ? "true" : "false";
-        send("Open", {{"parameters", object(parameters)}, {"io", json(io.Name())}, {"appends", appends}});
+        send("Open", {{"parameters", object(parameters)}});
     }
 
     adios2::StepStatus BeginStep(adios2::StepMode, float) override {
