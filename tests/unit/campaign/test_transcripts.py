@@ -207,11 +207,12 @@ def test_a_module_that_is_too_large_to_go_along_must_stay_as_it_is(tmp_path, mon
         transcripts.replay(transcript, leg, arrays, is_strict=True)
 
 
-@pytest.mark.parametrize("place", ["module", "class", "whole module"])
+@pytest.mark.parametrize("place", ["module", "class", "whole module", "base class", "function"])
 def test_a_value_that_a_map_loads_into_a_module_or_a_class_counts(tmp_path, monkeypatch, request, place):
     (tmp_path / "loaded.py").write_text(
         "gain = None\nclass Fit:\n    gain, names = None, {'a', 'b'}\n"
-        "def load(path):\n    global gain\n    Fit.gain = gain = float(path.read_text())\n"
+        "def load(path):\n    global gain\n    Fit.gain = unit.gain = gain = float(path.read_text())\n"
+        "class Heir(Fit): pass\ndef unit(): pass\n"
     )
     (path := tmp_path / "gain").write_text("2")
     monkeypatch.syspath_prepend(tmp_path)
@@ -221,6 +222,8 @@ def test_a_value_that_a_map_loads_into_a_module_or_a_class_counts(tmp_path, monk
         "module": lambda block: block * loaded.gain,
         "class": lambda block, kind=loaded.Fit: block * kind.gain,
         "whole module": lambda block: block * vars(loaded)["gain"],
+        "base class": lambda block, kind=loaded.Heir: block * kind.gain,
+        "function": lambda block: block * loaded.unit.gain,
     }[place]
 
     def calibrated(step):
@@ -281,3 +284,30 @@ def test_a_submit_does_not_walk_all_entries_of_a_module_that_workers_import(monk
     monkeypatch.setattr(digests, "digest", lambda *parts: made.append(None) or digest(*parts))
     ImportInputs(["many_lines"])
     assert 0 < len(made) < 20_000
+
+
+def test_a_map_does_not_walk_all_entries_of_a_copied_module(tmp_path, monkeypatch, request):
+    (tmp_path / "lines.py").write_text("TABLE = {(n, 0): [n] for n in range(20_000)}")
+    monkeypatch.syspath_prepend(tmp_path)
+    lines = importlib.import_module("lines")
+    request.addfinalizer(partial(sys.modules.pop, "lines"))
+    made, digest = [], digests.digest
+    monkeypatch.setattr(digests, "digest", lambda *parts: made.append(None) or digest(*parts))
+    phi = transcripts.noted_arrays(square_grid((2,)))["phi"]
+    phi.map(lambda step: step.map_blocks(lambda block: block * len(lines.TABLE), dtype=float))
+    assert 0 < len(made) < 20_000
+
+
+def test_a_scans_outputs_may_have_plain_objects_as_keys():
+    class Probe:
+        def __init__(self, cell):
+            self.cell = cell
+
+    # The order of their addresses is hardly that of a copy's.
+    probes = np.random.default_rng(0).permutation([Probe(cell) for cell in np.ndindex(4, 4)]).tolist()
+
+    def pick(state, step):
+        return state, {probe: step[probe.cell] for probe in probes}
+
+    _, build = replayed_beside_another(lambda phi: tailrace.scan(pick, 0.0, phi))
+    assert [probe.cell for probe in build().step] == [probe.cell for probe in probes]

@@ -6,6 +6,8 @@ the blocks that it had, and must build the same tasks. No digest is stored beyon
 """
 
 import dis
+import hashlib
+import marshal
 import secrets
 import sys
 from collections import Counter, defaultdict
@@ -33,6 +35,7 @@ from tailrace.graph.ir.expressions import Expression
 
 CALLING_AT_ONCE = {"map", "scan"}
 """The public calls that run the analyst's function themselves."""
+LONG_CONTAINER = 200
 _RECORDS = (dict, list, defaultdict, Counter)
 """Storing an item in one of these runs none of the analyst's code."""
 _ZEROING_LOCK = RLock()
@@ -67,7 +70,7 @@ def _put_in_order(orders: list[list[str]], value: Any) -> None:
 
 def _dicts_in(value: Any) -> list[dict[Any, Any]]:
     items = nested.children(value) or {}
-    inner = [found for key in sorted(items, key=repr) for found in _dicts_in(items[key])]
+    inner = [found for key in sorted(items, key=nested.steady_repr) for found in _dicts_in(items[key])]
     return [value, *inner] if type(value) is dict else inner
 
 
@@ -110,7 +113,16 @@ class _LocalDigests(TaskDigests):
         is_uncopied = isinstance(value, FunctionType) and marks_of(str(value.__module__))
         if is_uncopied or may_be_unloaded(value) or isinstance(value, VirtualArray):
             return "object", id(value)
-        return super().parts(value)
+        return plain_parts(value) or super().parts(value)
+
+
+def plain_parts(value: Any) -> tuple[str, ...]:
+    """A quick digest of a long container of plain data, for use within one process. Empty for all else."""
+    if type(value) in (dict, list, tuple) and len(value) > LONG_CONTAINER:
+        with suppress(ValueError):  # It holds more than plain data.
+            # This version of the format does not show which parts are the same object.
+            return "plain", hashlib.sha256(marshal.dumps(value, 2)).hexdigest()
+    return ()
 
 
 def may_be_unloaded(value: Any) -> bool:
@@ -133,10 +145,13 @@ def _members_behind(values: Any) -> dict[tuple[Any, str], tuple[str, Any]]:
 
 
 def _members_of(code: FunctionType | ModuleType | type) -> Iterator[tuple[Any, str]]:
-    """The variables of a class, or those that a function names in modules: the owner and the name of each."""
-    if isinstance(code, type) and is_own(sys.modules.get(str(code.__module__))):
-        yield from _all_members(code)
+    """The variables of a class or a function, and those that it names in modules, with their owners."""
+    if isinstance(code, type):
+        for base in code.__mro__:
+            if is_own(sys.modules.get(str(base.__module__))):
+                yield from _all_members(base)
     elif isinstance(code, FunctionType) and not is_library(code.__code__.co_filename):
+        yield from _all_members(code)
         for owner, names in dotted_names(code):
             for name in names:
                 if not (is_own(owner) and name in vars(owner)):
