@@ -17,10 +17,10 @@ From reading: `ImportedFiles` keeps a module's text, but nothing of what its imp
 Such an analysis is `failed` in that leg, names the file and keeps its state, as one does whose compiled module has been rebuilt. The job's other analyses go on.
 
 A later leg's compiler observes what each module reads as it is imported (`campaign/imports/import_inputs.py`). A module has changed if one of those files is newer than the job, and its variables are not shown to equal those at the job's start.
-So a plain table goes on after a `touch`, and once the file is put back. A write to a file that the module keeps open is data, unless a variable differs. Testers found two faults in the first version: 5751 and 5752.
+So a plain table goes on after a `touch`, and once the file is put back. A write to a file that the module keeps open is data, unless a variable differs. Testers found two faults in the first version: 5751 and 5752. Since 5833, most files are compared by their contents.
 A recipe is checked in the same way, since no definition shows what a factorisation holds.
 
-From reading, these changes are still not noticed: a file that is removed where the module has a fallback, a changed listing, a folder that is exchanged for an older one, and anything that a compiled module or a worker's separate copy reads.
+From reading, these changes are still not noticed: a changed listing, a folder that is exchanged for an older one, and anything that a compiled module or a worker's separate copy reads.
 
 ## Test
 
@@ -28,7 +28,7 @@ From reading, these changes are still not noticed: a file that is removed where 
 
 ## Cost
 
-Each submit digests the variables of such modules. One with a variable that cannot be compared, such as a factorisation, fails in all later legs once its file has been written or touched, until the job is replaced.
+Each submit digests the variables of such modules. One with a variable that cannot be compared, such as a factorisation, fails in all later legs once a file that was not hashed has been written or touched, until the job is replaced.
 
 ## What did not work
 

@@ -16,7 +16,7 @@ The closed `file` stays among the module's variables, so `_digest_of_variables` 
 ## Fix
 
 Each variable now has a digest of its own, and file objects and locks count as equal. A variable that cannot be compared counts only if the file was written or replaced, which a mode or a link does not do. A file that the import itself writes does not count.
-As before, a `touch` fails a module with a factorisation or the like, since it cannot be told from a write.
+A `touch` still failed a module with a factorisation or the like, until the fix of 5835.
 
 ## Test
 

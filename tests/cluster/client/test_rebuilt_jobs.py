@@ -159,7 +159,7 @@ def test_a_dict_keeps_the_text_of_a_module_that_workers_import(client, rank, tmp
 
 
 MODEL = """
-import logging, pathlib, numpy, scipy.sparse.linalg
+import io, logging, os, pathlib, numpy, scipy.sparse.linalg
 LOG = logging.getLogger(__name__)
 FILE = pathlib.Path(__file__).with_name("gain")
 {}
@@ -173,33 +173,63 @@ MODELS = {
     "closed": ("with open(FILE) as file:\n    GAIN = int(file.read())", "GAIN", [1, 3, "failed", 7]),
     "left open": ("OPEN = open(FILE)\nGAIN = int(OPEN.read())", "GAIN", [1, 3, "failed", 7]),
     "attribute": ("class Fit:\n    gain = numpy.loadtxt(FILE)", "Fit.gain", [1, 3, "failed", 7]),
-    "factors": (FACTORS, "LU.solve(numpy.ones(1))[0]", [1, 3, "failed", "failed"]),
+    "factors": (FACTORS, "LU.solve(numpy.ones(1))[0]", [1, 3, "failed", 7]),
+    "buffer": ("TEXT = io.StringIO(FILE.read_text())", "int(TEXT.getvalue())", [1, 3, "failed", 7]),
+    "function": ("def fit(): ...\nfit.gain = int(FILE.read_text())", "fit.gain", [1, 3, "failed", 7]),
+    "private": ("__gain = int(FILE.read_text())", "__gain", [1, 3, "failed", 7]),
+    "environment": ("os.environ['GAIN'] = FILE.read_text()", "int(os.environ['GAIN'])", [1, 3, "failed", 7]),
     "open": ("OPEN = open(FILE, 'rb', 0)", "int(OPEN.seek(0) or OPEN.read())", [1, 3, 303, 307]),
 }
 """What a module makes of its file, how it gets the gain from that, and the sums that the test expects."""
 
 
-@pytest.mark.parametrize("is_dict", [False, True])
+@pytest.fixture(params=["recipe", "dict"])
+def submit_model(client, rank, gain, monkeypatch, request):
+    """Submits a job whose sum uses a module that workers import. The arguments fill in `MODEL`."""
+
+    def submit(*code):
+        (source := gain.with_name("reading_model.py")).write_text(MODEL.format(*code))
+        monkeypatch.syspath_prepend(gain.parent)
+        monkeypatch.setenv("GAIN", "")
+        tailrace.import_on_workers(model := importlib.import_module(source.stem))
+        request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
+        request.addfinalizer(lambda: hasattr(model, "OPEN") and model.OPEN.close())
+
+        def analyses(arrays):
+            heat = arrays["u"].apply(model.heat, shape=(), dtype=float)
+            return {"sum": running_sum(heat), "other": running_sum(arrays["u"][:, 0])}
+
+        return client.submit(analyses(client.arrays()) if request.param == "dict" else analyses)
+
+    return submit
+
+
 @pytest.mark.parametrize("kind", MODELS)
-def test_no_leg_takes_up_a_file_that_has_changed_since_a_modules_import(
-    client, rank, gain, monkeypatch, request, kind, is_dict
-):
+def test_no_leg_takes_up_a_file_that_has_changed_since_a_modules_import(submit_model, rank, gain, kind):
     *code, sums = MODELS[kind]
-    (source := gain.with_name("reading_model.py")).write_text(MODEL.format(*code))
-    monkeypatch.syspath_prepend(gain.parent)
-    tailrace.import_on_workers(model := importlib.import_module(source.stem))
-    request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
-    request.addfinalizer(lambda: "open" in kind and model.OPEN.close())
-
-    def analyses(arrays):
-        heat = arrays["u"].apply(model.heat, shape=(), dtype=float)
-        return {"sum": running_sum(heat), "other": running_sum(arrays["u"][:, 0])}
-
-    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    job = submit_model(*code)
     four_legs(
         rank, job, partial(gain.chmod, 0o640), partial(gain.write_text, "100"), partial(gain.write_text, "1")
     )
     assert (values(job, "sum"), values(job, "other")) == (sums, [0, 1, 3, 6])
+
+
+def test_no_leg_takes_up_an_older_table_that_is_moved_into_place_or_its_removal(submit_model, rank, gain):
+    (older := gain.with_name("older")).write_text("100")
+    job = submit_model(
+        FACTORS.replace("read_text()", "read_text() if FILE.exists() else 100"), "LU.solve(numpy.ones(1))[0]"
+    )
+    four_legs(rank, job, partial(older.replace, gain), gain.unlink, partial(gain.write_text, "1"))
+    assert values(job, "sum") == [1, "failed", "failed", 5]
+
+
+def test_a_module_that_differs_at_each_import_goes_on_while_its_table_is_the_same(submit_model, rank, gain):
+    job = submit_model(
+        "GAIN = int(FILE.read_text())\nWHERE = os.getpid(), os.path.realpath(__file__)", "GAIN"
+    )
+    back_up = partial(gain.with_name("backup").hardlink_to, gain)
+    four_legs(rank, job, back_up, gain.touch, gain.with_name("reading_model.py").unlink)
+    assert values(job, "sum") == [1, 3, 6, 10]
 
 
 @pytest.mark.parametrize("copied", [copy.copy, copy.deepcopy])

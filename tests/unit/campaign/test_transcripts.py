@@ -25,6 +25,7 @@ from tailrace.campaign.identity import digests
 from tailrace.campaign.imports.import_inputs import ImportInputs
 from tailrace.campaign.imports.imported_files import MOST_TEXT_BYTES
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
+from tailrace.executor.own_modules import Text
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 
@@ -282,7 +283,7 @@ def test_a_submit_does_not_walk_all_entries_of_a_module_that_workers_import(monk
     monkeypatch.setitem(sys.modules, "many_lines", module)
     made, digest = [], digests.digest
     monkeypatch.setattr(digests, "digest", lambda *parts: made.append(None) or digest(*parts))
-    ImportInputs(["many_lines"])
+    ImportInputs({"many_lines": Text("many_lines.py", b"")})
     assert 0 < len(made) < 20_000
 
 

@@ -1,27 +1,28 @@
 """Notices that a module which workers import has read another file than it did when its job began.
 
-Nobody has observed the analyst's own import, so there is no fingerprint of what that read. Two signs together
-stand for one: the import reads a file that is newer than the job, and the module's variables are not shown to
-be as they were. A file may merely have been touched, and the analyst may have changed a variable by hand.
+Two signs together show that: the import reads a file that has changed since, and the module's variables are
+not shown to be as they were. An edit may not concern the module, and the analyst may have set a variable.
+A file is compared with what `nearby_files` has noted of it. For any other, its dates must serve.
 """
 
-import hashlib
 import io
-import marshal
 import os
+import posix
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import cache
 from importlib import import_module
+from pathlib import Path
 from types import FunctionType
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from tailrace.campaign.identity.digests import Digests, is_own_class
-from tailrace.campaign.identity.meanings import TaskDigests, may_be_unloaded
+from tailrace.campaign.identity.meanings import TaskDigests, may_be_unloaded, plain_parts
+from tailrace.campaign.imports.nearby_files import NearbyFiles
 from tailrace.executor import own_modules
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.copies.pickler import LOCKS
@@ -41,11 +42,14 @@ _HANDLES = (io.IOBase, np.lib.npyio.NpzFile, *LOCKS)
 _FILE_LIBRARIES = "h5py", "h5netcdf", "netCDF4", "_csv"
 _events_at_import: dict[str, list[Event]] = {}
 """By module: what this process has done while it imported that from its text."""
+_setting_environment: set[str] = set()
+"""The modules that have set environment variables, and so keep values outside their own."""
 
 
 class ImportInputs:
-    def __init__(self, modules: Iterable[str]) -> None:
+    def __init__(self, modules: Mapping[str, own_modules.Text]) -> None:
         self._began_ns = time.time_ns()
+        self._nearby = NearbyFiles(modules)
         self._variables = {module: _digests_of_variables(module) for module in modules}
 
     def changed_file(self, name: str, modules: list[str]) -> Subject | None:
@@ -59,8 +63,10 @@ class ImportInputs:
             observed = Picker().pick(
                 event for module in modules for event in _events_at_import.get(module, ())
             )
-            files = sorted(read for read in observed.subjects - observed.written if read.kind == "file")
-            dates = {file: _dates_of(file, observed) for file in files}
+            files = sorted(
+                Subject("file", read.name) for read in observed.subjects - observed.written if _is_input(read)
+            )
+            dates = {file: _dates_of(file, observed, self._nearby) for file in files}
             # A file that is newer than this process' imports is one that they write themselves.
             newer = [
                 file for file in files if self._began_ns < dates[file].changed_ns < _observing_since_ns()
@@ -68,7 +74,7 @@ class ImportInputs:
             pairs = [*self._digests_then_and_now(modules)] if newer else []
         if any(then != now for then, now in pairs if then and now):
             return newer[0]
-        is_unknown = not all(then and now for then, now in pairs)
+        is_unknown = not all(map(all, pairs)) or _setting_environment.intersection(modules)
         return next((file for file in newer if is_unknown and self._began_ns < dates[file].renewed_ns), None)
 
     def _digests_then_and_now(self, modules: list[str]) -> Iterator[tuple[str, str]]:
@@ -91,27 +97,54 @@ def observe_imports() -> None:
 @contextmanager
 def _observed(module: str) -> Iterator[None]:
     earlier = len(log.read()) if (log := event_log()) else 0
+    environment = dict(posix.environ)  # Unlike `os.environ`, this is not observed.
     yield
+    # Libraries set variables of their own as they are imported.
+    if environment != posix.environ and b"environ" in _source_of(module):
+        _setting_environment.add(module)
     _events_at_import[module] = log.read()[earlier:] if log else []
+
+
+def _source_of(module: str) -> bytes:
+    return getattr(getattr(sys.modules.get(module), "__loader__", None), "source", b"")
+
+
+def _is_input(read: Subject) -> bool:
+    """Whether it is a file that the import has opened, or has looked for in vain."""
+    if read.kind == "presence":  # A module may ask about its own source, which it no longer needs.
+        return not (read.name.endswith(".py") or os.path.exists(locate(read.name)))
+    return read.kind == "file"
 
 
 class _Dates(NamedTuple):
     changed_ns: int = 0
     """When its contents may last have changed. That is enough if a variable is seen to differ."""
     renewed_ns: int = 0
-    """When it was written or made. A write to a file that the module keeps open does not count."""
+    """When it was written, made or removed. A write does not count if the module keeps it open."""
 
 
-def _dates_of(file: Subject, observed: Observed) -> _Dates:
+def _dates_of(file: Subject, observed: Observed, nearby: NearbyFiles) -> _Dates:
+    """They are 0 for a file that is known to be as it was."""
+    noted = nearby.version_at(path := locate(file.name))
     with suppress(OSError):
-        status = os.stat(path := locate(file.name))
-        is_live = is_open(file) or status.st_ino in observed.dates_at_opening_ns
-        written_ns = observed.dates_at_opening_ns.get(
-            status.st_ino, min(status.st_mtime_ns, status.st_ctime_ns)
+        if noted and not os.path.exists(path):
+            # The folder has an old date if only the client's machine has ever had the file.
+            folder = next(filter(os.path.exists, Path(os.path.realpath(path)).parents))
+            removed_ns = min(folder.stat().st_ctime_ns, _observing_since_ns() - 1)
+            return _Dates(removed_ns, removed_ns)
+        if noted and noted.is_at(path):
+            return _Dates()
+        status = os.stat(path)
+        at_opening_ns = observed.dates_at_opening_ns.get(status.st_ino)
+        written_ns = at_opening_ns or (
+            status.st_ctime_ns if noted else min(status.st_mtime_ns, status.st_ctime_ns)
         )
         made_ns = max(birth_ns(path), os.lstat(path).st_mtime_ns if os.path.islink(path) else 0)
         # An older file that is moved here keeps its other dates.
         moved_ns = min(status.st_ctime_ns, os.stat(os.path.dirname(os.path.realpath(path))).st_mtime_ns)
+        if noted and noted.inode != status.st_ino:
+            made_ns = max(made_ns, moved_ns)
+        is_live = at_opening_ns or is_open(file)
         return _Dates(max(made_ns, written_ns, moved_ns), made_ns if is_live else max(made_ns, written_ns))
     return _Dates()
 
@@ -128,17 +161,23 @@ class _VariableDigests(TaskDigests):
         return super().of(value)
 
     def parts(self, value: Any) -> Iterable[Any]:
-        if type(value) in (dict, list, tuple) and len(value) > MOST_VALUES // 100:
-            with suppress(ValueError):  # It holds more than plain data.
-                # This version of the format does not show which parts are the same object.
-                return ("plain", hashlib.sha256(marshal.dumps(value, 2)).hexdigest())
+        if plain := plain_parts(value):
+            return plain
+        if isinstance(value, io.StringIO | io.BytesIO) and not value.closed:
+            return ("buffer", value.getvalue())
         if isinstance(value, _HANDLES) or str(type(value).__module__).partition(".")[0] in _FILE_LIBRARIES:
             return ("handle",)
         if may_be_unloaded(value):
             raise ValueError("its data may not be in memory")
         if isinstance(value, FunctionType) and not is_library(value.__code__.co_filename):
             # Its global variables have digests of their own.
-            return value.__qualname__, closure_of(value), value.__defaults__, value.__kwdefaults__
+            return (
+                value.__qualname__,
+                closure_of(value),
+                value.__defaults__,
+                value.__kwdefaults__,
+                vars(value),
+            )
         if is_own_class(value):
             return Digests.parts(self, value)
         return super().parts(value)
@@ -147,7 +186,7 @@ class _VariableDigests(TaskDigests):
 def _digests_of_variables(module: str) -> dict[str, str]:
     """By name. There are none if the module has not been imported."""
     variables = dict(getattr(sys.modules.get(module), "__dict__", {}))
-    return {name: _digest_of(value) for name, value in variables.items() if not name.startswith("__")}
+    return {name: _digest_of(value) for name, value in variables.items() if not name[:2] == name[-2:] == "__"}
 
 
 def _digest_of(value: Any) -> str:
