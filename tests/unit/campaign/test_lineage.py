@@ -643,6 +643,20 @@ def test_a_run_whose_only_mark_was_restarted_from_is_no_contender():
     assert parent([*runs, timed("b", 0, new[:20], (20,))], 20, new[20]) == "b"
 
 
+@pytest.mark.parametrize("mistyped", [40, 200])
+@pytest.mark.parametrize("length", [1, 15])
+@pytest.mark.parametrize("times", [range(41), uneven_times(0, 0, 41)])
+def test_a_run_whose_first_step_was_corrected_leaves_no_rival(times, length, mistyped):
+    runs = [timed("a", 0, times[:20], (20,)), timed("b", mistyped, times[20 : 20 + length], follows="a")]
+    assert parent([*runs, timed("d", 20, times[20:30], (30,), "a")], 40, times[40]) == "d"
+
+
+@pytest.mark.parametrize("times", [range(35), [0] * 35])
+def test_a_later_run_with_the_same_first_time_may_be_the_mistake(times):
+    runs = [timed("a", 0, times[:20], (20,)), timed("b", 30, times[30:], follows="a")]
+    assert parent([*runs, timed("d", 20, times[30:31], follows="a")], 30, times[30]) != "d"
+
+
 def test_an_empty_run_with_a_mistyped_first_step_leaves_no_rival():
     runs = [timed("a", 0, range(20), (20,)), timed("b", 200, [], follows="a")]
     assert parent([*runs, timed("d", 20, range(20, 30), (30,), "a")], 40, 40) == "d"

@@ -15,8 +15,8 @@ from functools import partial
 from itertools import permutations
 from typing import NamedTuple
 
-from tailrace.protocol.state.contenders import contenders
-from tailrace.protocol.state.run_times import Fit, fit, is_even, may_pass_through, moments_of
+from tailrace.protocol.state.contenders import LIKELY_FACTOR, contenders
+from tailrace.protocol.state.run_times import Fit, fit, is_even, may_pass_through, moments_of, paces_of
 from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
 
 
@@ -170,6 +170,22 @@ def _has_fed_states(run: Segment) -> bool:
     return not run.unserved and run.end > run.first_step
 
 
+def _was_corrected(history: History, run: Segment, latest: Segment) -> bool:
+    """Whether a restart in the latest run's ancestry began at this run's first time, but at an earlier step.
+
+    One of the two then had a wrong first step. It is this run if the time is a likely one for the other.
+    """
+    ancestry = surviving_in(history.segments, latest.run)
+    for other in (s for s in history.segments if s.run in ancestry and s.clock.times and run.clock.times):
+        first = other.clock.times[0]
+        if first.time == run.clock.times[0].time and first.step < run.first_step:
+            before = [moment for moment in moments_of(history, other.run) if moment.step < other.first_step]
+            paces = paces_of([*before[-2:], first])
+            if len(paces) == 2 and 0 <= paces[1] < LIKELY_FACTOR * paces[0]:
+                return True
+    return False
+
+
 def _rivalries(history: History, runs: Sequence[Segment], step: int) -> Iterator[list[Segment]]:
     """For each tree whose latest run has rivals: that run, and then each earlier one that came further."""
     for *earlier, latest in _by_tree(history, runs):
@@ -178,6 +194,8 @@ def _rivalries(history: History, runs: Sequence[Segment], step: int) -> Iterator
             run = earlier.pop()
             if step < run.first_step >= run.end and is_empty(history, run):
                 continue  # Its first step may have been mistyped.
+            if step <= run.first_step and _was_corrected(history, run, latest):
+                continue
             reach = step if run.first_step >= step else _reach(history, step, run)
             if run.first_step >= step:  # Its ancestry has come to the step, if only unrecorded.
                 run = next(iter(_offered(history, [run], step)), latest)
