@@ -149,6 +149,26 @@ def test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them(
         assert ("stray" in last.reason) == (covered[0] == 0)
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("first_times", [(1.0, 6.0), (6.0, 1.0)])
+def test_an_abandoned_restart_does_not_choose_the_clock_for_the_next(
+    cluster, client, tmp_path, is_saved, first_times
+):
+    before = [0.0, 1.0, 2.0, 3.0, 4.0, 0.0]
+    job = submit(client, tailrace.time_average)
+    results_of(cluster, job, range(6), time=before.__getitem__)
+    for first_time in first_times:
+        if is_saved:
+            job.save(tmp_path)
+            job.cancel()
+            job = submit(client, tailrace.time_average, resume=tmp_path)
+        times = np.array([*before, first_time, first_time + 1])
+        covered = [5, 6, 7] if first_time < 4 else [0, 1, 2, 3, 4, 6, 7]
+        mean = np.trapezoid(covered, times[covered]) / np.ptp(times[covered])
+        last = results_of(cluster, job, range(6, 8), time=times.item)[-1]
+        assert (last.value, last.since) == (pytest.approx(mean), covered[0])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4213")
 def test_a_rollback_to_between_two_steps_behind_keeps_the_first(cluster, client):
     time = [0.0, 1.0, 2.0, 3.0, 4.0, 0.0, 3.0, 6.0].__getitem__

@@ -37,13 +37,15 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
     kept = furthest(alive, checkpoints)
     others = _ascending([state for state in history.snapshots if state not in alive])
     tentative = tentative_beside(own, kept[-1]) if kept else []
-    if checkpoints < KEPT_CHECKPOINTS or not (others or tentative):
+    at_checkpoints = [state for old in kept[:-1] for state in tentative_beside(own, old)]
+    if checkpoints < KEPT_CHECKPOINTS or not (others or tentative or at_checkpoints):
         return kept
     marks = Clock().merge(Clock(tuple(state.step for state in alive if state.is_checkpoint)))
     rolled_back = furthest((s for s in others if not marks.may_have_checkpoint(s.step)), checkpoints)
     side_states = [
         state for state in (*tentative, *wanted(history), *reversed(rolled_back)) if state not in kept
     ]
+    side_states += at_checkpoints
     ids = list(dict.fromkeys(state.id for state in side_states))[: checkpoints + 1]
     return [state for state in side_states if state.id in ids] + kept
 

@@ -194,9 +194,9 @@ class Origins:
         if own.awaits_time and own is segments[-1]:
             return None
         chosen = past.by_predecessor.get(own.parent, likeliest)
-        if chosen.on_new_clock and own.clock.times:
-            chosen = restore_sources.at_first_time(chosen, self._analysis(job, pipeline), own.clock.times[0])
         self._histories.bequeath(job, restart_points([chosen], job.run, own.first_step))
+        if chosen.on_new_clock and own.clock.times:
+            return restore_sources.at_first_time(chosen, self._analysis(job, pipeline), own.clock.times[0])
         return chosen
 
     def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:
