@@ -20,10 +20,10 @@ State: partly fixed. Harm: wrong. Found by the tester `leads`, a model. These ar
 
 (d) A restart had also forgotten that a step was behind. The second step then failed too, and if the third passed the old clock, the two clocks were mixed. That is fixed, since the coverage has the stray step.
 
-A run that ends with a step behind now leaves two states, in memory and on disk. The one that holds only that step is *tentative* (`Snapshot.is_tentative`). The rules that choose or offer states pass over it, and it takes one of the places for side states.
+A run that ends with a step behind now leaves two states, in memory and on disk. The one that holds only that step is *tentative* (`Snapshot.is_tentative`). The rules that choose or offer states pass over it, and it takes a place for side states if one is free (5801, 5805).
 The restart's first time chooses between the two, in the exchange that already settles its parent (`restore_sources.at_first_time`). So the average begins with the new clock's first step, as without the restart.
 
-**Still open:** it begins with the second after a rollback to a checkpoint between the two, and after a redistribution or a replacement there. So it does if every step of the run before has failed. It is then the true average from its `since`, and the step before is published as `failed`.
+**Still open:** it begins with the second after a rollback to a checkpoint between the two, and after a redistribution or a replacement there. So it does if every step of the run before has failed, or if no place was free. It is then the true average from its `since`, and the step before is published as `failed`.
 For a rollback, each checkpoint would need room for a second state. Every small average would have to reserve two more versions, so jobs that fit today would be refused. That was not built.
 
 ## Test
