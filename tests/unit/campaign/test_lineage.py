@@ -669,6 +669,12 @@ def test_a_stray_time_takes_no_members_only_place(members):
     assert (tentative in kept) == (len(states) < 3)
 
 
+@pytest.mark.parametrize(("time", "follows"), [(29, "a"), (29.5, "a"), (38, "b"), (39, "b"), (39.5, "b")])
+def test_the_leap_of_a_run_with_a_stale_first_step_is_no_time_step(time, follows):
+    runs = [timed("a", 0, range(30), (20, 30)), timed("b", 20, range(30, 40), (30,), "a")]
+    assert parent(runs, 30, time) == follows
+
+
 def test_an_empty_run_with_a_mistyped_first_step_leaves_no_rival():
     runs = [timed("a", 0, range(20), (20,)), timed("b", 200, [], follows="a")]
     assert parent([*runs, timed("d", 20, range(20, 30), (30,), "a")], 40, 40) == "d"

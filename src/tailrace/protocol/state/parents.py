@@ -15,6 +15,7 @@ from functools import partial
 from itertools import permutations
 from typing import NamedTuple
 
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.contenders import LIKELY_FACTOR, contenders
 from tailrace.protocol.state.run_times import Fit, fit, is_even, may_pass_through, moments_of, paces_of
 from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
@@ -88,7 +89,7 @@ def _fits(history: History, runs: Sequence[str], step: int, first: Moment) -> di
     not ruled out beside that one, unless their times had already parted.
     """
     moments = {run: moments_of(history, run) for run in runs}
-    fits = {run: fit(moments[run], step, first) for run in runs}
+    fits = {run: fit(moments[run], step, first, _restarts(history, run)) for run in runs}
     times = {run: dict(moments[run]).get(step - 1) for run in runs}
     segments = [segment for segment in history.segments if segment.run in fits]
     even = {s.run for s in segments if is_even([m for m in moments[s.run] if m.step >= s.first_step])}
@@ -104,6 +105,12 @@ def _fits(history: History, runs: Sequence[str], step: int, first: Moment) -> di
         if is_known_further and may_pass_through(moments[other], last[run]):
             fits[run] = max(fits[run], min(fits[other], Fit.UNKNOWN))
     return fits
+
+
+def _restarts(history: History, run: str) -> set[int]:
+    """The first step with a time, of the run and of each of its ancestors."""
+    ancestry = {own for own in surviving_in(history.segments, run) if not legs.is_later_leg(own)}
+    return {s.clock.times[0].step for s in history.segments if s.run in ancestry and s.clock.times}
 
 
 def roots(segments: Sequence[Segment]) -> dict[str, str]:

@@ -1,6 +1,6 @@
 """How well a restart's first time fits the times of an earlier run."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from enum import IntEnum
 from itertools import pairwise
 from math import inf, isfinite
@@ -22,8 +22,11 @@ class Fit(IntEnum):
     EXACT = 3
 
 
-def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
-    """`moments` are the earlier run's, and `first` is the first that is known of the restart."""
+def fit(moments: Sequence[Moment], first_step: int, first: Moment, restarts: Set[int] = frozenset()) -> Fit:
+    """`moments` are the earlier run's, and `first` is the first that is known of the restart.
+
+    `restarts` are the first steps of the earlier run and its ancestors. A leap to one is no time step.
+    """
     paces = paces_of(moments)
     before = [moment for moment in moments if moment.step < first_step]
     if not before or min(paces, default=0) < 0:  # A clock that runs backwards tells nothing.
@@ -31,7 +34,9 @@ def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
     # The time at the checkpoint lies between the known ones around it.
     last, later = before[-1], next((m for m in moments if m.step >= first_step - 1), before[-1])
     longest, steps = max(paces, default=0.0), max(1, first.step - min(later.step, first_step - 1))
-    if not last.time - longest <= first.time <= later.time + LONGEST_STEP * steps * (longest or inf):
+    own_paces = [pace for pace, end in zip(paces, moments[1:], strict=True) if end.step not in restarts]
+    earliest = last.time - max(own_paces, default=longest)
+    if not earliest <= first.time <= later.time + LONGEST_STEP * steps * (longest or inf):
         return Fit.CONTRADICTS
     if not paces:
         return Fit.UNKNOWN
