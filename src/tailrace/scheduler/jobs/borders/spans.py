@@ -107,8 +107,17 @@ def _merged(spans: list[Span], registry: JobRegistry) -> list[Span]:
     for span in spans[:-EXACT_SPANS]:
         last = older[-1] if older else None
         if last and legs.is_same_run(last.run, span.run) and not registry.jobs.keys() & {last.job, span.job}:
-            older[-1] = replace(span, first=last.first, job=span.job or last.job)
+            older[-1] = _joined(last, span)
         else:
             older.append(span)
     spans = [*older, *spans[-EXACT_SPANS:]]
     return [span for span in spans[:-MOST_SPANS] if span.job in registry.jobs] + spans[-MOST_SPANS:]
+
+
+def _joined(earlier: Span, later: Span) -> Span:
+    """A state is carried over the whole of a span, so only an analysis that sat out both is left out."""
+    served = [span for span in (later, earlier) if span.job] or [later]
+    left_out = tuple(name for name in served[0].left_out if name in served[-1].left_out)
+    first_runs = dict(later.ran_from) | dict(earlier.ran_from)
+    ran_from = tuple((name, step) for name, step in first_runs.items() if name in left_out)
+    return replace(later, first=earlier.first, job=served[0].job, left_out=left_out, ran_from=ran_from)
