@@ -1,6 +1,6 @@
 # 5758: A dict's scan over a set of names fails after a redistribution
 
-State: fixed. Harm: lost. Found by the tester `borders`, a model.
+State: partly fixed. Harm: lost. Found by the tester `borders`, a model.
 
 ## How it showed
 
@@ -16,6 +16,9 @@ From reading: only a `map`'s results are digested by their keys (`call_and_diges
 
 The reading was right. A scan's outputs are now digested by their keys too, and a replay gives them their first order. So it does to an initial state that a function makes.
 
+A sum or a stack over a set of names still fails in later legs, which we confirmed with two hash seeds. Its tasks do differ, and a stack in another order is another value. The manual says to sort the set. No fix was tried.
+
 ## Test
 
 `test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py` now has two such scans.
+The rest is an expected failure in `test_nor_does_it_matter_to_a_sum_or_a_stack_over_a_set`, whose control has equal seeds.

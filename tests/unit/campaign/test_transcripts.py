@@ -178,6 +178,39 @@ def test_the_order_of_sets_in_the_analysts_process_changes_no_meaning(tmp_path, 
         np.testing.assert_allclose(sim.values(analysis), values[name], err_msg=name)
 
 
+def write_transcript_over_a_set(path, joining):
+    def total(step):
+        parts = [getattr(step, name)() for name in frozenset(("min", "max", "sum", "mean", "std"))]
+        return sum(parts) if joining == "sum" else da.stack(parts).sum()
+
+    phi = transcripts.noted_arrays(square_grid((2,)))["phi"]
+    Path(path).write_bytes(pickle.dumps(transcripts.transcript_of({"x": phi.map(total)})))
+
+
+def print_replayed_names(path):
+    leg, transcript = square_grid((2,)), pickle.loads(Path(path).read_bytes())
+    try:
+        print(*transcripts.replay(transcript, leg, {"phi": leg["phi"]}, is_strict=True))
+    except ValueError as error:
+        print(error)
+
+
+@pytest.mark.parametrize("joining", ["sum", "stack"])
+@pytest.mark.parametrize(
+    "workers_seed",
+    ["1", pytest.param("2", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5758"))],
+)
+def test_nor_does_it_matter_to_a_sum_or_a_stack_over_a_set(tmp_path, joining, workers_seed):
+    def output_of(call, seed):
+        command = [sys.executable, "-c", f"import {__name__} as tests; tests.{call}"]
+        environment = os.environ | {"PYTHONHASHSEED": seed}
+        return subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[3], text=True)
+
+    path = str(tmp_path / "built")
+    output_of(f"write_transcript_over_a_set({path!r}, {joining!r})", "1")
+    assert output_of(f"print_replayed_names({path!r})", workers_seed) == "x\n"
+
+
 def test_a_partial_of_a_partial_means_the_same_whether_or_not_python_has_joined_them():
     def clipped(step):
         inner = partial(np.clip, a_min=0)
@@ -274,6 +307,15 @@ def test_a_worker_may_have_a_release_of_dask_whose_functions_lie_on_other_lines(
     upgrade = partial(monkeypatch.setattr, function, "__code__", function.__code__.replace(co_firstlineno=1))
     sim, analysis = replayed_beside_another(lambda phi: phi.map(lambda step: step.std()), upgrade)
     np.testing.assert_allclose(sim.values(analysis()), PHI.std(axis=(1, 2)))
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="bug 5634")
+def test_a_worker_may_have_a_release_of_dask_that_builds_other_tasks_for_the_same_values(monkeypatch):
+    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
+    transcript = transcripts.transcript_of({"x": arrays["phi"].map(lambda step: step.std())})
+    monkeypatch.setattr(da.Array, "std", lambda array: array.var() ** 0.5)
+    replayed = transcripts.replay(transcript, leg, {"phi": leg["phi"]}, is_strict=True)
+    np.testing.assert_allclose(leg.values(replayed["x"]), PHI.std(axis=(1, 2)))
 
 
 def test_a_submit_does_not_walk_all_entries_of_a_module_that_workers_import(monkeypatch):
