@@ -16,7 +16,9 @@ A run that marks no checkpoints may have one at any step. It now contends with t
 
 Two runs seldom kept the times of the same steps, so nothing showed whether their clocks differ. Each now also keeps its *landmarks*, which include the times of the steps that are powers of two.
 
-Since [5713](5713-one-mark-a-job-passes-for-none.md), a mark that a restart has left counts like any other. So a member can still be followed wrongly once either run has been restarted from.
+Since [5713](5713-one-mark-a-job-passes-for-none.md), a mark that a restart has left counts like any other, with one exception (`contenders._is_marked`). The preferred run's mark says nothing if its simulation has no marks but those of restarts, and the restart from that one came before the other member ran, and had another first time.
+
+The other half has no fix, and is an expected failure: one member puts steps 0 to 19, the next puts 0 to 24 and restarts at 25, and then rolls back to 20. The first member's plain restart makes the same calls, and must resume.
 
 At first an earlier run contended too, which cured the original story. The tester `restarts` showed that this resets a plain one with the same calls: a simulation starts over after a longer try, and then restarts where it has ended.
 An ordinary chain must resume (G7), so that part was undone. **The original story has no fix,** and stays an expected failure.
@@ -33,10 +35,11 @@ Starting afresh is wrong for the first story, since K6 promises that the right `
 ## Test
 
 `test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_earlier_one` in `tests/unit/campaign/test_lineage.py`. `test_an_unmarked_uneven_run_goes_on_beside_a_longer_copy_or_a_forgotten_first_step` guards the other side, and the members with the same times are an expected failure there.
+For a mark that a restart has left, `test_nor_does_it_follow_one_whose_only_mark_a_restart_has_left` fails without the fix, and the next test guards four stories that must resume.
 
 ## Cost
 
-The member that did end at that step starts afresh too, since its restart makes the same calls. A name or a mark avoids that.
+The member that did end at that step starts afresh too, since its restart makes the same calls. So does its rollback to that step with another time step. A name or a mark avoids that.
 `states.json` lists up to about 20 more times for a run. The key is optional, and a run without landmarks contends with none.
 
 ## What did not work

@@ -22,4 +22,4 @@ The fix of 5323 had caused this. A run contends as unmarked only if it has no ma
 
 ## Cost
 
-A restart leaves a mark in its parent too, so 5323 is open again for runs that have been restarted from.
+A restart leaves a mark in its parent too, so 5323 was open again for runs that have been restarted from. Its entry says what is left of that.

@@ -608,13 +608,42 @@ def test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_other():
     assert parent([timed("a", 0, times), timed("b", 0, uneven_times(1, 0, 20))], 20, times[20]) != "b"
 
 
+def restarted_member(marks=()):
+    """Its restart at step 20 has left a mark there, whether or not it marks any checkpoint itself."""
+    times = uneven_times(1, 0, 40)
+    return [timed("b", 0, times[:20], (20,)), timed("d", 20, times[20:], marks, "b")]
+
+
+def test_nor_does_it_follow_one_whose_only_mark_a_restart_has_left():
+    times = uneven_times(0, 0, 25)
+    assert parent([*restarted_member(), timed("a", 0, times)], 20, times[20]) == ""
+
+
+def test_that_member_can_still_roll_back_if_anything_speaks_for_it():
+    other, time = timed("a", 0, uneven_times(0, 0, 25)), uneven_times(1, 0, 21)[20]
+    first, second = restarted_member()
+    assert parent([first, second, other], 20, time) == "b"
+    assert parent([first, other, second], 20, time - 0.1) == "b"
+    assert parent([*restarted_member((40,)), other], 20, time - 0.1) == "b"
+    assert parent([first, timed("d", 20, [], follows="b"), other], 20, time) == "b"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5323")
+def test_an_unmarked_member_that_rolls_back_after_a_restart_follows_no_other():
+    times = uneven_times(0, 0, 30)
+    own = [timed("a", 0, times[:25], (25,)), timed("d", 25, times[25:], follows="a")]
+    assert parent([timed("b", 0, uneven_times(1, 0, 20)), *own], 20, times[20]) != "b"
+
+
 def kept_after(runs):
-    """The states in memory, which is pruned after each run."""
+    """The states in memory, which is pruned as each run begins and as it ends."""
     states = []
     for count, run in enumerate(runs, 1):
+        begun = replace(run, end=run.first_step, clock=Clock(times=run.clock.times[:1]))
+        states = side_states.worth_keeping(History([*runs[: count - 1], begun], states), "x", 2)
         times = dict(run.clock.times)
         for step in run.clock.checkpoints:
-            span = snapshots.Times(times[0], times[step - 1])
+            span = snapshots.Times(times.get(0, 0), times[step - 1])
             states.append(replace(checkpoint(run.run, step), since=0, times=span))
         states = side_states.worth_keeping(History(runs[:count], states), "x", 2)
     return {(state.run, state.step) for state in states}
@@ -636,6 +665,45 @@ def test_a_first_try_takes_no_place_from_the_true_run():
 def test_a_spin_up_takes_no_place_from_a_named_member():
     members = [named(run.upper(), run, 0, range(10, 20), (10,)) for run in "abde"]
     assert ("a", 10) in kept_after([named("spin-up", "s", 0, range(10), (10,)), *members])
+
+
+def paced(run, pace, steps, checkpoints, follows="", start=0):
+    return timed(run, steps[0], [start + pace * step for step in steps], checkpoints, follows)
+
+
+@pytest.mark.parametrize("marks", [(10,), (20, 30)])
+def test_a_spin_up_takes_no_place_from_members_with_clocks_of_their_own(marks):
+    members = [paced(run, pace, range(10), (10,), start=marks[-1]) for pace, run in enumerate("abde", 2)]
+    assert kept_after([timed("s", 0, range(marks[-1]), marks), *members]) == {(run, 10) for run in "abde"}
+
+
+def test_the_member_that_has_gone_on_furthest_leaves_the_others_their_places():
+    runs = [paced(run, pace, range(10), (10,)) for pace, run in enumerate("abde", 1)]
+    runs += [paced("f", 1, range(10, 33), (20, 30), "a"), paced("g", 2, range(10, 20), (20,), "b")]
+    assert {("d", 10), ("e", 10), ("f", 30)} <= kept_after(runs)
+
+
+def test_so_does_one_that_was_the_longest_from_the_start():
+    others = [paced(run, pace, range(10), (10,)) for pace, run in enumerate("bde", 2)]
+    assert {("a", 30), ("b", 10), ("d", 10)} <= kept_after([timed("a", 0, range(33), (20, 30)), *others])
+
+
+def test_so_does_a_member_that_has_had_a_short_first_try():
+    runs = [named("A", "a", 0, range(10), (10,)), named("B", "t", 0, range(3), (3,))]
+    runs += [named("B", "b", 0, range(23), (10, 20)), named("D", "d", 0, range(10), (10,))]
+    assert ("a", 10) in kept_after(runs)
+
+
+@pytest.mark.parametrize("start", [0, 30])
+def test_the_furthest_run_keeps_both_checkpoints_through_a_trial_and_many_mistakes(start):
+    runs = [timed("a", 0, range(33), (20, 30)), paced("t", 0.5, range(5), (5,))]
+    runs += [paced(run, 1, range(10), (10,), start=start) for run in "bdef"]
+    assert {("a", 20), ("a", 30)} <= kept_after(runs)
+
+
+def test_it_also_keeps_them_beside_two_trials_that_may_be_members():
+    trials = [paced(run, pace, range(10), (5, 10)) for pace, run in enumerate("bd", 2)]
+    assert {("a", 20), ("a", 30), ("b", 10)} <= kept_after([timed("a", 0, range(33), (20, 30)), *trials])
 
 
 def test_a_run_whose_only_mark_was_restarted_from_is_no_contender():
@@ -685,3 +753,16 @@ def test_runs_that_forget_their_first_step_leave_the_true_state_in_memory():
     runs = [timed(run, 0, range(20), (20,)) for run in "abdef"]
     history = History(runs, [checkpoint(run.run, 20) for run in runs])
     assert checkpoint("a", 20) in side_states.worth_keeping(history, "x", 2)
+
+
+@pytest.mark.parametrize(
+    "true_run",
+    [
+        pytest.param("a", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5324")),
+        *"bde",
+    ],
+)
+def test_so_do_runs_that_each_go_on_from_the_time_of_the_last(true_run):
+    """The runs before the true one are phases that were meant to count from 0."""
+    runs = [timed(run, 0, range(10 * n, 10 * n + 10), (10,)) for n, run in enumerate("abdef")]
+    assert (true_run, 10) in kept_after(runs)

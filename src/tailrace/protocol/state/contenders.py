@@ -8,6 +8,7 @@ from fractions import Fraction
 from itertools import dropwhile
 from math import isclose, isfinite
 
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.run_times import (
     CLEAR_MISS,
     ROUNDING,
@@ -31,7 +32,6 @@ def contenders(history: History, new: Segment, first: Moment, favourite: str) ->
     expected = _times_of(history, favourite)
     if first.step < step or _has_had(expected, step, first):
         return []
-    is_marked = any(run.run == favourite and step in run.clock.checkpoints for run in history.segments)
     later = {run.run for run in dropwhile(lambda run: run.run != favourite, history.segments)}
 
     def contends(run: Segment) -> bool:
@@ -40,14 +40,37 @@ def contenders(history: History, new: Segment, first: Moment, favourite: str) ->
         if (
             is_member
             and run.run in later
-            and not (run.clock.checkpoints or is_marked)
-            and _have_parted(times, expected)
+            and not (run.clock.checkpoints or _is_marked(history, favourite, step, first, run))
+            and have_parted(times, expected)
         ):
             return _may_lead_to(times, step, first)  # Any of its steps may have been a checkpoint.
         return _is_much_likelier(times, expected, step, first)
 
     others = (run for run in history.segments if run.run in new.long_shots and run.run != favourite)
     return [run.run for run in others if run.end >= step and run.grid in ((), new.grid) and contends(run)]
+
+
+def _is_marked(history: History, favourite: str, step: int, first: Moment, other: Segment) -> bool:
+    """Whether the favourite has a mark at the step that speaks for it, against another run without any.
+
+    A restart leaves a mark too. That says nothing if the simulation has no marks but those, and the restart
+    came before the other run and had another first time.
+    """
+    runs = history.segments
+    if not any(run.run == favourite and step in run.clock.checkpoints for run in runs):
+        return False
+    family = set(surviving_in(runs, favourite))
+    for run in runs:
+        if run.follows in family:
+            family.add(run.run)
+    own = [run for run in runs if run.run in family]
+    starts = {run.first_step for run in own if not legs.is_later_leg(run.run)}
+    restarts = [run for run in own if run.first_step == step and run.clock.times]
+    return (
+        not restarts
+        or any(not starts.issuperset(run.clock.checkpoints) for run in own)
+        or any(runs.index(run) > runs.index(other) or run.clock.times[0] == first for run in restarts)
+    )
 
 
 def _times_of(history: History, run: str) -> dict[int, float]:
@@ -63,7 +86,7 @@ def _has_had(times: dict[int, float], step: int, first: Moment) -> bool:
     return first.time in (times.get(first.step), times.get(step - 1))
 
 
-def _have_parted(times: dict[int, float], expected: dict[int, float]) -> bool:
+def have_parted(times: dict[int, float], expected: dict[int, float]) -> bool:
     """Whether a run began about when the favourite did, and then had other times.
 
     One that began later has forgotten its `first_step`. One with the same times is the same simulation.

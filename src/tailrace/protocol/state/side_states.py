@@ -8,6 +8,7 @@ from itertools import takewhile
 from operator import attrgetter, itemgetter
 
 from tailrace.protocol.state import legs, parents
+from tailrace.protocol.state.contenders import have_parted
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     Clock,
@@ -116,7 +117,7 @@ def _heads(segments: Sequence[Segment]) -> set[str]:
 def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
     """The last states in the ancestry of each of these runs. Their last checkpoints come first."""
     segments = history.segments
-    ranked: list[tuple[int, Snapshot]] = []
+    ranked: list[tuple[float, Snapshot]] = []
     for head in (segment.run for segment in reversed(segments) if segment.run in heads):
         stops = surviving_in(segments, head)
         own = _ascending(
@@ -126,18 +127,42 @@ def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
             *marked, end = furthest((state for state in own if state.analysis == analysis), KEPT_CHECKPOINTS)
             ranked += enumerate([*marked[-1:], end, *marked[:-1]])
             # A run that was never restarted may itself be the mistake, so it leaves the others a place.
-            if _is_furthest(head, [segment for segment in segments if segment.run in heads]):
+            if _is_furthest(segments, head, heads):
+                # Unless the others may be mistakes, each of them first keeps its last checkpoint.
+                rank = -1 if _may_be_forgotten(segments, head) else 0.5
                 ranked += [
-                    (-1, state) for state in (end, *reversed(marked)) if state.is_checkpoint or len(stops) > 1
+                    (rank, state)
+                    for state in (end, *reversed(marked))
+                    if state.is_checkpoint or len(stops) > 1
                 ]
     return [*{id(state): state for _, state in sorted(ranked, key=lambda pair: pair[0])}.values()]
 
 
-def _is_furthest(run: str, heads: Sequence[Segment]) -> bool:
-    """Whether a run has come further than its namesakes, which may then all have forgotten `first_step`."""
-    own = next(head for head in heads if head.run == run)
-    ends = [head.end for head in heads if head is not own and head.simulation == own.simulation]
+def _is_furthest(segments: Sequence[Segment], run: str, heads: Set[str]) -> bool:
+    """Whether a run has come further than its namesakes among the heads."""
+    own = next(segment for segment in segments if segment.run == run)
+    ends = [s.end for s in segments if s.run in heads and s is not own and s.simulation == own.simulation]
     return own.end > max(ends, default=own.end)
+
+
+def _may_be_forgotten(segments: Sequence[Segment], run: str) -> bool:
+    """Whether a later namesake that counts from 0 may have been meant to go on from that run.
+
+    Runs that begin together and then have other times are members of a scan, and no repeats of a mistake.
+    """
+
+    def are_members(one: Segment, other: Segment) -> bool:
+        own, others = (dict(sorted((*s.clock.times, *s.clock.landmarks))) for s in (one, other))
+        return have_parted(own, others) and have_parted(others, own)
+
+    by_run = {segment.run: segment for segment in segments}
+    old, *later = segments[list(by_run).index(run) :]
+    root = by_run.get(parents.roots(segments)[run], old)
+    fresh = [new for new in later if not new.first_step and new.simulation == old.simulation]
+    # A run that has only just begun has parted from none yet, so the others speak for it.
+    timed = [new for new in fresh if len(new.clock.times) > 2]
+    suspects = [new for new in timed or fresh if not are_members(new, root)]
+    return any(not any(are_members(new, other) for other in suspects) for new in suspects)
 
 
 def _true_origins(history: History) -> list[Snapshot]:
@@ -177,7 +202,8 @@ def _forgotten_origins(history: History) -> list[Snapshot]:
             if began < last <= first.time and state.state_version > first.step and state.run in namesakes
         ]
         if passed:
-            return [*{state.analysis: state for _, state in sorted(passed, key=itemgetter(0))}.values()]
+            nearest = {state.analysis: state for _, state in sorted(passed, key=itemgetter(0))}
+            return [state for state in nearest.values() if _may_be_forgotten(history.segments, state.run)]
     return []
 
 
