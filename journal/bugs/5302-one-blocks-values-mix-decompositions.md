@@ -23,7 +23,6 @@ A dict's first leg had no digest of its blocks, so its first redistribution alwa
 These limits remain, from reading:
 
 - A reduction over the blocks is trusted. No shape tells `sums.max(axis=1)`, which depends on the blocks, from `peaks.max(axis=1)`, which does not. So is an index after `sort` or `cumsum`, and one inside the analyst's function.
-- After a restart onto blocks that are undivided along the picked axis, a sum of `sums[:, 0]` goes on (5754).
 
 The first version also emptied lags of which only the sum over the blocks counts (5753).
 

@@ -1,6 +1,6 @@
 # 5754: A state or a lag of picked blocks still mixes decompositions if the new blocks are slabs
 
-State: partly fixed. Harm: wrong. Found by the tester `borders`, a model.
+State: fixed. Harm: wrong. Found by the tester `borders`, a model.
 
 ## How it showed
 
@@ -15,12 +15,20 @@ It showed in 2 of 2 runs, of two scripts, and for a dict and a recipe. In the co
 ## Fix
 
 What the blocks of one leg have shown now holds for the rest of the run. The first leg's blocks are judged when they first change.
-From reading, a restart onto such blocks still goes on, since a saved state has only a digest of its own.
+
+A restart onto slabs still went on, with a sum of 128 for 64, from memory and from a directory. A state has only a digest of its blocks, so they cannot be judged afterwards.
+A recipe with an index between a `map` or `map_blocks` and a scan or lag is now judged on its own blocks at once. Its states carry the finding, in two optional keys of `states.json`.
+States of earlier releases lack those, and nothing else tells what their index took. They go on, and the changelog says to distrust them.
 
 ## Test
 
-`test_nor_does_one_whose_index_picks_among_the_old_blocks_alone` in `tests/cluster/client/test_rebuilt_jobs.py`. The restart has none.
+`test_nor_does_one_whose_index_picks_among_the_old_blocks_alone` in `tests/cluster/client/test_rebuilt_jobs.py`. For the restart, `test_a_restart_onto_slabs_resets_only_what_has_picked_among_the_old_blocks` in `tests/cluster/campaign/test_coverage.py`, which fails without the fix and has three analyses that must go on.
 
 ## Cost
 
 A job with state and with a `map` or `map_blocks(chunks=)` is traced twice more when it leaves its first blocks.
+A recipe with such an index is traced twice more in every run.
+
+## What did not work
+
+On paper: trusting the old state's `is_by_block`, which is already saved. That is also set if a trial has failed, or if a state merely has another shape on a single block, so it could have reset states that resume rightly.

@@ -94,6 +94,8 @@ class _Identity(Struct):
     text: str = ""
     reads: bytes = b""
     sketched: tuple[tuple[int, ...], ...] = ()
+    has_lags_by_block: bool = False
+    has_picked_blocks: bool = False
 
 
 class _State(Struct):

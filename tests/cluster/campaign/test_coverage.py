@@ -219,3 +219,39 @@ def test_a_state_outlasts_many_runs_that_forget_their_first_step(cluster, client
     for length in range(8, 13):
         results_of(cluster, job, range(length), time=lambda step: step + 4.0)
     assert results_of(cluster, job, [4], time=float)[0].value == 5
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_restart_onto_slabs_resets_only_what_has_picked_among_the_old_blocks(
+    cluster, client, tmp_path, is_saved
+):
+    def recipe(arrays):
+        sums = arrays["u"].map_blocks(lambda block: block.sum(keepdims=True), chunks=(1, 1), dtype=float)
+        left, total = sums[:, :, 0].sum(axis=1), sums.sum(axis=(1, 2))
+        return {
+            "left": tailrace.scan(lambda so_far, now: (so_far + now,) * 2, 0.0, left),
+            "change": left - left.lag(1),
+            "total": count(total),
+            "change of total": total - total.lag(1),
+            "element": count(arrays["u"].map(lambda step: step[::2])[:, 0, 0]),
+        }
+
+    def values_at(step, shape):
+        corners = [(row, column) for row in range(0, 8, shape[0]) for column in range(0, 8, shape[1])]
+        arrays = {"u": [tailrace.Block((8, 8), corner, shape, float) for corner in corners]}
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=step) as bridge:
+            assert bridge.wait_for_analysis(60)
+            assert bridge.put({"u": [np.ones(shape)] * 4}, checkpoint=True).wait(60) == "accepted"
+        names = "left", "change", "total", "change of total", "element"
+        results = [result for name in names for result in job.latest().results(name, timeout=30)]
+        return [result.value if result.status == "ok" else result.status for result in results]
+
+    job = client.submit(recipe, "edge")
+    values_at(0, (4, 4))
+    assert values_at(1, (4, 4)) == [64, 0, 2, 0, 2]
+    if is_saved:
+        job.save(tmp_path)
+        job.cancel()
+        job = client.submit(recipe, "edge", resume=tmp_path)
+    assert values_at(2, (2, 8)) == [64, "warmup", 3, 0, 3]
+    assert values_at(3, (2, 8)) == [128, 0, 4, 0, 4]

@@ -102,6 +102,12 @@ class BlockValues:
         """Whether an index has picked among the blocks, on the way to any of the arrays."""
         return any(map(self._is_picked, self._behind(arrays)))
 
+    def may_pick_blocks(self, arrays: list[Analysis]) -> bool:
+        """As `has_picked_blocks`, as far as the names of the calls tell."""
+        calls = map(self._call_of, self._behind(arrays))
+        indexed = [array for call in calls if call.name in PICKING for array in call.inputs]
+        return any(self._call_of(array).name in ("map", "map_blocks") for array in self._behind(indexed))
+
     def _is_picked(self, array: Analysis) -> bool:
         """An index along any other axis takes the same share of the elements on a single block."""
         if (call := self._call_of(array)).name not in PICKING:

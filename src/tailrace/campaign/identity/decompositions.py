@@ -51,7 +51,10 @@ class ByBlock(NamedTuple):
     def added_to(self, signature: Signature) -> Signature:
         known = self.of(signature)
         return replace(
-            signature, is_by_block=known.scans or self.scans, has_lags_by_block=known.lags or self.lags
+            signature,
+            is_by_block=known.scans or self.scans,
+            has_lags_by_block=known.lags or self.lags,
+            has_picked_blocks=signature.has_picked_blocks or self.picked_scans,
         )
 
 
@@ -79,6 +82,16 @@ def with_first_leg_judged(order: Compile, recognition: Recognition, first_leg: R
         return order
     found = by_block(names, recognition, first_leg)
     return with_findings(order, {name: ByBlock(own.picked_scans, own.lags) for name, own in found.items()})
+
+
+def may_pick_blocks(names: Set[str], trace: Trace) -> set[str]:
+    """Those of the analyses that have to be judged on their own blocks, which a restart no longer knows."""
+    if not trace.definitions.may_show_blocks:
+        return set()
+    values, with_past = BlockValues(trace.definitions.calls(), {}), {*WITH_STATE, *LOOKING_BACK}
+    return {
+        name for name in names if values.may_pick_blocks(values.inputs_of(with_past, trace.analyses[name]))
+    }
 
 
 def by_block(names: Set[str], recognition: Recognition, run: Run) -> dict[str, ByBlock]:
