@@ -148,7 +148,7 @@ def _from_record(record: Any, slot: StateSlot, failed_steps: int) -> LagState | 
     values, present = record["values"][:length][::-1].copy(), record["present"][:length][::-1]
     values.flags.writeable = False  # So a second worker is sent it once, and not on each step.
     if slot.kind == "window":
-        return WindowState(last, length, (values,))
+        return WindowState(last, 0 if failed_steps else length, (values,))
     if present.all() and values.ndim > 1:
         return LagState(last, (values,), is_resumed=True, failed_steps=failed_steps)
     segment = tuple(copy(value) if exists else ABSENT for value, exists in zip(values, present, strict=True))

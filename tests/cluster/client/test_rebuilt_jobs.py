@@ -260,6 +260,7 @@ def test_no_state_or_lag_mixes_the_values_of_other_blocks(client, rank, is_dict,
             "summed sizes": abs(sums - sums.lag(1)).sum(axis=1),
             "squared": ((rise := sums - sums.lag(1)) * rise).sum(axis=1),
             "weighted": ((sums - sums.lag(1)) * np.array([1, 2])).sum(axis=1),
+            "swing": (sums.window(2).max(axis=1) - sums.window(2).min(axis=1)).sum(axis=1),
             "total": running_sum(total),
             "moment": running_sum(moments[:, :, 0].sum(axis=1)),
             "accumulated": running_sum(np.cumsum(sums, axis=1)[:, -1]),
@@ -279,7 +280,7 @@ def test_no_state_or_lag_mixes_the_values_of_other_blocks(client, rank, is_dict,
         rank.bridge.put({"u": [np.ones(size) for _, size in spans]})
     assert values(job, "first") == values(job, "taken") == [2, 4, 6, 12]
     assert values(job, "change") == values(job, "change of last") == ["warmup", 0, "warmup", 0]
-    for name in "summed sizes", "squared", "weighted":
+    for name in "summed sizes", "squared", "weighted", "swing":
         assert values(job, name) == ["warmup", 0, "warmup", 0], name
     assert values(job, "summed changes") == ["warmup", 1, 2, 3]
     assert values(job, "beside a sum") == ["warmup", 16, "warmup", 32]

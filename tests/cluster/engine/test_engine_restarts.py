@@ -61,12 +61,14 @@ STORIES = {
     "a pause in the outputs": (70, [[10, 20, 60, 70, 80], [80, 90]], [10, 20, 60, 70, 80, 90]),
     "a checkpoint in a pause": (45, [[10, 20, 60, 70], [60, 70, 80]], [10, 20, 60, 70, 80]),
     "a last output after a pause": (50, [[40, 50, 100]], [40, 50, 100]),
+    "a short restart with two beats": (40, [[9, 19, 29, 30], [30, 39, 40, 49, 54, 59]], range(9, 60, 10)),
     "a last output that is irregular": (50, [[0, 10, 14, 17]], [0, 10, 17]),
 }
 """The interval of the checkpoints, the iterations of each run, and those that must count in the end."""
+OPEN = {"a short restart with two beats": pytest.mark.xfail(reason="bug 5721", raises=AssertionError)}
 
 
-@pytest.mark.parametrize("story", STORIES)
+@pytest.mark.parametrize("story", [pytest.param(story, marks=OPEN.get(story, ())) for story in STORIES])
 def test_each_regular_output_counts_once(story, write, client):
     checkpoint_interval, runs, counted = STORIES[story]
     with submitted(client, recipe, story.replace(" ", "-")) as job:

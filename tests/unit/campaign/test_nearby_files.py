@@ -13,6 +13,11 @@ from tailrace.executor.own_modules import Text
         ("project/data/fits/table", "open(HERE.parent / 'data/fits' / 'table')"),
         ("far/away/table", "open('ROOT/far/away/table')"),
         ("far/away/table", "open(os.environ['TABLES'] + '/away/table')"),
+        pytest.param(
+            "far/away/table",
+            "open(library.find_table())",
+            marks=pytest.mark.xfail(reason="bugs 5833 and 5835"),
+        ),
     ],
 )
 def test_a_new_mode_is_told_from_another_file(tmp_path, monkeypatch, place, source):
