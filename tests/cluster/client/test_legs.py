@@ -285,6 +285,18 @@ def test_cancel_counts_the_steps_of_earlier_legs(client, rank):
     assert job.cancel() == 2
 
 
+def test_a_long_job_is_retained_whole_although_many_short_ones_have_come_since(client, rank):
+    job = client.submit(first(client.arrays()))
+    rank.put(2)
+    rank.redistribute(client)
+    rank.put(2)
+    for _ in range(32):
+        client.submit(first).cancel()
+    job.cancel()
+    client.submit(first).cancel()
+    assert [result.value for result in job.results("x", timeout=60)] == [0, 1, 2, 3]
+
+
 def test_a_cancel_in_the_first_leg_that_is_answered_in_the_next_counts_its_steps(client, rank):
     job = client.submit(first(client.arrays()))
     rank.put(3)

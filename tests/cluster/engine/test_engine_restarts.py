@@ -65,7 +65,9 @@ STORIES = {
     "a last output that is irregular": (50, [[0, 10, 14, 17]], [0, 10, 17]),
 }
 """The interval of the checkpoints, the iterations of each run, and those that must count in the end."""
-OPEN = {"a short restart with two beats": pytest.mark.xfail(reason="bug 5721", raises=AssertionError)}
+OPEN = {
+    "a short restart with two beats": pytest.mark.xfail(reason="bug 5721", raises=AssertionError, strict=True)
+}
 
 
 @pytest.mark.parametrize("story", [pytest.param(story, marks=OPEN.get(story, ())) for story in STORIES])

@@ -16,7 +16,7 @@ from tailrace.executor.own_modules import Text
         pytest.param(
             "far/away/table",
             "open(library.find_table())",
-            marks=pytest.mark.xfail(reason="bugs 5833 and 5835"),
+            marks=pytest.mark.xfail(reason="bugs 5833 and 5835", strict=True),
         ),
     ],
 )

@@ -406,11 +406,12 @@ class Campaigns:
             campaign = self._table.campaigns[living]
             pruned = replace(campaign, history=self._histories.pruned(campaign))
             self._table.put_campaign(self._with_saved_states(pruned))
-        in_use = {job.campaign for job in registry.unfinished()}
-        in_use |= {self._table.jobs[job_id].campaign for job_id in self._table.unrecorded_jobs()}
-        retired = [c.id for c in self._table.campaigns.values() if not c.is_living and c.id not in in_use]
+        # A program that outlived its campaign would pass for a whole job.
+        with_programs = {job.campaign for job in registry.jobs.values()}
+        retired = [campaign.id for campaign in self._table.campaigns.values() if not campaign.is_living]
         for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
-            self._table.remove_campaign(campaign_id)
+            if campaign_id not in with_programs:
+                self._table.remove_campaign(campaign_id)
 
     def _drop_orphans(self, placement: Placement) -> None:
         """Discards a job, to be compiled again, if the only worker that has its large programs is gone."""
