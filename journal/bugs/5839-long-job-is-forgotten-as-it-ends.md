@@ -16,6 +16,8 @@ Then the client takes a dict without a campaign for one that has never been redi
 
 A campaign stays as long as any of its programs does. Programs are already forgotten in the order in which they stopped. So that removes both causes, and the two special cases of unfinished and unrecorded programs.
 
+The test cancels the job, and so showed a relative. While its last program was still ending, its earlier legs counted as the oldest stopped job, and went. A job now keeps its own few until all its programs are over.
+
 ## Test
 
 `test_a_long_job_is_retained_whole_although_many_short_ones_have_come_since` in `tests/cluster/client/test_legs.py`.

@@ -55,7 +55,8 @@ class JobTable:
         To an analyst the legs of a job are one job. So they count as one, and the last few of them stay.
         So do the legs whose captures no recorder has saved, until later captures have dropped those.
         """
-        living = {campaign.cluster for campaign in self._campaigns.values() if campaign.is_living}
+        at_work = {job.campaign for job in self._jobs.values() if not job.is_over}
+        living = {c.cluster for c in self._campaigns.values() if c.is_living or c.id in at_work}
         stopped = [job for job in self._jobs.values() if job.is_over and not job.is_peek]
         by_owner: dict[int, dict[tuple[int, str], list[int]]] = defaultdict(dict)
         for job in reversed(stopped):
