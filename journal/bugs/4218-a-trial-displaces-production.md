@@ -23,3 +23,7 @@ A reviewer, a model, took out the rivals: the first test's 8 forms then followed
 ## What did not work
 
 The first fix recorded whether a run's ranks had said where they stop, and took such a run for a trial. That left killed trials as they were, and caused [5121](5121-rollback-is-taken-for-a-trial.md).
+
+The fix of 5563 then brought back the form with no step, and only a rerun of all cases showed that. A run that its ranks close before its first step is now dismissed, so production goes on whole.
+One that is killed there may have gone on unrecorded, and is still followed with a gap. `test_a_run_without_a_step_is_a_rollback_only_if_it_was_not_closed` has both.
+A rollback that comes after such a closed run, and is wholly unrecorded, now leaves no hint. Nor would it without that run.

@@ -23,3 +23,7 @@ The fix of 5121 had caused this. A rollback that has put no step is followed, as
 ## Cost
 
 None.
+
+## What it broke
+
+That was the second form of 4218, whose entry has the repair.

@@ -42,6 +42,25 @@ def test_the_analyst_chooses_between_a_short_rollback_and_the_run_that_came_furt
     assert last_of(cluster, job, range(10, 11)) == (total + 27, 0, [])
 
 
+@pytest.mark.parametrize(("raises", "total"), [(False, 36), (True, 9)])
+def test_a_run_without_a_step_is_a_rollback_only_if_it_was_not_closed(
+    cluster, client, tmp_path, raises, total
+):
+    job = client.submit(RECIPE, "edge")
+    for steps in range(2), range(2, 8):
+        last_of(cluster, job, steps)
+        job.save(tmp_path)
+    with suppress(ArithmeticError), bridge_at(cluster.address, 2) as bridge:
+        assert bridge.wait_for_analysis(60)
+        if raises:
+            raise ArithmeticError
+    eventually(lambda: job.latest().ending)
+    job.save(tmp_path)
+    job.cancel()
+    job = client.submit(RECIPE, "edge", resume=tmp_path)
+    assert last_of(cluster, job, range(8, 9))[:2] == (total, 0)
+
+
 def test_a_replacement_resumes_from_the_backup_that_it_names(cluster, client, tmp_path):
     job = client.submit(RECIPE, "edge")
     last_of(cluster, job, range(4))

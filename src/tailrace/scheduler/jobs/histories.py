@@ -142,7 +142,12 @@ class Histories:
             else Clock()
         )
         segments = [
-            replace(segment, end=max(segment.end, reached), clock=segment.clock.merge(clock))
+            replace(
+                segment,
+                end=max(segment.end, reached),
+                clock=segment.clock.merge(clock),
+                is_dismissed=segment.is_dismissed or self._has_closed_without_a_step(),
+            )
             if run and segment.run == run.id
             else segment
             for segment in history.segments
@@ -155,6 +160,14 @@ class Histories:
             for segment in segments
         ]
         return History(segments, states)
+
+    def _has_closed_without_a_step(self) -> bool:
+        """Its ranks have then said that the present run overwrote no checkpoint, so it is no rollback."""
+        run, admission = self._registry.run, self._registry.admission
+        if run is None or run.earlier_legs or run.is_sequel or admission.progress is None:
+            return False
+        is_closed = not (admission.progress.ranks.putting or admission.run_state.schedule.aborted)
+        return is_closed and admission.run_state.end == run.first_step
 
     def pruned(self, campaign: Campaign) -> History:
         run_state = self._registry.admission.run_state
