@@ -143,7 +143,7 @@ def test_a_copy_keeps_no_file_open_that_its_function_has_not_read(room_bytes, is
     assert loaded.value(0)["w"].sum() == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5628")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 5627 and 5628")
 def test_an_array_of_a_closed_dataset_keeps_its_values(tmp_path):
     xr.Dataset({"w": ("x", np.ones(8))}).to_netcdf(path := tmp_path / "weights.nc")
     (file := xr.open_dataset(path)).close()
