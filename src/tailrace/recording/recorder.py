@@ -229,8 +229,21 @@ class Recorder:
             pass
 
     def has_lost_rows(self, analysis: str, run: str, reading: Reading) -> bool:
-        """Whether recorded rows have gone, as when an older copy has taken the directory's place."""
+        """Whether recorded rows have gone, as when an older copy has taken the directory's place.
+
+        It waits for its turn only if something is amiss, since on a slow disk each append takes seconds.
+        """
+        with suppress(OSError, ValueError):
+            if self._is_intact(analysis, run, reading.last_result):
+                return False
         return self._persist(lambda lock: self._has_lost_rows(lock, analysis, run, reading))
+
+    def _is_intact(self, analysis: str, run: str, step: int | None) -> bool:
+        """Whether the directory has this recorder's lock, its manifest and the step's row. It only reads."""
+        lock, archive = self._lock, (self._archives or {}).get(analysis)
+        if not (lock and lock.is_held() and manifest.read(self.directory) == self.manifest):
+            return False
+        return step is None or (archive is not None and archive.has_committed(run, step))
 
     def _has_lost_rows(self, lock: storage.WriterLock, analysis: str, run: str, reading: Reading) -> bool:
         step = reading.last_result

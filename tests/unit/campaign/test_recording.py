@@ -4,6 +4,7 @@ import errno
 import os
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import count, product
 from pathlib import Path
@@ -587,6 +588,26 @@ def test_a_directory_that_is_moved_away_is_begun_again_as_a_recording(tmp_path):
         [0],
         [0, 1],
     ]
+
+
+def test_the_check_for_lost_rows_does_not_wait_for_an_append(tmp_path, monkeypatch):
+    reading, answers, fsync = Reading(), [], os.fsync
+
+    def sync_after_a_check(descriptor):
+        answers.append(saver.submit(recorder.has_lost_rows, "x", "a", reading).result(timeout=20))
+        fsync(descriptor)
+
+    with ThreadPoolExecutor(1) as saver, Recorder(kept := tmp_path / "kept") as recorder:
+        recorder.note_runs([Segment("a", 0, 0)])
+        recorder.record(Job("a", {"x": ok([0])}), "x", Steps(), reading)
+        older = shutil.copytree(kept / "x.zarr", tmp_path / "older")
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fsync", sync_after_a_check)
+            recorder.record(Job("a", {"x": ok([0, 1])}), "x", Steps(), reading)
+        assert set(answers) == {False}
+        shutil.rmtree(kept / "x.zarr")
+        older.rename(kept / "x.zarr")
+        assert recorder.has_lost_rows("x", "a", reading)
 
 
 def test_a_masked_element_is_no_number_in_a_table_or_a_summary():
