@@ -80,3 +80,29 @@ No run was left out. Every answer was right, and no step was skipped. The last r
 | `0412d708` | 0.56, 0.57, 0.64 | 35.1, 30.3, 33.7 | 8.2, 8.4, 8.9 | 7.6, 7.1, 7.8 | 1,189, 1,186, 1,189 | 5,004, 5,058, 5,036 |
 
 The stalls' ranges overlap. On S the alert was 0.3 to 0.8 ms later in each pair, and the workers held under 2% more. The ranks of S held 575 MB, against 1,108.
+
+## As 0.7.0
+
+The same comparison with `da001595`, after one round of warming up. Only the recorder has changed since. No run was left out, every answer was right, and no step was skipped.
+The host was busy. In the two minutes of each round, the cores waited 11, 22 and 10 s for it under `b4ebbfcf`, and 6, 22 and 25 s under the new code.
+
+| | `b4ebbfcf` | `da001595` |
+|---|---|---|
+| Stall on S | 0.82, 1.08, 0.78 | 0.67, 0.70, 0.85 |
+| Stall on L | 39.5, 38.2, 35.2 | 37.3, 35.6, 44.2 |
+| The worst stall on S | 3.4, 6.6, 8.2 | 7.5, 3.0, 3.2 |
+| The worst stall on L | 44, 61, 43 | 40, 42, 67 |
+| Alert on S | 9.0, 11.3, 9.1 | 20.2, 8.6, 8.6 |
+| Alert on L | 7.8, 8.2, 7.4 | 7.8, 8.0, 12.7 |
+| Last result on S | 37.7, 38.6, 35.2 | 40.1, 39.7, 39.3 |
+| Last result on L | 388, 470, 399 | 439, 574, 574 |
+| GB/s for each worker core on L | 1.10, 0.97, 1.08 | 0.91, 0.82, 0.76 |
+| A rank's background CPU time on L | 23, 23, 21 | 25, 26, 30 |
+| With `buffer`: stall on S | 0.43, 0.26, 0.32 | 0.31, 0.41, 0.47 |
+| With `buffer`: stall on L | 0.22, 0.24, 0.22 | 0.27, 0.30, 0.34 |
+| With `buffer`: alert on L | 277, 278, 276 | 375, 372, 354 |
+
+The ranges of the default stall and of the alert overlap. **On L the last result is 13% to 44% later in each pair, and a worker's core does 15% to 30% less.** On S it is 3% to 12% later.
+The tags on the links had cost the last result 8% to 18% by themselves. The rest was not traced.
+
+`tailrace plan` asks 12.5 GB of each of Halden's 256 workers, where `b4ebbfcf` asks 12.4.
