@@ -20,7 +20,8 @@ from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import blocks_of, checked_declaration, owned_blocks
 from tailrace.bridge.arrays.statics import Statics, check_copy_time
 from tailrace.bridge.late_puts import late_from
-from tailrace.bridge.launch import is_named, place_in_launch, simulation_name
+from tailrace.bridge.launch import place_in_launch, simulation_name
+from tailrace.bridge.names import stated_names
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.receipt import Receipt, limit_s
@@ -34,7 +35,8 @@ from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control.steering import SteeringValue
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
-from tailrace.protocol.wire.messages import MAX_RANKS, MAX_STEP, Join
+from tailrace.protocol.wire.messages import ID_CHARACTERS, MAX_RANKS, MAX_STEP, Join
+from tailrace.protocol.wire.places import Place
 
 WAIT_SHARE = 0.75
 """The fraction of `put_timeout` that `put` may spend waiting.
@@ -96,6 +98,9 @@ class Bridge:
         put_timeout: float = PUT_TIMEOUT_S,
         buffer_bytes: int | None = None,
         first_step: int = 0,
+        simulation: str | None = None,
+        launch: str | None = None,
+        follows: str | None = None,
     ) -> None:
         if comm is not None and rank is None and size is None:
             rank, size = comm.Get_rank(), comm.Get_size()
@@ -124,16 +129,20 @@ class Bridge:
             self.put_timeout,
             socket.gethostname(),
         )
-        simulation, place = simulation_name(self.size), place_in_launch(self.size, comm)
+        names = stated_names(simulation, launch, follows)
+        launch_id, place = names.launch or names.simulation, Place()
+        if not launch_id:
+            launch_id, place = simulation_name(self.size), place_in_launch(self.size, comm)
         self._machine = Rank(
             Join(
-                secrets.token_hex(8),
+                secrets.token_hex(ID_CHARACTERS // 2),
                 "",
                 *declaration,
                 index(first_step),
-                simulation=simulation,
+                simulation=names.simulation,
+                launch_id=launch_id,
+                follows=names.follows if self.rank == 0 else "",
                 place=place,
-                is_named=is_named(),
                 may_repeat=self._may_repeat,
                 first_time=self._first_time,
                 first_lead=self._first_lead,
@@ -158,6 +167,15 @@ class Bridge:
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
         self._forget_exit = exits.call_at_exit(self._leave_at_exit)
+
+    @property
+    def id(self) -> str:
+        """The run's 16 characters, to store in a checkpoint and to give as `follows` at the restart.
+
+        It never waits. Rank 0 has the id from the start, and the others once the run has formed. Until then
+        they give "not-yet-in-a-run", and a restart that follows this starts its analyses afresh.
+        """
+        return self._machine.id
 
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
         """True once the next step is admitted. Raises ValueError if the ranks' declarations clash.

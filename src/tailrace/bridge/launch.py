@@ -16,7 +16,6 @@ from typing import NamedTuple
 
 import psutil
 
-from tailrace.protocol.wire.messages import SIMULATION_VARIABLE
 from tailrace.protocol.wire.places import Claimant, Place
 
 
@@ -76,8 +75,6 @@ LAUNCHERS = (
 
 def simulation_name(size: int) -> str:
     """Returns a name that the simulation's `size` ranks share. It is empty if nothing tells."""
-    if (name := os.environ.get(SIMULATION_VARIABLE)) is not None:
-        return name
     if (launcher := _launcher(size)) is None:
         return ""
     if launcher.name == MPICH:
@@ -85,15 +82,8 @@ def simulation_name(size: int) -> str:
     return f"{launcher.name} {'.'.join(os.environ.get(variable, '') for variable in launcher.ids)}"
 
 
-def is_named() -> bool:
-    """Whether the user has given the simulation a name."""
-    return SIMULATION_VARIABLE in os.environ
-
-
 def place_in_launch(size: int, comm: object) -> Place:
     """Tells apart the simulations of one launch, unless the user has named them."""
-    if is_named():
-        return Place()
     claimant = Claimant(_name_of_process(os.getpid()), time.monotonic() - _age_s()) if size > 1 else None
     if (launcher := _launcher(size)) is None:
         return Place(claimant=claimant)

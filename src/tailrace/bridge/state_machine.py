@@ -51,6 +51,8 @@ class Rank(Machine):
     def __init__(self, join: m.Join, blocks: Declaration) -> None:
         super().__init__()
         self.join, self.blocks = join, blocks
+        self.id = join.instance[: m.ID_CHARACTERS] if join.rank == 0 else m.UNKNOWN_ID
+        """As in `Bridge`."""
         self.handoff = Handoff[Reservation](join.first_step)
         self.blocks_since = [join.first_step]
         """The first step of each of its declarations: that of the bridge, and one for each redistribution."""
@@ -516,6 +518,7 @@ class Rank(Machine):
                     self.waiting = m.Wait("a job, and room for it on the workers")
 
     def _join_run(self, directions: m.Directions) -> None:
+        self.id = directions.launch
         if self.session is None or self.session.run != directions.run:
             self._leave_run(may_return=True)
             if self.join.earlier_cohort is None and not legs.is_same_run(self.join.cohort, directions.run):
@@ -548,7 +551,9 @@ class Rank(Machine):
             return
         # A new name keeps it out of the old run. A run that has replaced that one may know its old name.
         if not replaced:
-            self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.session.run}")
+            self.join = replace(
+                self.join, instance=f"{self.join.instance[: m.ID_CHARACTERS]}{self.session.run}"
+            )
         cause = self.session.schedule.aborted or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
         if cause == endings.CONTESTED:  # It goes back among its rivals, so that any scheduler refuses them.

@@ -26,7 +26,7 @@ import tailrace
 comm, block = world.Split(world.rank % 2), tailrace.Block((2,), (world.rank // 2,), (1,), "i8")
 with tailrace.Bridge("absent.json", comm=comm, arrays={"u": block}) as bridge:
     join = bridge._machine.join
-    os.write(1, f"{world.rank % 2} {join.simulation} {join.place.first}\\n".encode())
+    os.write(1, f"{world.rank % 2} {join.launch_id} {join.place.first}\\n".encode())
 """
 
 
@@ -84,7 +84,6 @@ def test_a_launch_that_is_only_part_of_a_simulation_gives_no_name():
         ({"JSM_NAMESPACE_SIZE": "2", "OMPI_COMM_WORLD_SIZE": "2", "PMIX_NAMESPACE": "1"}, "LSB_JOBID"),
         ({"LSB_JOBID": "7", "LSB_DJOB_NUMPROC": "2"}, "LSB_JOBINDEX"),
         ({}, "PBS_JOBID"),
-        ({"OMPI_COMM_WORLD_SIZE": "2", "PMIX_NAMESPACE": "0"}, "TAILRACE_SIMULATION"),
     ],
 )
 def test_other_launchers_and_users_name_a_simulation_by_a_variable(monkeypatch, common, variable):
@@ -152,3 +151,25 @@ def test_two_simulations_that_are_started_by_hand_together_are_refused_until_the
         assert all("True\n" in process.stdout for process in early)
         for process in [*start_pair(), *early]:
             assert "TAILRACE_SIMULATION" in process.communicate(timeout=PATIENCE_S)[1]
+
+
+def test_all_ranks_have_the_id_of_rank_0_through_redistributions_and_the_next_run_has_another(
+    cluster, client
+):
+    def join(rank):
+        return tailrace.Bridge(cluster.address, rank=rank, size=2, arrays=BLOCKS[rank], launch="the same")
+
+    job, ids = client.submit(lambda arrays: {"u": arrays["u"]}, name="ids"), []
+    for _ in range(2):
+        with join(1) as second:
+            assert second.id == "not-yet-in-a-run"
+            with join(0) as first:
+                ids.append(first.id)
+                for blocks in (BLOCKS[::-1], BLOCKS):
+                    assert first.wait_for_analysis(PATIENCE_S) and second.wait_for_analysis(PATIENCE_S)
+                    assert first.id == second.id == ids[-1]
+                    for bridge, own in zip((first, second), blocks, strict=True):
+                        bridge.put({"u": np.zeros(1, "i8")})
+                        bridge.redistribute(own)
+    job.cancel()
+    assert ids[0] != ids[1] and set(map(len, ids)) == {len("not-yet-in-a-run")}

@@ -132,7 +132,7 @@ def test_a_waiting_simulation_that_leaves_before_the_running_one_gets_no_run():
         registry = cluster.scheduler.machine.registry
         # A lobby reports once in a tick, so this visitor makes it hold back the next news.
         (visitor,) = launch(cluster, 1, "visitor", [lobby_of(waiting)])
-        visitor.machine.join = replace(visitor.machine.join, simulation="another")
+        visitor.machine.join = replace(visitor.machine.join, launch_id="another")
         world.run(1)
         world.kill(visitor)
         world.run(0.005)

@@ -72,6 +72,10 @@ class Run(Struct, frozen=True):
     """As in `Join`."""
     first_lead: int | None = None
     """As in `Join`."""
+    launch_id: str = ""
+    """As in `Join`. Another start of the simulation may have the same, unlike `launch`."""
+    follows: str = ""
+    """The `launch` of the run that the simulation restarts from, if rank 0 has stated it."""
 
     @property
     def size(self) -> int:
@@ -79,7 +83,7 @@ class Run(Struct, frozen=True):
 
     @property
     def launch(self) -> str:
-        """The part of rank 0's name that it keeps from run to run."""
+        """The part of rank 0's name that it keeps from run to run. Users know it as `Bridge.id`."""
         return self.instances[0][:16]
 
     def has_rank(self, rank: int, instance: str) -> bool:

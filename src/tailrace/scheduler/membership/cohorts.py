@@ -60,7 +60,7 @@ class Roll(NamedTuple):
 
 
 def listings_of(joins: Iterable[Join]) -> Listings:
-    return {(join.simulation, join.place.first): join for join in joins if join.place.strides}
+    return {(join.launch_id, join.place.first): join for join in joins if join.place.strides}
 
 
 class Communicators:
@@ -80,13 +80,13 @@ class Communicators:
         }
 
     def by_origin(self, joins: dict[Link, Join]) -> dict[Origin, dict[Link, Join]]:
-        claimed = set(map(attrgetter("cohort", "simulation", "place.first"), joins.values()))
+        claimed = set(map(attrgetter("cohort", "launch_id", "place.first"), joins.values()))
         if len(claimed) == 1 and not (self._listings and any(first is None for _, _, first in claimed)):
             return {Origin(*claimed.pop()): joins}  # This usual case is several times as quick.
         found: dict[Origin, dict[Link, Join]] = defaultdict(dict)
         for link, join in joins.items():
-            first = self._firsts.get((join.simulation, join.rank, join.place.process), join.place.first)
-            found[Origin(join.cohort, join.simulation, first)][link] = join
+            first = self._firsts.get((join.launch_id, join.rank, join.place.process), join.place.first)
+            found[Origin(join.cohort, join.launch_id, first)][link] = join
         return found
 
 
@@ -147,7 +147,7 @@ def _unvouched(ordered: list[Join]) -> Unvouched | None:
     """None if the ranks surely belong together, as they do if they share a process or have shared a run."""
     processes = [join.place.claimant.process for join in ordered if join.place.claimant]
     is_sure = len(processes) < len(ordered) or len(set(processes)) == 1 or ordered[0].cohort
-    return None if is_sure else Unvouched(ordered[0].simulation, processes)
+    return None if is_sure else Unvouched(ordered[0].launch_id, processes)
 
 
 def _disagreement(joins: list[Join], attribute: str) -> str:
@@ -176,10 +176,12 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         [join.machine for join in ordered],
         ordered[0].first_step,
         is_sequel=bool(ordered[0].cohort),
-        simulation=ordered[0].simulation if ordered[0].is_named else "",
+        simulation=ordered[0].simulation,
         redistributions=ordered[0].redistributions,
         may_repeat=ordered[0].may_repeat and not ordered[0].cohort,
         unvouched=_unvouched(ordered),
         first_time=ordered[0].first_time,
         first_lead=ordered[0].first_lead,
+        launch_id=ordered[0].launch_id,
+        follows=ordered[0].follows,
     )

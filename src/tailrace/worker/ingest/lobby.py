@@ -18,7 +18,7 @@ from tailrace.worker.view import View
 
 def _precedence(join: m.Join) -> tuple[bool, int, str, int, str]:
     """Smaller simulations come first, so that one which can never fit keeps out no other."""
-    return join.is_contested, join.size, join.simulation, join.place.first or 0, join.cohort
+    return join.is_contested, join.size, join.launch_id, join.place.first or 0, join.cohort
 
 
 class Lobby:

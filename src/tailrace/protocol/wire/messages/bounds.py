@@ -7,7 +7,9 @@ from msgspec import Meta
 MAX_RANKS = 1 << 20
 MAX_STEP = 1 << 60
 SIMULATION_VARIABLE = "TAILRACE_SIMULATION"
-"""The environment variable with which a user sets `Join.simulation`."""
+LAUNCH_VARIABLE = "TAILRACE_LAUNCH"
+FOLLOWS_VARIABLE = "TAILRACE_FOLLOWS"
+"""These environment variables stand in for the `simulation`, `launch` and `follows` of a bridge."""
 
 Step: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_STEP)]
 RankNumber: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_RANKS)]

@@ -14,6 +14,11 @@ from tailrace.protocol.wire.messages.bounds import (
 )
 from tailrace.protocol.wire.places import Place
 
+ID_CHARACTERS = 16
+"""A rank's instance begins with this many random characters, which it keeps from run to run."""
+UNKNOWN_ID = "not-yet-in-a-run"
+"""The `Bridge.id` of a rank that has yet to hear rank 0's. It is as long as any other, and no run has it."""
+
 
 class ListWorkers(Message):
     """From a rank to the scheduler, if it knows no worker that answers."""
@@ -39,10 +44,12 @@ class Join(Message):
     unreachable: str = ""
     """The address of a primary that the rank has not heard for a long time."""
     simulation: str = ""
-    """Only ranks with the same name form a run together."""
+    """The name that the user has given to the simulation, if any. It lasts through restarts."""
+    launch_id: str = ""
+    """What the ranks of one start have in common. Ranks form a run only if this and the name are the same."""
+    follows: str = ""
+    """The `Bridge.id` of the run that the simulation restarts from, if it says so. Only rank 0 does."""
     place: Place = Place()
-    is_named: bool = False
-    """Whether `simulation` is the user's own name, which may outlast the launch."""
     redistributions: int = 0
     """How often the rank has called `redistribute`. `declared` has its latest blocks."""
     leg_end: Step | None = None
@@ -76,6 +83,8 @@ class Directions(Message):
     """The addresses of the rank's primary and of its standby."""
     redistributions: int = 0
     """As in the run's document. It tells the rank which of its declarations the run has."""
+    launch: str = ""
+    """As in the run's document. The rank gives it to the simulation as `Bridge.id`."""
 
 
 class Wait(Message):
