@@ -19,6 +19,7 @@ SCENARIOS = {
     "successions": scenario.SUCCESSIONS.run,
     "stand-ins": scenario.STAND_INS.run,
     "racks": scenario.RACKS.run,
+    "late": scenario.LATE.run,
     "maintenance": maintenance.run,
     "crowds": crowds.run,
     "crowds-on-two-machines": partial(crowds.run, machines=2),

@@ -143,6 +143,7 @@ class Cluster:
             and progress is not None
             and progress.settled
             and progress.present
+            and not self.world.held
         )
 
     def submit(self, job, size, names, **options):
@@ -258,6 +259,7 @@ class Scenario:
     """Whether ranks put particles, whose steps may fail only beyond a limit."""
     outages: type[Outages] = Outages
     has_racks: bool = False
+    delivers_late: bool = False
 
     def run(self, seed, trace=None):
         """Returns the violations. The same seed always gives the same run."""
@@ -276,6 +278,7 @@ class Scenario:
             play = _Play(self, rng, trace)
             if self.is_extended and seed % 2:  # Closing ranks wait for the commit, as on slow links.
                 play.world.intake_s = play.simulation.period_s
+            play.world.delivers_late = self.delivers_late
             if self.outages is not Outages:
                 play.outages = self.outages(play.cluster, play.simulation)
             return play.run()
@@ -291,6 +294,8 @@ STAND_INS = Scenario(outages=Unattended)
 """Workers keep stand-ins, and steps must flow while the scheduler's fault lasts."""
 RACKS = Scenario(outages=Unattended, has_racks=True)
 """Machines lie in racks, and what would befall a machine befalls its whole rack."""
+LATE = Scenario(delivers_late=True)
+"""Links that a cut has stalled sleep on after it, so newer links overtake them."""
 
 
 def _was_suspended_only_to_wait(reading):

@@ -4,6 +4,11 @@ Links behave like TCP: ordered, delayed at random, stalled by a cut and resumed 
 is reset or whose process dies drops whatever was still on its way. After a long cut each end gives the link
 up, unless it is a control link. A worker is soon told when one of those goes unanswered.
 The file system is a node too, so a cut can stall the leadership log.
+
+Order holds only within one direction of one link. TCP doubles its wait after each retransmission that fails,
+so a link may sleep on after a cut has healed, while newer links work. What it then delivers is old, and its
+sender may have closed it or died long ago. `World.delivers_late` draws that after each cut, and `World.hold`
+and `World.release` script it.
 """
 
 import heapq
@@ -37,6 +42,8 @@ from tailrace.worker.state_machine import Store
 from tests.simulated.folder import MemoryFolder
 
 CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
+LONGEST_BACK_OFF_S = 120.0
+"""Linux waits at most this long between two retransmissions."""
 CLOSE = Ending.CLOSED
 OPEN = "open"
 """A link carries these, the other endings, and pairs of a message and a payload."""
@@ -166,6 +173,10 @@ class World:
         """Pairs of nodes: nothing gets from the first to the second."""
         self.walls, self._silenced = set(), set()
         """The cuts that answer with resets, and the ends of single links on which nothing arrives."""
+        self.delivers_late = False
+        """Whether a link that a cut has stalled may sleep on after it, for up to as long again."""
+        self.held = set()
+        """The ends of the links that are asleep. What is on its way to those waits, and is not lost."""
         self.pipeline_task_s, self.hung, self.unfit = {}, set(), set()
         """Pipelines with their own pace, those that hang, and each worker with one that it cannot load."""
         self.pipeline_load_s = {}
@@ -264,6 +275,14 @@ class World:
         """Nothing passes on this link any more, and neither end gives it up."""
         self._silenced |= {end, end.other}
 
+    def hold(self, end):
+        """Nothing arrives at this end until `release`. The link's other direction goes on."""
+        self.held.add(end)
+
+    def release(self, end):
+        self.held.discard(end)
+        self.after(0, self._deliver, end)
+
     def wall_off(self, nodes):
         """Cuts them off by a firewall that refuses every dial, and resets a link once it is used."""
         cuts = both_ways(nodes, set(self.nodes.values()).difference(nodes))
@@ -289,7 +308,18 @@ class World:
         self.walls &= self.cuts
         stalled, self._stalled = self._stalled, []
         for end in stalled:
+            if self.delivers_late:
+                self._back_off(end)
             self.after(self._delay(), self._deliver, end)
+
+    def _back_off(self, end):
+        """If a cut has just let go of this link, it may sleep until TCP's next retransmission."""
+        if end.stalled_at is None or _between(self.cuts, end.other.node, end.node):
+            return
+        stalled_s, end.stalled_at = self.now - end.stalled_at, None
+        if self.rng.random() < 0.7:
+            self.hold(end)
+            self.after(self.rng.uniform(0, min(stalled_s, LONGEST_BACK_OFF_S)), self.release, end)
 
     def flush_soon(self, node):
         if not node.flush_due:
@@ -439,7 +469,9 @@ class World:
 
     def _close(self, end):
         del end.node.ends[end.link]
-        for _ in range(self.rng.randint(0, len(end.other.inbox))):
+        # The kernel goes on sending what it has taken. Only what the process still had is dropped.
+        has_left_process = end.other in self.held or (self.delivers_late and self.rng.random() < 0.5)
+        for _ in range(0 if has_left_process else self.rng.randint(0, len(end.other.inbox))):
             end.other.inbox.pop()
         self._post(end.other, CLOSE)
 
@@ -471,7 +503,7 @@ class World:
             if due > self.now + 1e-9:
                 self.after(due - self.now, self._deliver, end)
                 return
-            if end in self._silenced:
+            if end in self._silenced or end in self.held:
                 return
             if (
                 _between(self.walls, end.other.node, node)
