@@ -478,6 +478,7 @@ class Rank(Machine):
 
     def _from_worker(self, session: RunSession, link: Link, message: Message) -> None:
         links = session.links
+        links.let_go_of_older(link)
         match message:
             case Schedule() if links.is_primary(link):
                 session.hear(message, self.handoff.collected)

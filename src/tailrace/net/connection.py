@@ -223,6 +223,9 @@ class Connection(asyncio.BufferedProtocol):
     def close(self) -> None:
         """Drops whatever is unsent, and tells the listener nothing more."""
         self._listener = None
+        # Requests on these links are made again on a new one, so none may take effect behind a later request.
+        if self._dialled and self._use in (Use.SCHEDULER_LINK, Use.ANALYST) and not self._is_closing():
+            sockets.discard_on_close(self._socket)
         if self._writer:
             self._writer.close([*(self._segments.unconfirmed if self._segments else ()), *self._unsent])
         self._queue.clear()

@@ -107,6 +107,11 @@ def limit_retries(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * DEAD_PEER_S)
 
 
+def discard_on_close(sock: socket.socket) -> None:
+    """Has a close drop the unanswered bytes. By default the kernel would deliver them once a cut heals."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", True, 0))
+
+
 def make_control_link(sock: socket.socket) -> None:
     """Keeps the kernel from giving the connection up, however long the peer is silent.
 

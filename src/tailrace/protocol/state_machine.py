@@ -1,8 +1,9 @@
 """The shape of every role: a state machine that takes events and leaves actions, with no I/O.
 
 A shell feeds it messages, closed links and ticks, and then calls `flush` and carries out the actions.
-A link delivers in order until it closes. Timeouts count ticks, not seconds, so a process that was
-itself paused or starved does not blame its peers for the silence.
+A link delivers in order until it closes, but an old link may deliver after a newer one to the same peer. So
+only the newest link to a peer counts. Timeouts count ticks, not seconds, so a process that was itself paused
+or starved does not blame its peers for the silence.
 """
 
 from abc import ABC, abstractmethod

@@ -343,7 +343,11 @@ class Scheduler(Machine):
             self._register(link, register)
 
     def _register(self, link: Link, register: m.Register) -> None:
+        """A worker speaks only on its newest link, but what it sent on an older one may come later."""
         if stale := self.membership.find(register.member.id):
+            if stale.link > link:
+                self.hangup(link)
+                return
             self.hangup(self.membership.remove(stale.link).link)
         self.membership.add(Worker(link, register.member, register.leaving))
         self._workers_epoch = max(self._workers_epoch, register.epoch)

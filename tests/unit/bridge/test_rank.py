@@ -829,3 +829,33 @@ def test_a_rank_that_runs_only_inside_put_sends_a_new_primary_its_pieces_without
         driven.hear("old", m.Route(2, ["old", "standby"]), m.Assignment(2, 1, [WHOLE]))
     (sent,) = driven.sent(m.Copy | m.Have)
     assert sent.key == piece(0) if is_new_primary else sent == m.Have([piece(0)])
+
+
+def redial(driven):
+    """After a long silence the rank dials its holders again. Returns its old link to the primary."""
+    old_link = driven.links["old"]
+    driven.tick(TIMEOUTS.stall)
+    driven.flush()
+    assert driven.links["old"] != old_link
+    return old_link
+
+
+@pytest.mark.parametrize("has_new_link_closed", [False, True])
+def test_a_contract_that_comes_late_on_an_old_link_does_not_replace_a_newer_one(driven, has_new_link_closed):
+    old_link = redial(driven)
+    driven.hear("old", m.Route(1, ["old", "standby"]), m.Assignment(1, 3, [WHOLE, CORNER]))
+    assert driven.sent(m.Detach) == [m.Detach(1)]
+    if has_new_link_closed:
+        driven.rank.lose(driven.links["old"], Ending.CLOSED)
+    driven.rank.deliver(old_link, m.Assignment(1, 2, [WHOLE]), b"")
+    driven.flush()
+    assert driven.rank.session.buffers.clauses == [WHOLE, CORNER]
+    assert driven.rank.session.links.primary != old_link
+
+
+def test_an_old_link_counts_until_a_newer_one_to_the_same_holder_is_heard(driven):
+    old_link = redial(driven)
+    driven.hear("standby", m.Route(1, ["old", "standby"]))
+    driven.rank.deliver(old_link, m.Assignment(1, 2, [CORNER]), b"")
+    assert driven.rank.session.buffers.clauses == [CORNER]
+    assert driven.rank.session.links.primary == old_link

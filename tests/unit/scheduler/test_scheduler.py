@@ -313,3 +313,12 @@ def test_the_backlog_of_a_replaced_job_never_overwrites_a_later_steps_value():
 def test_cancelling_an_unknown_job_does_no_harm(cluster):
     cluster.hear("analyst", m.Cancel(77))
     assert (cluster.take("analyst", m.Answer), cluster.actions) == ([m.Answer()], [])
+
+
+def test_a_registration_that_comes_late_on_an_old_link_does_not_replace_the_newer_link():
+    cluster = DrivenScheduler()
+    cluster.links["older"], cluster.links["newer"]  # The scheduler accepts them in this order.
+    register = m.Register(member("a"), cluster.placement.epoch, False)
+    cluster.hear("newer", register)
+    cluster.hear("older", register)
+    assert (cluster.hung_up("older"), cluster.hung_up("newer")) == (True, False)

@@ -333,6 +333,13 @@ def test_a_newer_control_link_replaces_the_older_and_a_rank_of_another_run_is_se
     assert store.take("stranger", m.Route | m.Assignment) == [m.Route(1, None, replaced=True)]
 
 
+def test_a_bulk_link_that_attaches_after_a_newer_one_is_hung_up_on(store):
+    store.links["older"], store.links["newer"]  # The worker accepts them in this order.
+    store.hear("newer", m.Attach(RUN.id, 1, 0, bulk=True))
+    store.hear("older", m.Attach(RUN.id, 1, 0, bulk=True))
+    assert (store.hung_up("older"), store.hung_up("newer")) == (True, False)
+
+
 @pytest.mark.parametrize(
     ("ranks", "firm", "upheld"), [([0], False, False), ([0, 1], False, True), ([0], True, True)]
 )

@@ -4,12 +4,17 @@ The rank never closes an open control link. A holder can therefore take a close 
 died, however long the rank's thread goes without running. The control link to the standby also brings the
 address of a new primary, so that a failover needs neither the scheduler nor the contact file.
 
+After a long cut the rank may have two control links to one holder, and TCP may deliver the old one's messages
+after the new one's. A holder speaks only on the newest link that it knows. So once the rank has heard a link,
+it lets go of the older ones to that holder, and never acts on a message that a later one has overtaken.
+
 A tile cannot overtake another on its link. So if several priorities read elements, the higher ones get bulk
 links of their own, called *lanes*. The bulk links are replaced together, and all is then offered again.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import takewhile
 from math import inf
 
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload, Use
@@ -41,6 +46,7 @@ class Links:
         """
         self._machine, self._run, self._rank = machine, run, rank
         self._control_links: dict[Link, ControlLink] = {}
+        """In the order in which they were dialled."""
         self._bulk_is_open = False
         self._lane_of: dict[int, int] = {}
         """By pipeline. Lane 0 is `bulk`."""
@@ -156,6 +162,13 @@ class Links:
     def owns(self, link: Link) -> bool:
         """A link that it has let go may stay open through a cut, and later speak of an earlier run."""
         return link in self._control_links or link == self.bulk or link in self._lanes
+
+    def let_go_of_older(self, link: Link) -> None:
+        """A message has come on this link, so whatever its holder has sent on older ones is out of date."""
+        if heard := self._control_links.get(link):
+            for older in list(takewhile(link.__ne__, self._control_links)):
+                if self._control_links[older].address == heard.address:
+                    self._let_go(older)
 
     def is_primary(self, link: Link) -> bool:
         return link in self._control_links and self._control_links[link].address == self.holders[0]
@@ -310,6 +323,8 @@ class Links:
         self._machine.send(link, m.Attach(self._run, self.epoch, self._rank))
 
     def _let_go(self, link: Link) -> None:
+        if link == self.primary:
+            self.primary = None
         if self._control_links.pop(link).is_open:
             self._machine.send(link, m.Detach(self.epoch))
         else:

@@ -103,23 +103,24 @@ class Ranks:
 
     def attach(self, link: Link, attach: m.Attach) -> None:
         if attach.bulk:
-            alike = [
-                other
-                for other, its in self._bulk.items()
-                if (its.rank, its.lane) == (attach.rank, attach.lane)
-            ]
-            for older in (other for other in alike if other < link):
-                self._machine.hangup(older)
-                self.closed(older, Ending.UNKNOWN)
-                self._replicas.closed(older)
-            self._bulk[link] = attach
-            if attach.lane:
-                self._machine.send(link, m.Beat())
+            self._attach_bulk(link, attach)
             return
         link = self._control_links.attach(link, attach)
         if not self._view.is_sealed:
             self._route(link)
             self._find_disconnected([attach.rank])
+
+    def _attach_bulk(self, link: Link, attach: m.Attach) -> None:
+        """Keeps only the newest link of the rank's lane. An older one may well be the last to attach."""
+        self._bulk[link] = attach
+        lane = (attach.rank, attach.lane)
+        *outdated, newest = sorted(other for other, its in self._bulk.items() if (its.rank, its.lane) == lane)
+        for older in outdated:
+            self._machine.hangup(older)
+            self.closed(older, Ending.UNKNOWN)
+            self._replicas.closed(older)
+        if attach.lane and link == newest:
+            self._machine.send(link, m.Beat())
 
     def receive(self, link: Link, message: Message, payload: Payload, stale: bool) -> None:
         attach = self._bulk.get(link) or self._control_links.attached[link]
