@@ -210,8 +210,10 @@ def test_a_forked_child_does_not_keep_a_link_open(use, fork):
         os._exit(0)
     try:
         on_loop(link.connection.close)
-        while link.peer.recv(4096):  # An encrypted link has begun its handshake. A link left open times out.
-            pass
+        with suppress(ConnectionResetError):  # A link for requests ends with a reset.
+            # An encrypted link has begun its handshake. A link left open times out.
+            while link.peer.recv(4096):
+                pass
     finally:
         os.kill(child, signal.SIGKILL)  # After a fork in C, its Python may wait for a thread that is gone.
         os.waitpid(child, 0)
