@@ -1,15 +1,19 @@
 """Jobs that are submitted, replaced or refused near the border between two legs."""
 
+import asyncio
+
 import pytest
 
 import tailrace
+from tailrace.client import saving
 from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
+from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.jobs import registry, submission
 from tailrace.scheduler.jobs.borders import tenants
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
-from tests.simulated.campaign import LENGTH, Asker, Edition, expected
+from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
 
@@ -78,6 +82,23 @@ def test_a_recording_that_moves_to_a_new_directory_at_the_start_of_a_leg_keeps_i
     put(story, 40)
     assert story.finish(story.run) == ["ok"] * 43
     assert story.placement.campaigns[-1].spans[-1].first < 43
+
+
+def test_a_saved_state_outlasts_a_leg_that_ends_before_its_job_has_started(story, tmp_path, monkeypatch):
+    def is_starting():
+        return [job.name for job in story.placement.fed()] == ["alert", "edge"]
+
+    edge, has_loaded = story.placement.campaigns[-1].id, Admission.has_loaded
+    story.world.run(2)
+    asyncio.run(saving.save(SimulatedDirectory(story.cluster), edge, "edge", tmp_path, None))
+    with monkeypatch.context() as patch:
+        patch.setattr(Admission, "has_loaded", lambda self, job: job.name != "edge" and has_loaded(self, job))
+        open_next_leg(story)
+        assert story.world.run(30, is_starting)
+        put(story, 1, waits=False)
+        open_next_leg(story)
+    put(story, 6)
+    assert story.finish(story.run) == ["ok"] * 3 + ["skipped"] + ["ok"] * 6
 
 
 def watching(arrays):

@@ -124,12 +124,16 @@ class Histories:
         return next((segment.end for segment in segments if segment.run == job.run), FOREVER)
 
     def with_live_states(self, campaign: Campaign, reached: int) -> History:
-        """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""
+        """The campaign's history with its running pipelines' states, as if the run were at step `reached`.
+
+        A job that has yet to start may be withdrawn. So it has no states, and none gives way to its origins.
+        """
         run, history = self._registry.run, campaign.history
         pipelines = self.live_pipelines(campaign)
         live = [
             state
             for job, pipeline in pipelines
+            if self._registry.has_started(job)
             for state in self.states_of(job, pipeline, self.watermark(pipeline))
         ]
         states = [*self._over_gaps(history.snapshots, campaign), *live]
