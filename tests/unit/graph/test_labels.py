@@ -250,3 +250,13 @@ def test_a_compiled_analysis_carries_the_labels_of_each_array_in_its_value(sim):
     assert sim.compile(parts).labels == {"half": labels}
     assert sim.compile(parts["half"]).labels == {"": labels}
     assert sim.compile(parts["top"]).labels == {}
+
+
+def test_what_the_refusal_of_a_time_suggests_gives_the_mean_of_the_chosen_steps():
+    def recipe(arrays):
+        with pytest.raises(ValueError, match="not known") as refusal:
+            arrays["x"].sel(time=slice(100, None))
+        suggested = str(refusal.value).partition(" as in ")[2].partition(" for the mean")[0]
+        return {"mean": eval(suggested, {"tailrace": tailrace, "x": arrays["x"]})}
+
+    assert tailrace.evaluate(recipe, {"x": np.arange(111.0)})["mean"][-1].value == pytest.approx(105)

@@ -159,7 +159,7 @@ class Labelled(ArrayBase):
             if (spatial := self._spatial_number(name)) < 0:
                 raise ValueError(
                     "the times of future steps are not known: choose step numbers, as in "
-                    "x.isel(time=slice(100, None)), or compare with x.time in np.where"
+                    "tailrace.time_average(x.isel(time=slice(100, None))) for the mean from step 100 on"
                 )
             keys[name] = selecting.index_of(self.axes[spatial], wanted, method, tolerance)
         x = self._chosen(keys, given)
