@@ -1,7 +1,7 @@
 """Saved arrays, as a simulation would have put them. They may be files larger than memory."""
 
 from collections.abc import Collection, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from math import isfinite, prod
 from typing import Any
 
@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.datasets import time_axes
-from tailrace.datasets.groups import members
+from tailrace.datasets.groups import members, members_of_whole_file
 from tailrace.datasets.particles import SavedParticles, are_particles
 from tailrace.datasets.stored import Stored, describe
 from tailrace.graph.rules import labelling
@@ -98,7 +98,7 @@ class SavedRun:
     """Arrays by name. Only those that are asked for are read, so a file may hold anything else."""
 
     def __init__(self, arrays: Any, static: Collection[str], time_dim: str | int | None) -> None:
-        self._given = members(arrays)
+        self._group, self._given = arrays, members(arrays)
         self.stored = {name: describe(array) for name, array in self._given.items()}
         self._static, self._time_dim = {static} if isinstance(static, str) else set(static), time_dim
         self.opened: dict[str, SavedArray] = {}
@@ -186,20 +186,24 @@ class SavedRun:
             )
         return max(self._lengths.values())
 
+    def _whole_file(self) -> dict[str, Stored]:
+        return {path: describe(array) for path, array in members_of_whole_file(self._group).items()}
+
     def times(self, given: Stored | None) -> tuple[NDArray[np.float64], str | None]:
         """Those that are given, or else the file's, with the name that they have there."""
         steps = self.steps
         if given:
             return time_axes.as_numbers(given, steps), None
+        find = partial(time_axes.find_times, file=self.stored, steps=steps, whole_file=self._whole_file)
         found = {
-            array.name: time_axes.find_times(array.stored, array.time_axis, self.stored, steps)
+            array.name: find(array.stored, array.time_axis)
             for array in self.opened.values()
             if array.time_axis is not None
         }
         for name, species in self._particles.items():
             if species.times is not None:
                 found[name] = "time", Stored(species.times)
-        clocks = list((found or {"": time_axes.find_times(None, 0, self.stored, steps)}).items())
+        clocks = list((found or {"": find(None, 0)}).items())
         numbers = [(name, clock[0], time_axes.as_numbers(clock[1], steps)) for name, clock in clocks if clock]
         if not numbers:
             return np.arange(steps, dtype=np.float64), None

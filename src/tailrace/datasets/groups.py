@@ -31,6 +31,22 @@ def members(group: Any) -> dict[str, Any]:
     return {path: array for path, array in sorted(group.members(max_depth=None)) if not is_group(array)}
 
 
+def members_of_whole_file(group: Any) -> dict[str, Any]:
+    """The arrays of the file that a group lies in. It is empty for a file itself, and for a plain dict."""
+    root = group
+    while (parent := _parent_of(root)) is not None:
+        root = parent
+    return {} if root is group else members(root)
+
+
+def _parent_of(group: Any) -> Any:
+    if hasattr(type(group), "store_path"):  # A group of Zarr knows only its store, and its path in that.
+        with suppress(OSError, ValueError):  # The store's root need not be a group.
+            return type(group).open(group.store) if group.path else None
+    is_hdf5_root = hasattr(group, "visititems") and group.name == "/"
+    return None if is_hdf5_root or not hasattr(type(group), "parent") else group.parent
+
+
 def _hdf5_members(group: Any, outer: tuple[Any, ...]) -> Iterator[tuple[str, Any]]:
     """It follows links. One that leads nowhere, or to no values, gives an array that has no numbers."""
     for name in group:

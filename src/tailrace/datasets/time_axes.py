@@ -2,7 +2,7 @@
 
 import posixpath
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import numpy as np
@@ -59,9 +59,17 @@ def are_times(path: str, array: Stored) -> bool:
 
 
 def find_times(
-    array: Stored | None, axis: int, file: Mapping[str, Stored], steps: int
+    array: Stored | None,
+    axis: int,
+    file: Mapping[str, Stored],
+    steps: int,
+    whole_file: Callable[[], Mapping[str, Stored]],
 ) -> tuple[str, Stored] | None:
-    """The times along an array's axis, with their name. It is None if nothing in the file could be them."""
+    """The times along an array's axis, with their name. It is None if nothing in the file could be them.
+
+    If `file` is only a group, `whole_file` lists the arrays around it too. Those may belong to another
+    series of steps, so they are named in a refusal and never taken.
+    """
     dim = array.dims[axis] if array and array.dims else None
 
     def along_time(arrays: Mapping[str, Stored]) -> dict[str, Stored]:
@@ -90,6 +98,12 @@ def find_times(
         and isinstance(other, Described)
         and np.prod(other.shape) == steps
         and _could_be_times(path, other)
+    ] or [
+        f"/{path}"
+        for path, other in whole_file().items()
+        if other.is_series
+        and np.prod(other.shape) == steps
+        and (are_times(path, other) or _could_be_times(path, other))
     ]
     if possible:
         raise ValueError(

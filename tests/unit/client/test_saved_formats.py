@@ -335,3 +335,27 @@ def test_a_dead_cell_is_data_however_xarray_has_joined_cropped_or_transposed_its
     with xr.open_mfdataset(f"{tmp_path}/*.nc") as both:
         for dataset in both, both.transpose("time", ...), both.sel(time=slice(1, None)), both.compute():
             assert read(nullcontext, dataset)[1][-1].tolist() == [1, -999]
+
+
+@pytest.mark.parametrize("library", ["h5py", "netCDF4", "zarr"])
+@pytest.mark.parametrize("name", ["time", "t_array", "radius"])
+def test_a_group_takes_no_step_numbers_for_times_that_lie_elsewhere_in_its_file(library, name, tmp_path):
+    with netCDF4.Dataset(path := tmp_path / "run.nc", "w") as file:
+        file.createDimension("time", None), file.createDimension("r", 3)
+        file.createVariable(f"grids/{name}", "f8", ("time",))[:] = TIMES
+        file.createVariable("out/fields/phi", "f8", ("time", "r"))[:] = PHI
+    root = zarr.open_group(tmp_path / "run.zarr")
+    root[f"grids/{name}"], root["out/fields/phi"] = TIMES, PHI
+    opener = {"h5py": h5py.File, "netCDF4": netCDF4.Dataset, "zarr": lambda _: nullcontext(root)}[library]
+
+    def times(group, **options):
+        results = tailrace.evaluate(lambda arrays: {"phi": arrays["phi"]}, group, **options)["phi"]
+        return [result.time for result in results]
+
+    with opener(path) as file:
+        assert times(file["out/fields"], time=file[f"grids/{name}"]) == [*TIMES]
+        if name == "radius":
+            assert times(file["out/fields"]) == [0, 1, 2, 3]
+        else:
+            with pytest.raises(ValueError, match=f"/grids/{name}.* pass one as `time`"):
+                times(file["out/fields"])
