@@ -37,7 +37,12 @@ _NO_CALL = Call("", [])
 
 
 def name_of(name: str, arguments: BoundArguments) -> str:
-    """That of a public call, or of the function or the ufunc that NumPy has passed on to it."""
+    """That of a public call, or of the function or the ufunc that NumPy has passed on to it.
+
+    An `apply` with a state counts as a scan.
+    """
+    if name == "apply" and "state" in arguments.arguments:
+        return "scan"
     if name == "__array_function__":
         return str(arguments.args[1].__name__)
     if name != "__array_ufunc__":

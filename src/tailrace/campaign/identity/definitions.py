@@ -145,13 +145,14 @@ class Definitions:
     def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
         given = _given(name, arguments)
         self.may_show_blocks |= name == "map" or (name == "map_blocks" and "chunks" in given)
-        version = given.pop("version", None) if name in WITH_STATE else None
+        called = block_values.name_of(name, arguments)
+        version = given.pop("version", None) if called in WITH_STATE else None
         if name == "apply":
             given.pop("concurrent", None)  # It changes no value.
         made = self._define(name, given, version)
         state, states, order = None, dict(made.states), dict(made.order)
-        if name in WITH_STATE:
-            own = {key: value for key, value in given.items() if key not in WITH_STATE[name]}
+        if called in WITH_STATE:
+            own = {key: value for key, value in given.items() if key not in WITH_STATE[called]}
             state = made if len(own) == len(given) else self._define(name, own, version)
             order[len(self._made)] = state.exact, made.fed_by, self._digest(name, own, lambda _: "").digest
         # The call may run the analyst's function, as `map` does. What that reads is in none of its arguments.
@@ -170,7 +171,7 @@ class Definitions:
                     states=states,
                     order=order,
                     uses=(made,),
-                    called=block_values.name_of(name, arguments),
+                    called=called,
                     is_versioned=False,
                     reads=made.reads | reads,
                 )

@@ -55,7 +55,7 @@ class Shadows:
         )
         for own in results:
             self._calls.setdefault(id(own), (own, made_by))
-        if name in WITH_STATE:
+        if made_by.name in WITH_STATE:
             self.with_state += [array for array in results if isinstance(array, VirtualArray)]
         if all(id(array) in self._by_id for array in inputs):
             given, keywords = nested.fill(with_holes, *map(self.of, inputs))

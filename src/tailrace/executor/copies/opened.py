@@ -218,6 +218,14 @@ class _WatchedCall:
         return copy.call_unwatched(function, 0, *arguments)
 
 
+def arrays_in(value: Any) -> list[Any]:
+    """The arrays of numbers that its pickle would hold, each once."""
+    kept: list[Any] = []
+    with suppress(Exception):  # Whoever packs the value will say what has no pickle.
+        _Splitter(io.BytesIO(), kept).dump(value)
+    return [*{id(item): item for item in kept if _is_numbers(item)}.values()]
+
+
 def _is_numbers(value: Any) -> bool:
     return type(value) is np.ndarray and not value.dtype.hasobject
 

@@ -15,6 +15,7 @@ from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, STEPS, TIMES
 from tailrace.graph.api import fallbacks
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction, as_reaction
+from tailrace.graph.blockwise.applied_scans import AppliedScan
 from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing
 from tailrace.graph.compile.capture_tasks import Sharding
 from tailrace.graph.compile.footprint import footprint_of
@@ -144,7 +145,7 @@ def _compile(
         states = resumable.with_observed_tasks(states, graph)
     reads = reads_of(graph, is_needed)
     listed = sorted(documents.lists_of(reads.forms))
-    applied = [x for x in fields_behind(expressions) if isinstance(x, Applied)]
+    applied = [x for x in fields_behind(expressions) if isinstance(x, Applied | AppliedScan)]
     traces = (getattr(x, "trace", None) for x in fields_behind(expressions))
     footprint = footprint_of(graph, is_needed, uses)
     return AnalysisSpec(
@@ -170,7 +171,7 @@ def _compile(
         renewed_bytes=renewed_bytes,
         restored_bytes=restored_sizes(graph) if renewed_bytes else NO_AMOUNTS,
         result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
-        concurrent=max((x.concurrent for x in applied), default=1),
+        concurrent=max((x.concurrent for x in applied if isinstance(x, Applied)), default=1),
         index_lists={digest: graph.index_lists[digest] for digest in listed},
         fixed_axes=fixed_axes(analyses.values()),
         sent_bytes=footprint.sent_bytes,

@@ -11,6 +11,7 @@ import numpy as np
 
 from tailrace.executor.kernels import ranges
 from tailrace.graph.api.reactions import Reaction
+from tailrace.graph.blockwise.applied_scans import AppliedScan
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir.expressions import Elementwise, in_order
 from tailrace.graph.ir.fields import Constant, Derived, Source
@@ -28,7 +29,7 @@ def fixed_axes(analyses: Collection[Reaction]) -> tuple[str, ...]:
     expressions = [x for analysis in analyses for x in analysis.expressions]
     fields = fields_behind(expressions)
     taken = sorted({axis for field in fields if isinstance(field, Source) for axis in field.fixed_axes})
-    if not taken or any(isinstance(field, Constant | Traced | Applied) for field in fields):
+    if not taken or any(isinstance(field, Constant | Traced | Applied | AppliedScan) for field in fields):
         return tuple(taken)
     arguments = [x for field in fields if isinstance(field, Derived) for x in field.arguments]
     formulas = [x for field in fields if isinstance(field, Combined) for x in field.formulas]

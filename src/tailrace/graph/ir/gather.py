@@ -42,10 +42,17 @@ class Applied(Passing):
 
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         home = COORDINATOR if self.concurrent > 1 else NOWHERE
-        inputs = [gather(graph, x, Regions.whole(x.shape), lag, home) for x in self.arguments]
-        joined = tuple(map(_is_joined_afresh, self.arguments))
+        joined, inputs = whole_steps(graph, self.arguments, lag, home)
         marks = (remote_calls.call, self.concurrent) if self.concurrent > 1 else ()
         return graph.add(CALL, (*marks, self._function, joined), inputs, self.nbytes(regions), home)
+
+
+def whole_steps(
+    graph: Graph, arguments: Sequence[Expression], lag: int, home: int
+) -> tuple[tuple[bool, ...], list[Tasks]]:
+    """The flags that the function of `Applied` gets, and the task for each argument."""
+    tasks = [gather(graph, x, Regions.whole(x.shape), lag, home) for x in arguments]
+    return tuple(map(_is_joined_afresh, arguments)), tasks
 
 
 def _is_joined_afresh(x: Expression) -> bool:
