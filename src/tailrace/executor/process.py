@@ -15,7 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import groupby
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import NoReturn, TypeVar, cast
 
 import numpy as np
 import psutil
@@ -110,6 +110,7 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
     loop = _TaskLoop(Outbox(store, inbox, arena_fd), inbox, runner, activity, limit)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
+    runner.imports.observe()
     guards.around_apply = activity.applying
     with suppress(ConnectionError):  # The store has hung up.
         while True:
@@ -168,6 +169,8 @@ class _TaskLoop:
             self._take_inputs(wait=idle)
             if (step := self.runner.next_step()) is None or activity.is_promoted():
                 continue
+            if self.runner.imports.calls_for_a_new_process():
+                self._make_way()
             if borrows := activity.must_borrow(peaks.highest_bytes):
                 activity.mark(IDLE)
                 self.outbox.send([(tasks.Borrow(step, peaks.highest_bytes), b"")])
@@ -218,8 +221,12 @@ class _TaskLoop:
         if self.activity.must_borrow(self.limit.peaks.highest_bytes):
             stop_keeping_freed_memory()
         if self.limit.calls_for_a_new_process():
-            self.activity.mark(IDLE)
-            os._exit(SPOILED_STATUS)
+            self._make_way()
+
+    def _make_way(self) -> NoReturn:
+        """Ends the process, so that the store starts another."""
+        self.activity.mark(IDLE)
+        os._exit(SPOILED_STATUS)
 
 
 def _rename_process(name: str) -> None:

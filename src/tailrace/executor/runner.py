@@ -31,9 +31,10 @@ from tailrace.executor.program import (
     STEPS,
     TIMESTAMP,
 )
+from tailrace.executor.reads.imports import ImportChangedError, ImportReads
 from tailrace.executor.reads.watcher import TaskReads
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.control import steering
+from tailrace.protocol.control import import_pins, steering
 from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import blobs
@@ -48,6 +49,7 @@ from tailrace.protocol.wire.tasks import (
     Loaded,
     Outcome,
     Output,
+    Pins,
     Retain,
     ShardMade,
     Table,
@@ -73,6 +75,8 @@ READS = -2
 """Likewise: what the observed tasks have read so far. So it all comes to the executor that publishes."""
 REQUEST = -3
 """Likewise: the number and the inputs of a task that a caller is to run. See `remote_calls`."""
+IMPORTS = -4
+"""Likewise: what the imports behind those values have read. See `protocol.control.import_pins`."""
 LEAST_SPENT_TICKS = 0.1
 """Less is not worth sending."""
 
@@ -125,6 +129,8 @@ class _Step:
     """By partition: the packed state that it started from, until the new state is packed."""
     calls: remote_calls.Calls = field(default_factory=remote_calls.Calls)
     remark: str = ""
+    imports: bytes = b""
+    """What the imports of the executors that have worked on it so far have read."""
     spent_ticks: float = 0
     """The longest chain of work that has led to here, on any workers. Waiting for inputs does not count."""
 
@@ -141,6 +147,7 @@ class _Step:
 class Runner:
     def __init__(self, stopwatch: Stopwatch | None = None) -> None:
         self._stopwatch, self._reads = stopwatch, TaskReads()
+        self.imports = ImportReads()
         self._keeper = generators.Keeper()
         self._emitted: Emitted = []
         self._tables: dict[int, Payload] = {}
@@ -173,6 +180,8 @@ class Runner:
                     self._begin(running, window)
             case Retain(first, lagged):
                 self._retain(first, lagged)
+            case Pins(imports):
+                self.imports.pins = imports
             case Table(number):
                 self._tables[number] = payload
             case Load():
@@ -207,11 +216,15 @@ class Runner:
         try:
             with np.errstate(all="ignore"):
                 self._advance(step, out_of_time)
+        except ImportChangedError as error:
+            self._emit(Outcome(self._load.epoch, number, "failed", str(error), imports=step.imports))
+            step.unfinished = 0
         except (Exception, SystemExit) as error:
             latest = error.latest if isinstance(error, failures.ClockError) else None
-            self._emit(
-                Outcome(self._load.epoch, number, "failed", failures.explain(error), state_time=latest)
-            )
+            reason = failures.explain(error)
+            # Other contents are the likely cause of whatever their module raises.
+            reason = self.imports.refusal(step.imports) or reason
+            self._emit(Outcome(self._load.epoch, number, "failed", reason, state_time=latest))
             step.unfinished = 0
         if not (step.ready and step.unfinished):
             self._runnable.remove(number)
@@ -391,7 +404,9 @@ class Runner:
 
     def _advance(self, step: _Step, out_of_time: Callable[[], bool]) -> None:
         while step.inbox:
-            for number, value in packing.unpack(step.inbox.pop()).items():
+            values = packing.unpack(step.inbox.pop())
+            _rest_on(step, values.pop(IMPORTS, b""))
+            for number, value in values.items():
                 if number == SPENT:
                     step.spent_ticks = max(step.spent_ticks, value)
                 elif number == READS:
@@ -421,8 +436,19 @@ class Runner:
                 size_bytes = self._send(step, worker, step.outbox.pop(worker))
                 self._charge(step, size_bytes - step.estimates.pop(worker))
 
+    def _rest_on_own_imports(self, step: _Step) -> bytes:
+        """Returns the step's imports. This precedes all that it emits, since any task may import a module.
+
+        A step is begun before it is put, so an earlier check would fail it though the file is back in time.
+        """
+        self.imports.check(step.imports)
+        _rest_on(step, self.imports.packed)
+        return step.imports
+
     def _send(self, step: _Step, worker: int, values: dict[int, Any]) -> int:
         """Returns how many bytes that took."""
+        if imports := self._rest_on_own_imports(step):
+            values[IMPORTS] = imports
         if step.spent_ticks >= LEAST_SPENT_TICKS:
             values[SPENT] = step.spent_ticks
         if self._reads.packed:
@@ -548,6 +574,7 @@ class Runner:
             for (slot, gates), value in zip(task.details, inputs, strict=False)
             if value is not ABSENT and all(inputs[gate] is not ABSENT for gate in gates)
         }
+        self._rest_on_own_imports(step)
         state = state | updates
         carried = packing.pack_state(state, step.opened.pop(task.partition), step.number)
         if step.number > self._last_state.get(task.partition, (-1,))[0]:
@@ -567,6 +594,7 @@ class Runner:
         return np.float64(self._times[max(others)] if others else np.nan)
 
     def _shard(self, step: _Step, task: _Task, time: float, shift: Shift, *chunks: Any) -> None:
+        self._rest_on_own_imports(step)
         parts, payload = packing.pack_shard(task.details, chunks)
         self._emit(
             ShardMade(self._load.epoch, step.number, task.partition, float(time), parts, shift), payload
@@ -581,7 +609,16 @@ class Runner:
     def _outcome(
         self, step: _Step, status: Literal["ok", "warmup"], reason: str, numbers: steering.Numbers | None
     ) -> Outcome:
-        return Outcome(self._load.epoch, step.number, status, reason, numbers, reads=self._reads.packed)
+        imports, reads = self._rest_on_own_imports(step), self._reads.packed
+        return Outcome(self._load.epoch, step.number, status, reason, numbers, reads=reads, imports=imports)
+
+
+def _rest_on(step: _Step, imports: bytes) -> None:
+    """Two workers can disagree before the analysis has any pins."""
+    if imports and imports != step.imports:
+        if refusal := import_pins.refusal(step.imports, imports):
+            raise ImportChangedError(refusal)
+        step.imports = import_pins.merged(step.imports, imports)
 
 
 def _count_down(step: _Step, task: _Task) -> None:

@@ -178,7 +178,7 @@ MODELS = {
     "function": ("def fit(): ...\nfit.gain = int(FILE.read_text())", "fit.gain", [1, 3, "failed", 7]),
     "private": ("__gain = int(FILE.read_text())", "__gain", [1, 3, "failed", 7]),
     "environment": ("os.environ['GAIN'] = FILE.read_text()", "int(os.environ['GAIN'])", [1, 3, "failed", 7]),
-    "open": ("OPEN = open(FILE, 'rb', 0)", "int(OPEN.seek(0) or OPEN.read())", [1, 3, 303, 307]),
+    "open": ("OPEN = open(FILE, 'rb', 0)", "int(OPEN.seek(0) or OPEN.read())", [1, 3, "failed", 7]),
 }
 """What a module makes of its file, how it gets the gain from that, and the sums that the test expects."""
 

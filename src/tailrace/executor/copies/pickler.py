@@ -93,7 +93,8 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, ModuleType):
             return self._reduce_module(item)
         if callable(item) and (home := importable_from(item)):
-            return (rebuilding.attribute, home) if import_folder(vars(home[0])) else NotImplemented
+            is_analysts = import_folder(vars(home[0])) or marks_of(home[0].__name__)
+            return (rebuilding.attribute, home) if is_analysts else NotImplemented
         if kind is FunctionType:
             return self._reduce_function(item)
         if issubclass(kind, type):
@@ -118,7 +119,9 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not is_own(module):
             folder = import_folder(vars(module))
             marks = marks_of(module.__name__)
-            return (rebuilding.imported, (module.__name__, folder, marks)) if folder else NotImplemented
+            return (
+                (rebuilding.imported, (module.__name__, folder, marks)) if folder or marks else NotImplemented
+            )
         reasons = {variable: self._why_not(variable) for variable in self._variables.all_in(module)}
         left_out = {variable.name: reason for variable, reason in reasons.items() if reason}
         state = left_out, [variable for variable, reason in reasons.items() if not reason]

@@ -73,10 +73,11 @@ def new_module(
     return module
 
 
-def imported(name: str, folder: str, marks: Iterable[str] = ()) -> ModuleType:
+def imported(name: str, folder: str | None, marks: Iterable[str] = ()) -> ModuleType:
     """Imports a module of the analyst's. If this process has none, it looks where the analyst's lay."""
     IMPORTED_ON_WORKERS.update(marks)
-    search_last(folder)
+    if folder:
+        search_last(folder)
     return import_module(name)
 
 

@@ -200,12 +200,16 @@ class EventLog:
             for folder, suffix in product(folders or sys.path, ("", ".py", *EXTENSION_SUFFIXES)):
                 self._note_path(Kind.READ, os.path.join(folder, name.rpartition(".")[2] + suffix))
 
+    @property
+    def is_on(self) -> bool:
+        return self._switch.value >= 0
+
     def turn(self, *, on: bool) -> None:
         self._switch.value = self._file if on else -1
 
     @contextmanager
     def turned(self, *, on: bool) -> Iterator[None]:
-        was_on = self._switch.value >= 0
+        was_on = self.is_on
         self.turn(on=on)
         try:
             yield

@@ -105,6 +105,8 @@ class Watermark(Struct, frozen=True, array_like=True):
     reads: bytes = b""
     """As `Signature.reads`, for its state."""
     coverage: Coverage = Coverage()
+    imports: bytes = b""
+    """What its executors' imports have read in this run. See `import_pins`."""
 
     def after_value(self, reason: str) -> tuple["Watermark", str]:
         """The watermark once a value has been published, and that value's reason with the remarks."""

@@ -48,6 +48,12 @@ class Load(Message):
     """Whether steps may have run in an epoch that this executor has not loaded."""
 
 
+class Pins(Message):
+    """The `imports` of the analysis' latest watermark. They come after `Load`, and whenever they grow."""
+
+    imports: bytes
+
+
 class Begin(Message):
     """Run a step. `window` has the earlier used steps, latest first: fewer than `depth` in warm-up."""
 
@@ -143,6 +149,8 @@ class Outcome(Message):
     """The latest time that the carried state has taken in, if the step failed because its own is earlier."""
     reads: bytes = b""
     """What the observed tasks of all partitions have read so far, packed as in `restarts.reads`."""
+    imports: bytes = b""
+    """What the imports of the step's executors have read. See `control.import_pins`."""
 
 
 class Finished(Message):
@@ -182,7 +190,7 @@ class Allocated(Message):
     """Where to write each payload. INLINE means that it has to go through the socket after all."""
 
 
-Input: TypeAlias = Table | Load | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
+Input: TypeAlias = Table | Load | Pins | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
 Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished
 AboutMemory: TypeAlias = Borrow | Lent | Repaid | Allocate | Allocated
 """These pass between the two processes, and reach neither the runner nor the store's state machine."""

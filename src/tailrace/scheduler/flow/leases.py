@@ -97,7 +97,7 @@ def start_job(
         leased = sorted(step for step in joined if step >= first and step in pipeline.steps)
         cursors[pipeline.id] = Cursor(
             due,
-            Watermark(due, pipeline.resume.state_version),
+            Watermark(due, pipeline.resume.state_version, imports=pipeline.resume.imports),
             leased,
             skips=missed,
             suspended=bool(pipeline.left_out),

@@ -99,7 +99,7 @@ class Origins:
                     fresh = replace(
                         pipeline,
                         past=restore_sources.without_state(pipeline.id, analysis, error),
-                        resume=Watermark(),
+                        resume=Watermark(imports=pipeline.resume.imports),
                     )
                     pipelines = [fresh if other is pipeline else other for other in job.pipelines]
                     self._registry.table.put(replace(job, pipelines=pipelines), is_new=True)

@@ -27,7 +27,7 @@ from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinn
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import replacements, restore_sources, submission, validation
-from tailrace.scheduler.jobs.borders import dicts, leaving_out, spans, tenants
+from tailrace.scheduler.jobs.borders import dicts, imports, leaving_out, spans, tenants
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.pins import Pins
@@ -496,7 +496,11 @@ class Campaigns:
                 replace(
                     pipeline,
                     past=past,
-                    resume=Watermark(0, RESUMED if past and (past.origin or past.awaits) else None),
+                    resume=Watermark(
+                        0,
+                        RESUMED if past and (past.origin or past.awaits) else None,
+                        imports=imports.pins_for(registry, campaign, run.id, pipeline),
+                    ),
                 )
                 for pipeline, past in zip(job.pipelines, pasts, strict=True)
             ]

@@ -57,6 +57,8 @@ class TaskDriver:
     _windows: dict[int, list[int]]
     """The steps that have begun, each with its lagged steps."""
     _retained: tasks.Retain
+    _pins: bytes
+    """Those that the executor was given."""
     _carried: int | None
     """The latest step whose starting state the executor was given."""
     _unchanged: set[int]
@@ -163,6 +165,9 @@ class TaskDriver:
                 self.on_timestamp(timestamp)
             for item in self._replicas.items.values():
                 self.added(item)
+        if (pins := run_state.watermark_of(pipeline).imports) != self._pins:
+            self._pins = pins
+            self._machine.send(self.link, tasks.Pins(pins))
         start = max(cursor.watermark.step, pipeline.resume.step)
         used = cursor.leased
         retain = tasks.Retain(start, [step for step in used if step < start][::-1][: pipeline.depth])
@@ -260,6 +265,7 @@ class TaskDriver:
                     message.numbers,
                     message.state_time,
                     message.reads,
+                    message.imports,
                 )
             case tasks.Finished():
                 if not self.is_caller:  # It may be asked for another call of the same step.
@@ -389,7 +395,7 @@ class TaskDriver:
         """Sends the program to the executor, and then everything that it needs for the steps in progress."""
         view, analysis = self._view, self.analysis
         self._first, self._windows = None, {}
-        self._retained = tasks.Retain(0, [])
+        self._retained, self._pins = tasks.Retain(0, []), b""
         self._carried, self._unchanged, self._in_use = None, set(), {}
         if not self.error:
             share = self._programs.share_of(analysis)
@@ -529,13 +535,21 @@ class TaskDriver:
         numbers: Numbers | None = None,
         state_time: float | None = None,
         reads: bytes = b"",
+        imports: bytes = b"",
     ) -> None:
         if not self.has_work:  # No step depends on an executor that is only kept for later.
             return
         if status == "failed":
             self._finished.add(step)
         ended = m.Ended(
-            self._pipeline.id, step, status, reason, numbers=numbers, state_time=state_time, reads=reads
+            self._pipeline.id,
+            step,
+            status,
+            reason,
+            numbers=numbers,
+            state_time=state_time,
+            reads=reads,
+            imports=imports,
         )
         self._tell(self._view.me, ended, payload)
 

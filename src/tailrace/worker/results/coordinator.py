@@ -13,7 +13,7 @@ from math import isfinite
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import shifts
-from tailrace.protocol.control import clocks
+from tailrace.protocol.control import clocks, import_pins
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Turn, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
@@ -176,6 +176,8 @@ class Coordinator:
         ended, payload = self._outcomes.get(step, (None, b""))
         if ended and shift and (refusal := self._refusal_of(shift)):
             ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
+        if ended and (refusal := import_pins.refusal(self._written.imports, ended.imports)):
+            ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
         unsure = False
         if ended and time is not None and ended.status == "failed":
             pass
@@ -200,6 +202,8 @@ class Coordinator:
         for waiting in (self._outcomes, self._losses):
             waiting.pop(step, None)
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
+        if ended.imports:
+            watermark = replace(watermark, imports=import_pins.merged(watermark.imports, ended.imports))
         if self._has_scans and state_version == step:
             watermark = self._with_past(watermark)
             if ended.status == "warmup" and self._states.lags_feed_scans:

@@ -198,5 +198,6 @@ def _size_bytes(item: Item) -> int:
         + len(item.payload)
         + len(record.reason)
         + len(record.watermark.reads) * (1 + len(record.watermark.checkpoints))
+        + len(record.watermark.imports)
         + len(record.numbers.data if record.numbers else b"")
     )

@@ -85,7 +85,8 @@ class Ended(Message):
     numbers: Numbers | None = None
     state_time: float | None = None
     reads: bytes = b""
-    """These three are as in `tasks.Outcome`."""
+    imports: bytes = b""
+    """These four are as in `tasks.Outcome`."""
 
 
 class NextState(Message):

@@ -1,0 +1,138 @@
+"""All imports of a module in one run must read the same contents, on whichever worker they happen."""
+
+import importlib
+import os
+import sys
+import threading
+from functools import partial
+
+import numpy as np
+import psutil
+import pytest
+
+import tailrace
+from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
+from tests.cluster.client.test_legs import Rank, no_job_is_left, rank
+
+__all__ = ["no_job_is_left", "rank"]
+
+MODEL = """
+import os, pathlib, numpy
+TABLE = pathlib.Path(bytes.fromhex({table!r}).decode())
+{code}
+
+def heat(u):
+    return numpy.array([{gain}, os.getpid()])
+"""
+"""Nothing in the text shows which file it reads."""
+READ = "GAIN = int(TABLE.read_text())"
+
+
+@pytest.fixture
+def table(tmp_path):
+    (path := tmp_path / "far/away/table").parent.mkdir(parents=True)
+    path.write_text("1")
+    return path
+
+
+@pytest.fixture
+def model(tmp_path, table, monkeypatch, request):
+    def imported(code=READ, gain="GAIN"):
+        (source := tmp_path / "code/pinned_model.py").parent.mkdir()
+        source.write_text(MODEL.format(table=bytes(table).hex(), code=code, gain=gain))
+        monkeypatch.syspath_prepend(source.parent)
+        tailrace.import_on_workers(module := importlib.import_module(source.stem))
+        request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
+        return module
+
+    return imported
+
+
+def through_crashes(client, rank, heat, *changes, is_dict=True):
+    """The sum of the gains after each step. Each change comes before a step, and with it a new executor."""
+
+    def analyses(arrays):
+        return {
+            "sum": tailrace.scan(
+                lambda total, now: (total + now[0], (total + now[0], now[1])),
+                0,
+                arrays["u"].apply(heat, shape=(2,), dtype=int),
+            )
+        }
+
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    results, sums = job.results("sum", timeout=60), []
+    for change in *changes, None:
+        rank.put()
+        result = next(results)
+        sums.append(result.value[0] if result.status == "ok" else result.reason)
+        if change:
+            change()
+        if change and result.status == "ok":
+            psutil.Process(int(result.value[1])).kill()
+    return sums
+
+
+@pytest.mark.parametrize("is_dict", [True, False])
+def test_an_edit_fails_the_steps_of_a_new_executor_until_it_is_undone(client, rank, model, table, is_dict):
+    edit, restore = (partial(table.write_text, text) for text in ("100", "1"))
+    sums = through_crashes(
+        client, rank, model().heat, partial(table.chmod, 0o600), edit, table.touch, restore, is_dict=is_dict
+    )
+    assert sums[:2] + sums[4:] == [1, 2, 3]
+    assert sums[2] == sums[3]
+    assert f"reads the file {str(table)!r}, with other contents" in sums[2]
+
+
+def test_so_does_one_of_a_file_that_a_later_import_inside_a_function_reads(client, rank, model, table):
+    module = model(gain="__import__('pinned_' + 'table').GAIN", code="")
+    table.parents[2].joinpath("code/pinned_table.py").write_text(f"GAIN = int(open({str(table)!r}).read())")
+    sums = through_crashes(client, rank, module.heat, *(partial(table.write_text, n) for n in ("100", "1")))
+    assert sums[::2] == [1, 2]
+    assert str(table) in sums[1]
+
+
+def test_a_log_and_the_environment_are_not_pinned(client, rank, model, table):
+    code = "with open(TABLE, 'a+') as log:\n    log.write(str(os.getpid()) + os.environ['PATH'])"
+    assert through_crashes(client, rank, model(code, gain=1).heat, tuple, tuple) == [1, 2, 3]
+
+
+def test_a_file_that_is_written_during_an_import_is_not_taken_for_what_that_has_read(
+    client, rank, model, table
+):
+    gate = table.with_name("gate")
+    module = model(f"{READ}\nif GAIN == 2:\n    pathlib.Path({str(gate)!r}).read_text()")
+    os.mkfifo(gate)
+    table.write_text("2")
+
+    def edit_during_the_import():
+        with gate.open("w"):
+            table.write_text("100")
+
+    (editor := threading.Thread(target=edit_during_the_import, daemon=True)).start()
+    sums = through_crashes(client, rank, module.heat, tuple, tuple)
+    editor.join()
+    assert f"{str(table)!r} was written while" in sums[0]
+    assert sums[1:] == [100, 200]
+
+
+def test_two_workers_that_disagree_give_no_value(cluster, client, model, table):
+    module = model()
+    ranks = [Rank(cluster, n, 2) for n in range(2)]
+    with ranks[0].bridge, ranks[1].bridge:
+        u = client.array("u", timeout=60)
+        gains = u.map_blocks(lambda block: module.heat(block), chunks=(2,), dtype=int)
+        results = client.submit({"gains": gains + 0}).results("gains", timeout=60)
+
+        def step():
+            for own in ranks:
+                own.put()
+            return next(results)
+
+        first = step().value
+        assert first[1] != first[3]
+        table.write_text("100")
+        psutil.Process(int(first[3])).kill()
+        assert str(table) in step().reason
+        table.write_text("1")
+        assert np.array_equal(step().value[::2], [1, 1])
