@@ -97,7 +97,9 @@ def play(options, ranks):
         for rank in ranks:
             start, shape = zip(*((axis.start, axis.stop - axis.start) for axis in places[rank]), strict=True)
             arrays = {"n": tailrace.Block(field.shape, start, shape, "float32")}
-            bridge = tailrace.Bridge(options.address, rank=rank, size=options.ranks, arrays=arrays)
+            bridge = tailrace.Bridge(
+                options.address, rank=rank, size=options.ranks, arrays=arrays, launch="benchmark"
+            )
             bridges[rank] = stack.enter_context(bridge)
         if not all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges.values()):
             sys.exit(f"no step was admitted: {bridge.statistics().waiting_for}")

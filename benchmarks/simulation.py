@@ -87,7 +87,9 @@ class Ranks:
 
     def join(self, address: str, first_step: int, arrays: int) -> None:
         names = ["x", *(f"unread{number}" for number in range(1, arrays))]
-        connect = partial(self.connect, address, size=self.field.ranks, first_step=first_step)
+        connect = partial(
+            self.connect, address, size=self.field.ranks, first_step=first_step, launch="benchmark"
+        )
         self.bridges = [
             connect(rank=rank, arrays=dict.fromkeys(names, self.field.block(rank))) for rank in self.ranks
         ]

@@ -35,7 +35,7 @@ def play_ranks(address, ranks, options, barrier, timings):
 
     held = [declaration(rank, 0) for rank in ranks]
     bridges = [
-        tailrace.Bridge(address, rank=rank, size=options.ranks, arrays=arrays)
+        tailrace.Bridge(address, rank=rank, size=options.ranks, arrays=arrays, launch="benchmark")
         for rank, arrays in zip(ranks, held, strict=True)
     ]
     for leg in range(options.legs + 1):

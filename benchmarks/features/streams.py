@@ -28,7 +28,7 @@ def simulate(address, options, rank, barrier, ready):
         "f": tailrace.Block(shape, (rank * len(own), 0, 0), own.shape, own.dtype, every=every),
         "probe": tailrace.Block((options.ranks,), (rank,), (1,), float),
     }
-    with tailrace.Bridge(address, rank=rank, size=options.ranks, arrays=arrays) as bridge:
+    with tailrace.Bridge(address, rank=rank, size=options.ranks, arrays=arrays, launch="benchmark") as bridge:
         ready.wait()
         for step in range((WARM_STEPS + options.steps) * every):
             if step <= WARM_STEPS * every:

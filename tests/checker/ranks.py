@@ -87,7 +87,9 @@ class Ranks:
         arrays = {"phi": block(COLUMNS)}
         if field.extras:
             arrays |= {"psi": block(COLUMNS // 2, every=PSI_EVERY), "mesh": block(COLUMNS, static=True)}
-        return tailrace.Bridge(address, rank=rank, size=field.size, put_timeout=PUT_TIMEOUT_S, arrays=arrays)
+        return tailrace.Bridge(
+            address, rank=rank, size=field.size, put_timeout=PUT_TIMEOUT_S, arrays=arrays, launch="checker"
+        )
 
     def _arrays(self, step: int, rank: int, gain: int, offset: int) -> dict[str, np.ndarray]:
         bridge = self.bridges[rank]

@@ -15,7 +15,7 @@ import dask.array as da
 import numpy as np
 
 import tailrace
-from tests.cluster.native import BARE, EXAMPLES, HERE, build, config, drifted, run, running
+from tests.cluster.native import BARE, BY_HAND, EXAMPLES, HERE, build, config, drifted, run, running
 from tests.promises.harness.faults import FAULTS
 from tests.promises.harness.run import is_whole
 from tests.promises.harness.site import Site
@@ -87,7 +87,7 @@ def check_blocks(program: Path, directory: Path) -> str:
             with ExitStack() as stack:
                 lines = [(rank, len(held), steps, rows, *own) for rank, own in enumerate(held)]
                 hosts = [
-                    stack.enter_context(running(program, site.address, *map(str, line), env=BARE))
+                    stack.enter_context(running(program, site.address, *map(str, line), env=BY_HAND))
                     for line in lines
                 ]
                 eventually(lambda: is_whole(client.status(), 3), "a whole cluster")

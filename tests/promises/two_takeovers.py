@@ -33,7 +33,9 @@ SETTLE_S = 0.7
 def simulate(address: str, rank: int) -> None:
     """Says its primary. For each line that it reads, it then puts a step and says the verdict."""
     block = tailrace.Block((RANKS * LENGTH,), (LENGTH * rank,), (LENGTH,), "float64")
-    bridge = tailrace.Bridge(address, rank=rank, size=RANKS, buffer_bytes=8 * LENGTH, arrays={"u": block})
+    bridge = tailrace.Bridge(
+        address, rank=rank, size=RANKS, buffer_bytes=8 * LENGTH, arrays={"u": block}, launch="by hand"
+    )
     assert bridge.wait_for_analysis()
     print(bridge._machine.session.links.holders[0], flush=True)
     for line in sys.stdin:

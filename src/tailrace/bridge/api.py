@@ -20,7 +20,7 @@ from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import blocks_of, checked_declaration, owned_blocks
 from tailrace.bridge.arrays.statics import Statics, check_copy_time
 from tailrace.bridge.late_puts import late_from
-from tailrace.bridge.launch import place_in_launch, simulation_name
+from tailrace.bridge.launch import find_launch
 from tailrace.bridge.names import stated_names
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
@@ -36,7 +36,6 @@ from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control.steering import SteeringValue
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 from tailrace.protocol.wire.messages import ID_CHARACTERS, MAX_RANKS, MAX_STEP, Join
-from tailrace.protocol.wire.places import Place
 
 WAIT_SHARE = 0.75
 """The fraction of `put_timeout` that `put` may spend waiting.
@@ -130,9 +129,7 @@ class Bridge:
             socket.gethostname(),
         )
         names = stated_names(simulation, launch, follows)
-        launch_id, place = names.launch or names.simulation, Place()
-        if not launch_id:
-            launch_id, place = simulation_name(self.size), place_in_launch(self.size, comm)
+        launch_id, place = find_launch(names, self.rank, self.size, comm)
         self._machine = Rank(
             Join(
                 secrets.token_hex(ID_CHARACTERS // 2),

@@ -1,108 +1,83 @@
-"""Which simulation a rank belongs to, so that the ranks of two are never put into one run.
+"""Which launch a rank belongs to, so that the ranks of two simulations are never put into one run.
 
-The bridge sends no MPI message, so it goes by what the launcher has given to all of its processes.
+The launch id is the one given, or else the launchers', or else the simulation's name, or else the rank's own
+process. The bridge sends no MPI message, so it goes by what a launcher has given to all of its processes.
+
+A process also inherits the variables of any launcher that has started its own, and they do not show which of
+the two is the inner one. So the ids of all launchers count. One too many can only keep a simulation's ranks
+apart, which they are told, whereas one too few could join two simulations.
 """
 
 import os
 import secrets
 import socket
 import sys
-import time
 from contextlib import suppress
 from functools import cache
 from itertools import pairwise
-from pathlib import Path
 from typing import NamedTuple
 
 import psutil
+from msgspec.structs import replace
 
-from tailrace.protocol.wire.places import Claimant, Place
+from tailrace.bridge.names import Names
+from tailrace.protocol.wire.places import Place
 
 
 class Launcher(NamedTuple):
     """The environment variables that a launcher gives to its processes."""
 
-    name: str
     signs: tuple[str, ...]
-    """These are all set if it has started the process."""
+    """These are all set if it has started the process, or one that the process descends from."""
     ids: tuple[str, ...]
     """Together they are the same throughout a launch, and different in another."""
-    size: str = ""
-    """The number of processes, if the launcher tells it."""
-    process: str = ""
+    size: str
+    """The number of processes. Not every launch tells it."""
+    process: str
     """The number of this one, as MPI counts."""
 
 
-START_TIME = 19
-"""The place of `starttime` in /proc/PID/stat, counted from the field after the program's name."""
-MPICH = "MPICH"
-LAUNCHERS = (
-    Launcher(
-        "jsrun",
-        ("JSM_NAMESPACE_SIZE",),
-        ("LSB_JOBID", "PMIX_NAMESPACE"),
-        "JSM_NAMESPACE_SIZE",
-        "JSM_NAMESPACE_RANK",
-    ),
-    Launcher(
-        "Open MPI",
-        ("OMPI_COMM_WORLD_SIZE",),
-        ("PMIX_NAMESPACE",),
-        "OMPI_COMM_WORLD_SIZE",
-        "OMPI_COMM_WORLD_RANK",
-    ),
-    Launcher("PMIx", ("PRTE_LAUNCHED",), ("PMIX_NAMESPACE",), process="PMIX_RANK"),
-    Launcher("Intel MPI", ("PMI_SIZE", "I_MPI_HYDRA_UUID"), ("I_MPI_HYDRA_UUID",), "PMI_SIZE", "PMI_RANK"),
-    Launcher(MPICH, ("MPI_LOCALNRANKS", "PMI_FD"), (), "PMI_SIZE", "PMI_RANK"),
-    Launcher(MPICH, ("MPI_LOCALNRANKS", "PMI_PORT"), (), process="PMI_ID"),
-    Launcher(
-        "Flux", ("FLUX_JOB_ID",), ("FLUX_JOB_ID_PATH", "FLUX_JOB_ID"), "FLUX_JOB_SIZE", "FLUX_TASK_RANK"
-    ),
-    Launcher(
-        "Slurm",
-        ("SLURM_STEP_NUM_TASKS",),
-        ("SLURM_JOB_ID", "SLURM_STEP_ID"),
-        "SLURM_STEP_NUM_TASKS",
-        "SLURM_PROCID",
-    ),
-    Launcher("PALS", ("PALS_APID",), ("PALS_APID",), "PMI_SIZE", "PALS_RANKID"),
-    # The launchers of these two, `blaunch` and `pbsdsh`, name only the batch job.
-    Launcher("LSF", ("LSB_JOBID",), ("LSB_JOBID", "LSB_JOBINDEX"), "LSB_DJOB_NUMPROC"),
-    Launcher("PBS", ("PBS_JOBID",), ("PBS_JOBID",)),
+JSRUN = Launcher(
+    ("JSM_NAMESPACE_SIZE",), ("LSB_JOBID", "PMIX_NAMESPACE"), "JSM_NAMESPACE_SIZE", "JSM_NAMESPACE_RANK"
 )
-"""The first that fits counts. Each comes before those whose variables it may inherit."""
+OPEN_MPI = Launcher(
+    ("OMPI_COMM_WORLD_SIZE",), ("PMIX_NAMESPACE",), "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK"
+)
+PRTERUN = Launcher(("PRTE_LAUNCHED",), ("PMIX_NAMESPACE",), "OMPI_COMM_WORLD_SIZE", "PMIX_RANK")
+INTEL_MPI = Launcher(("PMI_SIZE", "I_MPI_HYDRA_UUID"), ("I_MPI_HYDRA_UUID",), "PMI_SIZE", "PMI_RANK")
+MPICH = Launcher(("MPI_LOCALNRANKS", "PMI_FD"), (), "PMI_SIZE", "PMI_RANK")
+MPICH_WITH_PORT = Launcher(("MPI_LOCALNRANKS", "PMI_PORT"), (), "", "PMI_ID")
+FLUX = Launcher(("FLUX_JOB_ID",), ("FLUX_JOB_ID_PATH", "FLUX_JOB_ID"), "FLUX_JOB_SIZE", "FLUX_TASK_RANK")
+SRUN = Launcher(
+    ("SLURM_STEP_NUM_TASKS",),
+    ("SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"),
+    "SLURM_STEP_NUM_TASKS",
+    "SLURM_PROCID",
+)
+PALS = Launcher(("PALS_APID",), ("PALS_APID",), "PMI_SIZE", "PALS_RANKID")
+MPI_LAUNCHERS = (OPEN_MPI, PRTERUN, INTEL_MPI, MPICH, MPICH_WITH_PORT)
+"""Within a Slurm job, these start their own daemons by `srun`."""
+LAUNCHERS = (JSRUN, *MPI_LAUNCHERS, FLUX, SRUN, PALS)
+"""Each comes before those that usually start it."""
 
 
-def simulation_name(size: int) -> str:
-    """Returns a name that the simulation's `size` ranks share. It is empty if nothing tells."""
-    if (launcher := _launcher(size)) is None:
-        return ""
-    if launcher.name == MPICH:
-        return f"{MPICH} {_address_given_to_proxy() or _port_of_inherited_socket()}"
-    return f"{launcher.name} {'.'.join(os.environ.get(variable, '') for variable in launcher.ids)}"
-
-
-def place_in_launch(size: int, comm: object) -> Place:
-    """Tells apart the simulations of one launch, unless the user has named them."""
-    claimant = Claimant(_name_of_process(os.getpid()), time.monotonic() - _age_s()) if size > 1 else None
-    if (launcher := _launcher(size)) is None:
-        return Place(claimant=claimant)
-    if launcher.name == MPICH and _number_in("PMI_SPAWNED"):
-        # Each spawned world numbers its processes from 0, and all of them share the launch's name.
-        return Place(is_ambiguous=True)
-    if processes := _processes_of(comm):
-        return Place.of_communicator(processes)
-    process = _number_in(launcher.process)
-    if not launcher.process or (launched := _number_in(launcher.size)) is None:
-        return Place(process, claimant=claimant)
-    return Place(process, is_ambiguous=launched > size)
+def find_launch(names: Names, rank: int, size: int, comm: object) -> tuple[str, Place]:
+    """Returns the rank's launch id, and where it lies in that launch."""
+    # A launch of fewer processes is only part of the simulation, or each process has several ranks.
+    large = [launcher for launcher in _launchers() if (_number_in(launcher.size) or size) >= size]
+    ids = {launcher: launch_id for launcher in large if (launch_id := _id_of(launcher))}
+    place = _place_among(list(ids), rank, size, comm) if ids else Place()
+    launch_id = names.launch or " ".join(dict.fromkeys(ids.values())) or names.simulation
+    if not launch_id:
+        return _name_of_process(os.getpid()), Place(is_lone_process=True)
+    is_stated = bool(names.launch or names.simulation)
+    return launch_id, replace(place, is_ambiguous=False) if is_stated else place
 
 
 def process_in_launch() -> tuple[int | None, int | None]:
     """This process's number and the number of processes. Each is None if the launcher does not tell it."""
-    launcher = _launcher(1)
-    if launcher and launcher.process:
-        return _number_in(launcher.process), _number_in(launcher.size)
+    if launchers := _launchers():
+        return _number_in(launchers[0].process), _number_in(launchers[0].size)
     # Any launcher of MPI programs speaks PMI or PMIx, even one that gives its launch no name.
     for variable in ("PMI_RANK", "PMI_ID", "PMIX_RANK"):
         if variable in os.environ:
@@ -110,44 +85,73 @@ def process_in_launch() -> tuple[int | None, int | None]:
     return 0, 1
 
 
+def _launchers() -> list[Launcher]:
+    """The launchers that may have started this process, the likeliest first.
+
+    A Slurm step that only carries an MPI launcher's daemons is left out, since it differs within the launch:
+    Open MPI makes none for its own node, and Intel MPI may make several.
+    """
+    present = [launcher for launcher in LAUNCHERS if set(launcher.signs) <= os.environ.keys()]
+    of_mpi = {sign for launcher in present if launcher in MPI_LAUNCHERS for sign in launcher.signs}
+    if SRUN not in present or not of_mpi:
+        return present
+    present.remove(SRUN)
+    is_srun_inner = of_mpi <= _variables_of_slurm_task()
+    return [SRUN, *present] if is_srun_inner else present
+
+
+def _variables_of_slurm_task() -> set[str]:
+    """The variables with which Slurm started the step's task. A container may hide that process."""
+    with suppress(psutil.Error):
+        if pid := _number_in("SLURM_TASK_PID"):
+            return set(psutil.Process(pid).environ())
+    return set()
+
+
+def _id_of(launcher: Launcher) -> str:
+    """It is empty if the launcher's id cannot be found."""
+    if launcher.ids:
+        return " ".join(f"{name}={os.environ[name]}" for name in launcher.ids if name in os.environ)
+    if address := _address_given_to_proxy():
+        return address
+    # Intel MPI has MPICH's signs too, but its ranks do not all inherit a socket to one port.
+    return "" if INTEL_MPI in _launchers() else _port_of_inherited_socket()
+
+
+def _place_among(launchers: list[Launcher], rank: int, size: int, comm: object) -> Place:
+    """Tells apart the simulations that one launch may hold."""
+    if _number_in("PMI_SPAWNED") and any(not launcher.ids for launcher in launchers):
+        # Each world that MPICH spawns numbers its processes from 0, and all of them share the launch's id.
+        return Place(is_ambiguous=True)
+    if (processes := _processes_of(comm)) is not None:
+        return Place.of_communicator(processes) if processes else Place()
+    numbers = [(_number_in(launcher.process), _number_in(launcher.size)) for launcher in launchers]
+    # A launch that does not tell its size has at least the processes up to this one.
+    is_part = any((launched or (process or 0) + 1) > size for process, launched in numbers)
+    process, *others = {process for process, _ in numbers}
+    return Place(None if others else process, is_ambiguous=is_part and (rank, size) not in numbers)
+
+
 @cache
 def _name_of_process(pid: int) -> str:
     """It is cached by process, since a forked child needs another."""
-    return secrets.token_hex(6)
+    return f"process {secrets.token_hex(8)}"
 
 
-def _age_s() -> float:
-    """For how long this process has existed. psutil's time of creation is up to a second too early."""
-    with suppress(OSError):
-        started = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[START_TIME])
-        return max(0.0, time.clock_gettime(time.CLOCK_BOOTTIME) - started / os.sysconf("SC_CLK_TCK"))
-    return 0.0
-
-
-def _processes_of(comm: object) -> list[int]:
-    """The numbers in the launch of an mpi4py communicator's ranks, unless it has all of them.
+def _processes_of(comm: object) -> list[int] | None:
+    """The numbers in the launch of an mpi4py communicator's ranks. It is empty if those are not a mere part.
 
     Like `Get_rank`, these calls involve no other process.
     """
     mpi = sys.modules.get("mpi4py.MPI")
     if not (mpi and isinstance(comm, mpi.Comm) and mpi.Is_initialized()):
-        return []
+        return None
     own, world = comm.Get_group(), mpi.COMM_WORLD.Get_group()
     is_part = own.Get_size() < world.Get_size()
     processes = mpi.Group.Translate_ranks(own, list(range(own.Get_size())), world) if is_part else []
     own.Free()
     world.Free()
-    return processes
-
-
-def _launcher(size: int) -> Launcher | None:
-    """The launcher that has started all ranks of the simulation."""
-    for launcher in LAUNCHERS:
-        if all(variable in os.environ for variable in launcher.signs):
-            # A launch of fewer processes is only part of the simulation, or each process has several ranks.
-            processes = _number_in(launcher.size)
-            return launcher if processes is None or processes >= size else None
-    return None
+    return [] if mpi.UNDEFINED in processes else processes  # The communicator spans several launches.
 
 
 def _number_in(variable: str) -> int | None:

@@ -338,8 +338,6 @@ class Rank(Machine):
             answer = self.lookup.hear(link, message)
             if isinstance(answer, m.Wait):
                 self.waiting = answer
-                if answer.contests(self.join):
-                    self.join = replace(self.join, is_contested=True)
             elif answer:
                 self._join_run(answer)
         elif self.session and self.session.links.owns(link):
@@ -381,12 +379,9 @@ class Rank(Machine):
             self.lookup.succeeded()
         if (is_lost or wants_next_leg) and not self.is_closed(firm=True):
             self.lookup.look_for_addresses(now)
-            age_s = 0.0
-            if claimant := self.join.place.claimant:
-                self.lookup.tell_age(age_s := now - claimant.started)
             if self.lookup.is_due:
                 unreachable = links.holders[0] if links and links.is_primary_unreachable else ""
-                question = replace(self.join, unreachable=unreachable, age_s=age_s)
+                question = replace(self.join, unreachable=unreachable)
                 self.lookup.ask(question, links.holders if links else ())
         elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
             self.lookup.succeeded()
@@ -557,8 +552,6 @@ class Rank(Machine):
             )
         cause = self.session.schedule.aborted or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
-        if cause == endings.CONTESTED:  # It goes back among its rivals, so that any scheduler refuses them.
-            self.join = replace(self.join, cohort="", earlier_cohort=None, is_contested=True)
         self.lookup.succeeded()
         self._leave_run(may_return=False)
 

@@ -6,6 +6,7 @@ share it.
 
 import posixpath
 import re
+import secrets
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -73,9 +74,17 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
         declared = {species.name: Particles(species.dtypes, species.units) for species in particles}
         if not (owned[-1] or declared):
             raise ValueError(f"the arrays are too small for {ranks} ranks: give fewer with --ranks")
+        launch = secrets.token_hex(8)
         bridges = [
             stack.enter_context(
-                Bridge(address, rank=rank, size=ranks, arrays=own | declared, put_timeout=PUT_TIMEOUT_S)
+                Bridge(
+                    address,
+                    rank=rank,
+                    size=ranks,
+                    arrays=own | declared,
+                    put_timeout=PUT_TIMEOUT_S,
+                    launch=launch,
+                )
             )
             for rank, own in enumerate(owned)
         ]

@@ -57,7 +57,9 @@ def simulate(orders: Orders) -> RankReport:
     arrays = blocks | {"ions": particles}
     stalls_s: deque[float] = deque(maxlen=10_000)
     worst_stall_s = 0.0
-    with tailrace.Bridge(orders.address, rank=orders.rank, size=orders.size, arrays=arrays) as bridge:
+    with tailrace.Bridge(
+        orders.address, rank=orders.rank, size=orders.size, arrays=arrays, launch=orders.launch
+    ) as bridge:
         os.read(sys.stdin.fileno(), 1)  # The demo sends one byte once all its jobs are submitted.
         while not bridge.wait_for_analysis(timeout=0.2) and not _told_to_stop(0):
             pass

@@ -1,6 +1,7 @@
 """Starts the solver's ranks as processes, as `mpiexec` would."""
 
 import os
+import secrets
 import socket
 import subprocess
 import sys
@@ -19,6 +20,7 @@ STOP_TIMEOUT_S = 15
 
 class Orders(msgspec.Struct, frozen=True):
     address: str
+    launch: str
     rank: int
     size: int
     steps: int
@@ -38,6 +40,7 @@ class RankReport(msgspec.Struct, frozen=True):
 class Simulation:
     def __init__(self, address: str, ranks: int, steps: int) -> None:
         self._ranks: list[subprocess.Popen[bytes]] = []
+        launch = secrets.token_hex(8)
         with ExitStack() as inherited:
             memory = memfd("tailrace-demo")
             inherited.callback(os.close, memory)
@@ -48,7 +51,7 @@ class Simulation:
             ]
             for rank in range(ranks):
                 peers = [pairs[rank - 1][1]] if rank else [hub for hub, _ in pairs]
-                orders = msgspec.json.encode(Orders(address, rank, ranks, steps, memory, peers))
+                orders = msgspec.json.encode(Orders(address, launch, rank, ranks, steps, memory, peers))
                 process = subprocess.Popen(
                     [sys.executable, "-P", "-m", "tailrace.demo.rank", orders],
                     stdin=subprocess.PIPE,

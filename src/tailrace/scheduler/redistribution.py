@@ -51,7 +51,6 @@ def next_leg(
         first_step=step,
         started=run.started,
         is_sequel=False,
-        unvouched=run.unvouched,
         earlier_legs=earlier._replace(
             accepted=earlier.accepted + run_state.accepted, skipped=earlier.skipped + run_state.skipped
         ),

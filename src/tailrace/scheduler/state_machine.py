@@ -15,7 +15,6 @@ from functools import cache
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control import endings
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
@@ -38,7 +37,6 @@ from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
 from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES, RUN_BEFORE, Rendezvous, is_rank_of
 from tailrace.scheduler.membership.silent_ranks import SilentRanks
-from tailrace.scheduler.membership.splices import Splices
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.phases import Appending, Running
 from tailrace.scheduler.rebalance import Balance
@@ -91,7 +89,6 @@ class Scheduler(Machine):
         self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self.applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
-        self._splices = Splices(self._rendezvous)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
         self.absences.miss(claim.roster.members + claim.roster.benched)
         if claim.leader.is_left_over:  # They would have gone on, if this side were merely cut off.
@@ -182,20 +179,17 @@ class Scheduler(Machine):
         if self._rendezvous.keep_only(self.membership.workers):
             self._silent_ranks.is_run_forming = False  # A rank that waited at the lost worker may be alive.
         self._rendezvous.watch()
-        self._splices.watch(registry.run, registry.admission)
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
         if run := self._rendezvous.form_run(
             f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
         ):
             self._silent_ranks.begin_run(run)
-            self._splices.begin_run(run)
             self._campaigns.open(run if run.earlier_legs else replace(run, started=self.unix_time))
             self.seal()
 
     def advance(self, now: float) -> None:
         if self.is_deposed:
             return
-        self._splices.advance(now)
         if self.is_stopping:
             if self.log.head.roster.members and not self.log.is_awaited:
                 self.log.append(self.log.head.stopping())
@@ -359,7 +353,6 @@ class Scheduler(Machine):
             self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
 
     def _hear_lobby(self, worker: Worker, report: m.LobbyReport) -> None:
-        self._splices.hear(report)
         run, joins = self.registry.run, self._rendezvous.hear(worker.link, report)
         if isinstance(self.phase, Sealing) and run and any(is_rank_of(run, join) for join in joins):
             self.phase.reaches_rank = True
@@ -488,8 +481,7 @@ class Scheduler(Machine):
             self._release(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:
             self._silent_ranks.is_run_forming = False
-        # A contested run's ranks are waited for while they live, or their rivals would take their place.
-        is_aborted = admission.run_state.schedule.aborted not in ("", endings.CONTESTED)
+        is_aborted = bool(admission.run_state.schedule.aborted)
         admission.give_up_ranks(self._silent_ranks.given_up(registry.run, is_aborted=is_aborted))
         registry.end_jobs()
         has_recovered = admission.run_state.complete or self.ticks > TIMEOUTS.rejoin

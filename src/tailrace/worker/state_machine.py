@@ -265,7 +265,7 @@ class Store(Machine):
         self._flushed = (self.view.epoch, now)
         if self._scheduler_link.link is None and not self.refusal:
             self._scheduler_link.dial_if_due(self._registration())
-        self.lobby.advance(self.view, now)
+        self.lobby.report()
         self._takes.answer(self.view)
         if self._needs_review or (self._stirred and not self._is_steady):
             self._review()

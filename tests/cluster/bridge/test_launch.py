@@ -4,20 +4,24 @@ import os
 import subprocess
 import sys
 from contextlib import ExitStack
+from itertools import product
 from subprocess import PIPE
 
 import numpy as np
 import pytest
 
 import tailrace
-from tailrace.bridge.launch import simulation_name
+from tailrace.bridge.launch import find_launch
+from tailrace.bridge.names import stated_names
 from tests.system import BIN, PATIENCE_S, eventually
 
 BLOCKS = [{"u": tailrace.Block((2,), (rank,), (1,), "i8")} for rank in range(2)]
 SAY_NAME = """
 import os, sys
-from tailrace.bridge.launch import simulation_name
-os.write(1, f"{simulation_name(int(sys.argv[1]))}\\n".encode())
+from tailrace.bridge.launch import find_launch
+from tailrace.bridge.names import Names
+launch_id, place = find_launch(Names("", "", ""), 0, int(sys.argv[1]), None)
+os.write(1, f"{'' if place.is_lone_process else launch_id}\\n".encode())
 """
 SAY_MEMBER_AND_NAME = """
 import os
@@ -68,30 +72,110 @@ def test_a_launch_that_is_only_part_of_a_simulation_gives_no_name():
     assert names_under_mpiexec(2, size=4) == ["", ""]
 
 
+def open_mpi(launch, process, size=2):
+    return {"OMPI_COMM_WORLD_SIZE": size, "OMPI_COMM_WORLD_RANK": process, "PMIX_NAMESPACE": launch}
+
+
+def prterun(launch, process, size=None):
+    return {"PRTE_LAUNCHED": 1, "PMIX_RANK": process, "PMIX_NAMESPACE": launch}
+
+
+def intel_mpi(launch, process, size=2):
+    hydra = {"MPI_LOCALNRANKS": 1, "PMI_FD": 9, "PMI_SIZE": size, "PMI_RANK": process}
+    return hydra | {"I_MPI_HYDRA_UUID": launch}
+
+
+def jsrun(launch, process, size=2):
+    return {
+        "JSM_NAMESPACE_SIZE": size,
+        "JSM_NAMESPACE_RANK": process,
+        "LSB_JOBID": 7,
+        "PMIX_NAMESPACE": launch,
+    }
+
+
+def flux(launch, process, size=2):
+    return {"FLUX_JOB_SIZE": size, "FLUX_TASK_RANK": process, "FLUX_JOB_ID": f"ƒ{launch}"}
+
+
+def srun(launch, process, size=2):
+    return {"SLURM_STEP_NUM_TASKS": size, "SLURM_PROCID": process, "SLURM_JOB_ID": 7, "SLURM_STEP_ID": launch}
+
+
+def pals(launch, process, size=2):
+    return {"PALS_APID": launch, "PALS_RANKID": process, "PMI_SIZE": size}
+
+
+LAUNCHERS = [open_mpi, prterun, intel_mpi, jsrun, flux, srun, pals]
+
+
+@pytest.fixture
+def found(monkeypatch):
+    """Gives the launch id and place of a rank of two, which has only these variables."""
+
+    def found(variables, rank=0, task=None):
+        """`task` has the variables of the process that Slurm has started."""
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "environ", {name: str(value) for name, value in variables.items()})
+            patch.setattr("tailrace.bridge.launch._variables_of_slurm_task", lambda: set(task or ()))
+            return find_launch(stated_names(None, None, None), rank, 2, None)
+
+    return found
+
+
+@pytest.mark.parametrize("name", [{}, {"TAILRACE_SIMULATION": "edge"}])
+@pytest.mark.parametrize("outer_size", [None, 1, 2, 8])
+@pytest.mark.parametrize("inner", LAUNCHERS)
+def test_each_launch_has_one_id_of_its_own_whatever_has_started_its_launcher(found, inner, outer_size, name):
+    for outer in LAUNCHERS:
+        inherited, ids = name | (outer("outer", 0, outer_size) if outer_size else {}), []
+        if inner is prterun and outer is open_mpi and outer_size:
+            continue  # It tells no size of its own, so the inherited one counts.
+        for launch, rank in product("12", range(2)):
+            own = inherited | inner(launch, rank)
+            launch_id, place = found(own, rank, task=own if inner is srun else outer("outer", 0))
+            assert not (place.is_ambiguous and inner is not prterun), outer.__name__
+            ids.append(launch_id)
+        assert ids[0] == ids[1] != ids[2] == ids[3], outer.__name__
+
+
+@pytest.mark.parametrize("mpi", [open_mpi, prterun, intel_mpi])
+def test_the_slurm_steps_that_carry_the_daemons_of_an_mpi_launch_do_not_split_it(found, mpi):
+    carriers = [{}, srun("1", 0), srun("2", 1)]
+    assert len({found(carrier | mpi("launch", 0), task=carrier)[0] for carrier in carriers}) == 1
+
+
+@pytest.mark.parametrize("variable", ["SLURM_JOB_ID", "SLURM_RESTART_COUNT"])
+def test_the_same_step_of_another_job_or_of_a_requeued_one_is_another_launch(found, variable):
+    assert found(srun("0", 0))[0] != found(srun("0", 0) | {variable: 1})[0]
+
+
+def test_a_given_id_comes_first_then_the_launchers_then_the_name_and_then_the_process(found):
+    given, name = {"TAILRACE_LAUNCH": "given"}, {"TAILRACE_SIMULATION": "edge"}
+    assert found(given | name | srun("1", 0))[0] == "given"
+    assert found(name | srun("1", 0))[0] == found(srun("1", 0))[0]
+    assert found(name | srun("1", 0, size=1))[0] == found(name)[0] == "edge"
+    for nothing in ({}, {"PBS_JOBID": 7}, {"LSB_JOBID": 7}, {"TAILRACE_LAUNCH": ""}, srun("1", 0, size=1)):
+        assert found(nothing)[1].is_lone_process
+
+
 @pytest.mark.parametrize(
-    ("common", "variable"),
-    [
-        ({"SLURM_JOB_ID": "7", "SLURM_STEP_NUM_TASKS": "2"}, "SLURM_STEP_ID"),
-        ({"SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "SLURM_JOB_ID"),
-        ({"OMPI_COMM_WORLD_SIZE": "2", "SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "PMIX_NAMESPACE"),
-        ({"PMI_SIZE": "2", "SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "I_MPI_HYDRA_UUID"),
-        ({"PRTE_LAUNCHED": "1"}, "PMIX_NAMESPACE"),
-        ({"PBS_JOBID": "7.server", "PMI_SIZE": "2"}, "PALS_APID"),
-        ({"PBS_JOBID": "7.server"}, "PALS_APID"),
-        ({"FLUX_JOB_SIZE": "2", "PMI_SIZE": "2", "PMI_FD": "9", "LSB_JOBID": "7"}, "FLUX_JOB_ID"),
-        ({"FLUX_JOB_SIZE": "2", "FLUX_JOB_ID": "ƒ2"}, "FLUX_JOB_ID_PATH"),
-        ({"JSM_NAMESPACE_SIZE": "2", "LSB_JOBID": "7"}, "PMIX_NAMESPACE"),
-        ({"JSM_NAMESPACE_SIZE": "2", "OMPI_COMM_WORLD_SIZE": "2", "PMIX_NAMESPACE": "1"}, "LSB_JOBID"),
-        ({"LSB_JOBID": "7", "LSB_DJOB_NUMPROC": "2"}, "LSB_JOBINDEX"),
-        ({}, "PBS_JOBID"),
-    ],
+    "variables", [srun("1", 0, size=4), prterun("1", 2), open_mpi("1", 1) | flux("1", 0, size=4)]
 )
-def test_other_launchers_and_users_name_a_simulation_by_a_variable(monkeypatch, common, variable):
-    names = set()
-    for value in "12":
-        monkeypatch.setattr(os, "environ", common | {variable: value})
-        names.add(simulation_name(2))
-    assert len(names - {""}) == 2
+def test_a_part_of_a_launch_is_ambiguous_unless_it_has_a_name_or_an_id(found, variables):
+    assert found(variables)[1].is_ambiguous
+    for stated in ("TAILRACE_SIMULATION", "TAILRACE_LAUNCH"):
+        assert not found(variables | {stated: "edge"})[1].is_ambiguous
+
+
+def test_an_argument_comes_before_its_variable_and_must_be_a_short_text(monkeypatch):
+    monkeypatch.setenv("TAILRACE_SIMULATION", "edge")
+    monkeypatch.setenv("TAILRACE_FOLLOWS", "0123\n")
+    assert stated_names(None, np.str_("1"), None) == ("edge", "1", "0123")
+    assert stated_names("", None, "") == ("", "", "")
+    for wrong, error in [(b"0123", TypeError), ("0" * 1001, ValueError), ("\udcff", ValueError)]:
+        with pytest.raises(error, match="follows"):
+            stated_names(None, None, wrong)
 
 
 def test_ranks_of_two_simulations_form_no_run_together(cluster, client, monkeypatch):
@@ -115,7 +199,7 @@ def test_ranks_of_two_simulations_form_no_run_together(cluster, client, monkeypa
     assert [next(results).value.tolist() for _ in range(2)] == [[served] * 2, [3 - served] * 2]
 
 
-def test_ranks_that_were_started_by_hand_and_that_nothing_tells_apart_form_one_run(cluster, client):
+def test_the_ranks_of_one_process_need_no_id(cluster, client):
     job = client.submit(lambda arrays: {"u": arrays["u"]}, name="by hand")
     bridges = [tailrace.Bridge(cluster.address, rank=n, size=2, arrays=BLOCKS[n]) for n in range(2)]
     is_one_run = all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
@@ -126,31 +210,31 @@ def test_ranks_that_were_started_by_hand_and_that_nothing_tells_apart_form_one_r
 
 
 HALF = """
-import sys, time, tailrace
+import sys, tailrace
 address, rank = sys.argv[1], int(sys.argv[2])
 block = tailrace.Block((2,), (rank,), (1,), "i8")
 with tailrace.Bridge(address, rank=rank, size=2, arrays={"u": block}) as bridge:
-    while True:
-        print(bridge.wait_for_analysis(), flush=True)
-        time.sleep(0.1)
+    print(bridge.wait_for_analysis(), flush=True)
+    sys.stdin.read()
 """
 
 
-def test_two_simulations_that_are_started_by_hand_together_are_refused_until_they_are_named():
-    def start_pair():
+def test_separate_processes_are_told_to_set_a_launch_id_and_then_form_a_run(cluster, client):
+    def start_pair(**variables):
+        options = {"stdin": PIPE, "stdout": PIPE, "stderr": PIPE, "text": True, "env": os.environ | variables}
         for rank in "01":
             command = [sys.executable, "-c", HALF, cluster.address, rank]
-            process = stack.enter_context(subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True))
+            process = stack.enter_context(subprocess.Popen(command, **options))
             stack.callback(process.kill)
             yield process
 
+    job = client.submit(lambda arrays: {"u": arrays["u"]}, name="separate")
     with ExitStack() as stack:
-        cluster = stack.enter_context(tailrace.LocalCluster(workers=1))
-        stack.enter_context(tailrace.Client(cluster.address)).submit(lambda arrays: {"u": arrays["u"]})
-        early = list(start_pair())
-        assert all("True\n" in process.stdout for process in early)
-        for process in [*start_pair(), *early]:
-            assert "TAILRACE_SIMULATION" in process.communicate(timeout=PATIENCE_S)[1]
+        first, _ = start_pair()
+        assert any("export TAILRACE_LAUNCH=$(uuidgen)" in line for line in first.stderr)
+        for process in list(start_pair(TAILRACE_LAUNCH="given")):
+            assert process.stdout.readline() == "True\n"
+    job.cancel()
 
 
 def test_all_ranks_have_the_id_of_rank_0_through_redistributions_and_the_next_run_has_another(

@@ -7,7 +7,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 import tailrace
-from tests.cluster.native import BARE, HERE, PATIENCE_S, build, running
+from tests.cluster.native import BY_HAND, HERE, PATIENCE_S, build, running
 from tests.cluster.playing import published, values
 
 PHI = np.fromfunction(lambda step, row, column: step**2 * 1000 + row * 10 + column, (14, 12, 5))
@@ -38,7 +38,7 @@ def ranks(program, address, first_step, rows, held):
     with ExitStack() as stack:
         hosts = [
             stack.enter_context(
-                running(program, address, *map(str, (rank, len(held), first_step, rows, *own)), env=BARE)
+                running(program, address, *map(str, (rank, len(held), first_step, rows, *own)), env=BY_HAND)
             )
             for rank, own in enumerate(held)
         ]
@@ -78,7 +78,9 @@ def test_a_hundred_nodal_blocks_on_a_rank_are_redistributed(source, cluster, cli
     program = build(HERE / source, tmp_path, "-Wall", "-Wextra", "-Werror")
     job = client.submit(lambda arrays: {"mean": tailrace.time_average(arrays["ex"])})
     with ExitStack() as stack:
-        hosts = [stack.enter_context(running(program, cluster.address, rank, "2", env=BARE)) for rank in "01"]
+        hosts = [
+            stack.enter_context(running(program, cluster.address, rank, "2", env=BY_HAND)) for rank in "01"
+        ]
         assert [host.wait(PATIENCE_S) for host in hosts] == [0, 0]
     means = job.results("mean", timeout=60).to_xarray().value
     job.cancel()

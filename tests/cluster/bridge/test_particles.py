@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tests.cluster.native import BARE, HERE, build, running
+from tests.cluster.native import BY_HAND, HERE, build, running
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S, wait_to_join
 
@@ -118,7 +118,9 @@ def test_columns_of_any_length_and_stride_arrive(source, cluster, client, tmp_pa
     job = client.submit(recipe, name=source)
     with ExitStack() as stack:
         stack.callback(job.cancel)
-        hosts = [stack.enter_context(running(program, cluster.address, rank, "2", env=BARE)) for rank in "01"]
+        hosts = [
+            stack.enter_context(running(program, cluster.address, rank, "2", env=BY_HAND)) for rank in "01"
+        ]
         for counts in COUNTS:
             for host, count in zip(hosts, counts, strict=True):
                 print(count, file=host.stdin, flush=True)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tests.cluster.native import BARE, HERE, build, running
+from tests.cluster.native import BY_HAND, HERE, build, running
 from tests.cluster.playing import published, run
 from tests.system import PATIENCE_S
 
@@ -224,7 +224,7 @@ def test_a_c_rank_keeps_its_shift_and_its_step_through_mistakes(cluster, client,
     job = client.submit(lambda arrays: {"u": arrays["u"] + 0})
     with ExitStack() as stack:
         stack.callback(job.cancel)
-        hosts = [stack.enter_context(running(program, cluster.address, rank, env=BARE)) for rank in "01"]
+        hosts = [stack.enter_context(running(program, cluster.address, rank, env=BY_HAND)) for rank in "01"]
         assert [host.wait(PATIENCE_S) for host in hosts] == [0, 0]
         results = list(islice(job.results("u", timeout=PATIENCE_S), 5))
     good = {result.step: (result.value.tolist(), result.shift) for result in results if result.status == "ok"}

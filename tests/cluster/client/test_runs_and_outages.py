@@ -241,7 +241,8 @@ def test_a_run_is_closed_only_if_its_rank_says_so(cluster, client, last_line, en
         assert watch.wait() == (ending != "closed")
 
 
-def test_a_rank_that_exits_unclosed_costs_a_slower_one_no_step(cluster, client):
+def test_a_rank_that_exits_unclosed_costs_a_slower_one_no_step(cluster, client, monkeypatch):
+    monkeypatch.setenv("TAILRACE_LAUNCH", "by hand")
     script = PUTS_ONE_STEP.replace("size=1", "size=2").replace("Block((2,)", "Block((4,)")
     arrays = {"u": tailrace.Block((4,), (2,), (2,), float)}
     with (

@@ -15,6 +15,8 @@ HERE = Path(__file__).parent
 EXAMPLES = ROOT / "examples" / "simulations"
 BARE = {"PATH": SYSTEM_PATH}
 """An environment with no trace of the one that runs the tests."""
+BY_HAND = BARE | {"TAILRACE_LAUNCH": "by hand"}
+"""The same, for several ranks that no launcher starts."""
 
 
 def run(*command, **options):

@@ -98,7 +98,7 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
         ]
         arrays = dict.fromkeys(("phi", "psi", "chi"), blocks)
         bridges[rank] = tailrace.Bridge(
-            address, rank=rank, size=plan.size, arrays=arrays, first_step=plan.first_step
+            address, rank=rank, size=plan.size, arrays=arrays, first_step=plan.first_step, launch="restarting"
         )
 
     def write(entries: list[Told]) -> None:

@@ -15,7 +15,7 @@ from tests.promises.mixed.rank import Command
 from tests.promises.mixed.record import Record, Run, Step
 from tests.system import ROOT, SYSTEM_PATH
 
-ENVIRONMENT = {"PATH": SYSTEM_PATH, "OPENBLAS_NUM_THREADS": "1"}
+ENVIRONMENT = {"PATH": SYSTEM_PATH, "OPENBLAS_NUM_THREADS": "1", "TAILRACE_LAUNCH": "mixed"}
 HEAVY = 6
 """One block in four is about this many times as high as the others."""
 

@@ -128,7 +128,7 @@ FAILING = """
 import os, sys, numpy as np, tailrace
 rank = int(sys.argv[2])
 block = tailrace.Block((2,), (rank,), (1,), "f8")
-with tailrace.Bridge(sys.argv[1], rank=rank, size=2, arrays={"x": block}) as bridge:
+with tailrace.Bridge(sys.argv[1], rank=rank, size=2, arrays={"x": block}, launch="by hand") as bridge:
     assert bridge.wait_for_analysis()
     bridge.put({"x": np.ones(1)}).wait()
     exec(sys.argv[3])

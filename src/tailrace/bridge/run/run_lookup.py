@@ -10,7 +10,7 @@ from collections.abc import Collection
 from tailrace.bridge.run.worker_addresses import WorkerAddresses
 from tailrace.protocol.state_machine import Link, Machine, Message, Use
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Age, Directions, Join, Wait, WorkerList
+from tailrace.protocol.wire.messages import Directions, Join, Wait, WorkerList
 
 
 class RunLookup:
@@ -29,8 +29,6 @@ class RunLookup:
         """Whether a link has closed since then without an answer, or two answers are overdue."""
         self._seeks_room = False
         """Whether a crowded worker has sent it away since it last learned which workers there are."""
-        self._owes_age_on: Link | None = None
-        """The link on which it has just been told to wait."""
         self._fresh_until = self._retry_at = 0
         self._pause_ticks = TIMEOUTS.retry
 
@@ -79,11 +77,6 @@ class RunLookup:
         self._retry_at = ticks + TIMEOUTS.uneasy * len(self._heard_at)
         self._machine.send(link, join)
 
-    def tell_age(self, age_s: float) -> None:
-        link, self._owes_age_on = self._owes_age_on, None
-        if link in self._heard_at:
-            self._machine.send(link, Age(age_s))
-
     def hear(self, link: Link, message: Message) -> Wait | Directions | None:
         """Returns what the message means for the rank."""
         ticks, self.failed = self._machine.ticks, False
@@ -106,7 +99,7 @@ class RunLookup:
         self._end_search()
         self._heard_at[link] = ticks
         if isinstance(message, Wait):
-            self._owes_age_on, self._retry_at = link, ticks + TIMEOUTS.reminder + TIMEOUTS.uneasy
+            self._retry_at = ticks + TIMEOUTS.reminder + TIMEOUTS.uneasy
         else:
             self._directing, self._retry_at = link, ticks + self._next_pause_ticks()
         return message

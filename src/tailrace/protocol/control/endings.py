@@ -11,11 +11,6 @@ from typing import Literal, TypeAlias
 RunEnding: TypeAlias = Literal["closed", "aborted", "unconfirmed"]
 
 MAY_BE_COMPLETE = "the run may be complete, but "
-CONTESTED = (
-    "two processes have claimed one rank's number, so the ranks may belong to different simulations: "
-    "start each simulation again with a name of its own in TAILRACE_SIMULATION"
-)
-"""Why such ranks are refused, and why a run that they have already formed is aborted."""
 
 
 def ending_of(reason: str) -> RunEnding:

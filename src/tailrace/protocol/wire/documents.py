@@ -17,7 +17,6 @@ from tailrace.protocol.arrays.summaries import PACKED, SUMMARY, SummarySpec, ele
 from tailrace.protocol.control.by_partition import Packed
 from tailrace.protocol.control.jobs import MOST_STEPS, AnalysisSpec, JobSpec, Program, Read
 from tailrace.protocol.state_machine import Payload
-from tailrace.protocol.wire.places import Unvouched
 
 MOST_CONCURRENT = MOST_STEPS // 2
 """The most steps that `apply` may run at once. The other credits are for those on offer or on their way."""
@@ -67,7 +66,6 @@ class Run(Struct, frozen=True):
     earlier_legs: EarlierLegs | None = None
     may_repeat: bool = False
     """As in `Join`."""
-    unvouched: Unvouched | None = None
     first_time: float | None = None
     """As in `Join`."""
     first_lead: int | None = None

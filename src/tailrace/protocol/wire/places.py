@@ -6,26 +6,8 @@ Any other knows only its own, and goes with the communicator that lists it.
 
 from collections.abc import Iterator
 from itertools import accumulate, groupby, pairwise
-from typing import NamedTuple
 
 from msgspec import Struct
-
-
-class Claimant(NamedTuple):
-    """The process of a rank for whose simulation neither a name nor a launcher vouches."""
-
-    process: str
-    """A name that no other process has."""
-    started: float
-    """On its own monotonic clock, which means nothing to others. They go by the ages that it tells them."""
-
-
-class Unvouched(NamedTuple):
-    """What a run keeps of such ranks, in case others claim their numbers."""
-
-    launch: str
-    processes: list[str]
-    """By rank."""
 
 
 class Place(Struct, frozen=True, array_like=True, gc=False):
@@ -37,7 +19,8 @@ class Place(Struct, frozen=True, array_like=True, gc=False):
     """From each rank's process to the next: a distance, and how often it repeats. That keeps it short."""
     is_ambiguous: bool = False
     """Whether the launch has further processes, and the rank cannot say which are its simulation's."""
-    claimant: Claimant | None = None
+    is_lone_process: bool = False
+    """Whether nothing names its launch, so that it goes only with the ranks of its own process."""
 
     @classmethod
     def of_communicator(cls, processes: list[int]) -> "Place":

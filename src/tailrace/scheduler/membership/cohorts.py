@@ -1,7 +1,7 @@
 """Which of the waiting ranks belong together, and whether they make a run."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from functools import cached_property
 from itertools import filterfalse, islice, starmap
 from operator import attrgetter
@@ -9,11 +9,9 @@ from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.arrays.assembly import assemble_packed
 from tailrace.protocol.arrays.declaration import name_ranks
-from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.messages import SIMULATION_VARIABLE, Join, Wait
-from tailrace.protocol.wire.places import Claimant, Unvouched
+from tailrace.protocol.wire.messages import LAUNCH_VARIABLE, SIMULATION_VARIABLE, Join, Wait
 
 _MUST_AGREE = {
     "size": "their number",
@@ -21,8 +19,13 @@ _MUST_AGREE = {
     "leg_end": "the step before which they call redistribute",
 }
 """Attributes of a `Join`, each with the words for it."""
-Listings: TypeAlias = dict[tuple[str, int | None], Join]
-"""By simulation and first process: a join that lists the processes of that communicator."""
+Listings: TypeAlias = dict[tuple[str, str, int | None], Join]
+"""By simulation, launch id and first process: a join that lists the processes of that communicator."""
+SEPARATE_PROCESSES = (
+    "the other ranks to join from the same process, since no launcher has started them all and they have no "
+    f"name: if they are separate processes, run `export {LAUNCH_VARIABLE}=$(uuidgen)` once before you start "
+    "them, or give them all the same `launch=`"
+)
 
 
 class Origin(NamedTuple):
@@ -31,6 +34,7 @@ class Origin(NamedTuple):
     run: str
     """The run that they come from, if any."""
     simulation: str
+    launch_id: str
     first_process: int | None
 
 
@@ -42,8 +46,6 @@ class Roll(NamedTuple):
     """What a verdict depends on: each rank's number and instance, its redistributions and its leg's end."""
     opinions: set[tuple[int | None, ...]]
     """The values of the attributes that they must agree on."""
-    contested: set[str]
-    """The instances that have been refused for good."""
 
     @staticmethod
     def of(joins: Collection[Join]) -> "Roll":
@@ -51,7 +53,6 @@ class Roll(NamedTuple):
             {join.rank for join in joins},
             {(join.rank, join.instance, join.redistributions, join.leg_end) for join in joins},
             set(map(attrgetter(*_MUST_AGREE), joins)),
-            {join.instance for join in joins if join.is_contested},
         )
 
     @staticmethod
@@ -60,7 +61,7 @@ class Roll(NamedTuple):
 
 
 def listings_of(joins: Iterable[Join]) -> Listings:
-    return {(join.launch_id, join.place.first): join for join in joins if join.place.strides}
+    return {(join.simulation, join.launch_id, join.place.first): join for join in joins if join.place.strides}
 
 
 class Communicators:
@@ -72,21 +73,22 @@ class Communicators:
         """Communicators with the same outline sort any ranks in the same way."""
 
     @cached_property
-    def _firsts(self) -> dict[tuple[str, int, int | None], int | None]:
+    def _firsts(self) -> dict[tuple[str, str, int, int | None], int | None]:
         return {
-            (launch, rank, process): first
-            for (launch, first), join in self._listings.items()
+            (simulation, launch_id, rank, process): first
+            for (simulation, launch_id, first), join in self._listings.items()
             for rank, process in enumerate(islice(join.place.processes(), join.size))
         }
 
     def by_origin(self, joins: dict[Link, Join]) -> dict[Origin, dict[Link, Join]]:
-        claimed = set(map(attrgetter("cohort", "launch_id", "place.first"), joins.values()))
-        if len(claimed) == 1 and not (self._listings and any(first is None for _, _, first in claimed)):
+        claimed = set(map(attrgetter("cohort", "simulation", "launch_id", "place.first"), joins.values()))
+        if len(claimed) == 1 and not (self._listings and any(first is None for *_, first in claimed)):
             return {Origin(*claimed.pop()): joins}  # This usual case is several times as quick.
         found: dict[Origin, dict[Link, Join]] = defaultdict(dict)
         for link, join in joins.items():
-            first = self._firsts.get((join.launch_id, join.rank, join.place.process), join.place.first)
-            found[Origin(join.cohort, join.launch_id, first)][link] = join
+            names = join.simulation, join.launch_id
+            first = self._firsts.get((*names, join.rank, join.place.process), join.place.first)
+            found[Origin(join.cohort, *names, first)][link] = join
         return found
 
 
@@ -97,8 +99,6 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     """
     instances: dict[int, str] = {}
     has_repeats = len(roll.ranks) < len(roll.questions)
-    if (roll.contested or has_repeats) and (contested := list(_contested(joins))):
-        return contest(contested)
     for join in joins if has_repeats else ():
         if instances.setdefault(join.rank, join.instance) != join.instance:
             return Wait(
@@ -110,6 +110,8 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     size = joins[0].size
     if max(roll.ranks) >= size:
         return Wait(f"rank {max(roll.ranks)} is not one of {size} ranks", fatal=True)
+    if len(roll.ranks) < size and joins[0].place.is_lone_process and not joins[0].cohort:
+        return Wait(SEPARATE_PROCESSES)
     if len(roll.ranks) < size:
         action = (
             "join" if joins[0].leg_end is None else "call redistribute, and hand over the steps before it"
@@ -117,7 +119,8 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
         return Wait(f"{name_ranks(filterfalse(roll.ranks.__contains__, range(size)))} to {action}")
     by_rank = {join.rank: join for join in sorted(joins, key=attrgetter("redistributions"))}
     ordered = [by_rank[rank] for rank in range(size)]
-    if size > 1 and all(join.place.is_ambiguous for join in ordered):
+    is_listed = any(join.place.strides for join in ordered)
+    if size > 1 and not is_listed and any(join.place.is_ambiguous for join in ordered):
         return Wait(
             f"these {size} ranks are only part of their launch, and may belong to several simulations: "
             f"give each simulation a name of its own in {SIMULATION_VARIABLE}",
@@ -126,28 +129,6 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     if sides := _disagreement(ordered, "redistributions"):  # The slower ranks may yet catch up.
         return Wait(f"all ranks to call redistribute equally often; the count is {sides}")
     return ordered
-
-
-def contest(joins: Iterable[Join]) -> Wait:
-    """The refusal of these ranks, and of all that could form a run with one of them."""
-    kinds = frozenset((join.size, join.first_step) for join in joins)
-    return Wait(endings.CONTESTED, fatal=True, contested=kinds)
-
-
-def _contested(joins: list[Join]) -> Iterator[Join]:
-    """The ranks that are refused already, and the unvouched ones that could take another's place."""
-    claimants: dict[tuple[int, int, int], Claimant] = {}
-    for join in joins:
-        own, place = join.place.claimant, (join.rank, join.size, join.first_step)
-        if join.is_contested or (own and claimants.setdefault(place, own).process != own.process):
-            yield join
-
-
-def _unvouched(ordered: list[Join]) -> Unvouched | None:
-    """None if the ranks surely belong together, as they do if they share a process or have shared a run."""
-    processes = [join.place.claimant.process for join in ordered if join.place.claimant]
-    is_sure = len(processes) < len(ordered) or len(set(processes)) == 1 or ordered[0].cohort
-    return None if is_sure else Unvouched(ordered[0].launch_id, processes)
 
 
 def _disagreement(joins: list[Join], attribute: str) -> str:
@@ -179,7 +160,6 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         simulation=ordered[0].simulation,
         redistributions=ordered[0].redistributions,
         may_repeat=ordered[0].may_repeat and not ordered[0].cohort,
-        unvouched=_unvouched(ordered),
         first_time=ordered[0].first_time,
         first_lead=ordered[0].first_lead,
         launch_id=ordered[0].launch_id,

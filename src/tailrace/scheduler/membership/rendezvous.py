@@ -25,7 +25,10 @@ from tailrace.scheduler.membership.cohorts import Communicators, Origin, Roll
 MOST_LOBBIES = 256
 """Ranks are told of this many workers. With 65,536 ranks, each of those then has as many links as that."""
 RUN_BEFORE = "the end of the run before it"
-_OTHER_LAUNCH = f"(if those that were launched apart belong to it, give all the same {m.SIMULATION_VARIABLE})"
+_OTHER_LAUNCH = (
+    "(other ranks wait with another launch id or name: if they belong to it, give all the same "
+    f"{m.LAUNCH_VARIABLE}, and the same {m.SIMULATION_VARIABLE} if any has one)"
+)
 
 
 class _Census:
@@ -105,8 +108,7 @@ class _Cohort:
         return [lobby for lobby in self.links if lobby.answered_call < self.changed_at]
 
     def _check_declarations(self, ordered: list[m.Join]) -> None:
-        verdict = cohorts.make_run(ordered)
-        self.verdict = self.verdict or verdict  # They may have been refused meanwhile.
+        self.verdict = cohorts.make_run(ordered)
 
 
 class Rendezvous:
@@ -132,9 +134,9 @@ class Rendezvous:
 
     def has_rank_of(self, run: Run) -> bool:
         """Whether one of the run's ranks is in a lobby, and so may be alive with no link to a holder."""
-        return bool(instances := self.instances()) and not instances.isdisjoint(run.instances)
+        return bool(instances := self._all_instances()) and not instances.isdisjoint(run.instances)
 
-    def instances(self) -> set[str]:
+    def _all_instances(self) -> set[str]:
         if self._instances is None:
             present = ((lobby.joins | lobby.directed).values() for lobby in self._lobbies.values())
             self._instances = {join.instance for joins in present for join in joins}
@@ -142,16 +144,6 @@ class Rendezvous:
 
     def has_new_launch(self) -> bool:
         return any(not join.cohort for lobby in self._lobbies.values() for join in lobby.joins.values())
-
-    def strays(self, launch: str) -> list[m.Join]:
-        """The launch's ranks that have had no run, unless they surely are a whole simulation."""
-        cohort = self._cohorts.get(Origin("", launch, None))
-        is_whole = cohort and isinstance(cohort.verdict, Run) and not cohort.verdict.unvouched
-        return cohort.joins if cohort and not is_whole else []
-
-    def contest(self, launch: str, rivals: Iterable[m.Join]) -> None:
-        """Refuses the launch's `strays` that are like these. They and their lobbies remember that."""
-        self._cohorts[Origin("", launch, None)].verdict = cohorts.contest(rivals)
 
     def machines(self) -> set[str]:
         """Those of the waiting ranks that are in reach."""
@@ -223,7 +215,8 @@ class Rendezvous:
                 if lobby.owes_answer_since is None:
                     self._send(lobby, [])
             if isinstance(verdict, m.Wait) and not unconfirmed:
-                has_hint = not verdict.fatal and any(other[1:] != origin[1:] for other in self._cohorts)
+                is_explained = verdict.fatal or verdict.reason == cohorts.SEPARATE_PROCESSES
+                has_hint = not is_explained and any(other[1:] != origin[1:] for other in self._cohorts)
                 self._tell(cohort, m.Wait(f"{verdict.reason} {_OTHER_LAUNCH}") if has_hint else verdict)
             elif isinstance(verdict, Run) and not (obstacle or unconfirmed):
                 return replace(verdict, id=run_id)

@@ -6,19 +6,14 @@ and departures in batches, and hands out the answers. The scheduler knows each r
 
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
-from tailrace.protocol.control.beginnings import Beginnings
-from tailrace.protocol.state.legs import whole_run
 from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
-from tailrace.worker.view import View
 
 
-def _precedence(join: m.Join) -> tuple[bool, int, str, int, str]:
+def _precedence(join: m.Join) -> tuple[int, str, str, int, str]:
     """Smaller simulations come first, so that one which can never fit keeps out no other."""
-    return join.is_contested, join.size, join.launch_id, join.place.first or 0, join.cohort
+    return join.size, join.simulation, join.launch_id, join.place.first or 0, join.cohort
 
 
 class Lobby:
@@ -34,8 +29,6 @@ class Lobby:
         self._reported_at = -1
         self._roll_call: int | None = None
         """The latest that has yet to be answered."""
-        self._claimants, self._runs = Beginnings(), Beginnings()
-        self._has_new_ages = False
 
     @property
     def has_ranks(self) -> bool:
@@ -53,12 +46,8 @@ class Lobby:
         return max(waiting, key=lambda link: _precedence(waiting[link]))
 
     def receive(self, link: Link, message: Message) -> None:
-        if isinstance(message, m.Age):
-            self._hear_age(link, message.age_s)
-            return
         if isinstance(message, m.Join):
             self._joins[link] = message
-            self._hear_age(link, message.age_s)
         elif isinstance(message, m.Unanswered):
             (self._unanswered.add if message.is_unanswered else self._unanswered.discard)(link)
         self.links.add(link)
@@ -77,23 +66,8 @@ class Lobby:
                 self._machine.send(link, answer)
                 if isinstance(answer, m.Directions):
                     self._joins.pop(link, None)
-                elif (join := self._joins.get(link)) and answer.contests(join) and not join.is_contested:
-                    self.receive(link, replace(join, is_contested=True))
 
-    def advance(self, view: View, now: float) -> None:
-        self._claimants.advance(now)
-        if run := view.run:
-            self._runs.keep_only({whole_run(run.id)})
-            if run.unvouched and not run.earlier_legs and view.run_state.schedule.reached == run.first_step:
-                self._runs.at[whole_run(run.id)] = now
-        self._report(now)
-
-    def _hear_age(self, link: Link, age_s: float) -> None:
-        if (join := self._joins.get(link)) and join.place.claimant:
-            self._claimants.hear({join.instance: age_s})
-            self._has_new_ages = True
-
-    def _report(self, now: float) -> None:
+    def report(self) -> None:
         """Tells the scheduler what has changed: once in a tick, and whenever it has asked."""
         scheduler, ticks = self._scheduler_link, self._machine.ticks
         if not scheduler.is_answered:
@@ -101,14 +75,9 @@ class Lobby:
             return
         if self._reported_on != scheduler.link:
             self._reported_on, self._changed = scheduler.link, set(self._joins)
-            self._has_new_ages = bool(self._runs.at)
-        has_news = self._changed or self._has_new_ages
-        if self._roll_call is None and (not has_news or self._reported_at == ticks):
+        if self._roll_call is None and (not self._changed or self._reported_at == ticks):
             return
         joins = {link: self._joins[link] for link in sorted(self._changed) if link in self._joins}
         left, unanswered = sorted(self._changed - self.links), frozenset(self._unanswered)
-        self._claimants.keep_only({join.instance for join in self._joins.values()})
-        ages_s = self._claimants.ages_s(now), self._runs.ages_s(now)
-        scheduler.tell(m.LobbyReport(m.by_outline(joins), left, unanswered, self._roll_call, *ages_s))
-        self._has_new_ages = False
+        scheduler.tell(m.LobbyReport(m.by_outline(joins), left, unanswered, self._roll_call))
         self._changed, self._reported_at, self._roll_call = set(), ticks, None

@@ -58,20 +58,10 @@ class Join(Message):
     """Whether `first_step` may be that of the checkpoint which the simulation has restarted from."""
     earlier_cohort: str | None = None
     """Its cohort before, until an admitted step or an abort shows that the latest run was no false start."""
-    is_contested: bool = False
-    """Whether it has been refused for good. That still holds once the other claimants have gone."""
-    age_s: float = 0.0
-    """For how long the process of `place.claimant` had existed when it asked."""
     first_time: float | None = None
     """With `may_repeat`: the simulation's time at its first output."""
     first_lead: int | None = None
     """With `may_repeat`: the `OutputBeat.lead` of that output. None if it may well begin a new beat."""
-
-
-class Age(Message):
-    """A claimant's reply to each `Wait`. It renews `Join.age_s`, which may have been held up on its way."""
-
-    age_s: float
 
 
 class Directions(Message):
@@ -95,11 +85,6 @@ class Wait(Message):
     """Whether the cause is a mistake, such as clashing declarations, so that waiting will not help."""
     is_crowded: bool = False
     """Whether it comes from a worker that has no file for the rank's link, and now hangs up."""
-    contested: frozenset[tuple[int, int]] = frozenset()
-    """The size and first step of the simulations whose unnamed ranks are refused for good."""
-
-    def contests(self, join: Join) -> bool:
-        return join.place.claimant is not None and (join.size, join.first_step) in self.contested
 
     @property
     def awaited(self) -> str:
@@ -120,10 +105,6 @@ class LobbyReport(Message):
     """All the links whose machines have stopped answering."""
     roll_call: int | None = None
     """The one that this report answers."""
-    claimant_ages_s: dict[str, float] = {}
-    """By the instance of each claimant that waits: for how long its process has existed."""
-    run_ages_s: dict[str, float] = {}
-    """By id: how long ago the worker last saw an unvouched run that had yet to put a step."""
 
     def joins(self) -> dict[Link, Join]:
         return {
@@ -150,5 +131,5 @@ def _with_outline(join: Join, outline: bytes) -> Join:
     return replace(join, declared=replace(join.declared, outline=outline))
 
 
-AboutJoining: TypeAlias = ListWorkers | WorkerList | Join | Age | Directions | Wait
+AboutJoining: TypeAlias = ListWorkers | WorkerList | Join | Directions | Wait
 AboutLobbies: TypeAlias = LobbyReport | LobbyAnswers
