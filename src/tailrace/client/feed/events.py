@@ -1,0 +1,82 @@
+"""What a feed tells its reader. A `job` is the id of what an analyst has submitted."""
+
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from tailrace.client.feed.sections import Section
+from tailrace.client.result import Result
+
+
+@dataclass(frozen=True, slots=True)
+class Began:
+    """The job has a program for a further run or leg."""
+
+    job: int
+    run: str
+    analyses: tuple[str, ...]
+    """All that the program has, whether or not the feed reads them."""
+
+
+@dataclass(frozen=True, slots=True)
+class Refused:
+    """The job has no program for this run or leg. It may get one later, or serve the next."""
+
+    job: int
+    run: str
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class Published:
+    section: Section
+    result: Result
+
+
+@dataclass(frozen=True, slots=True)
+class Missed:
+    """The cluster no longer retains the results of these steps."""
+
+    section: Section
+    steps: range
+
+
+@dataclass(frozen=True, slots=True)
+class Overtaken:
+    """A later section goes on from the step `before`, although this one still owes results.
+
+    Those come out of order from now on, which `Section.is_late` says.
+    """
+
+    section: Section
+    before: int
+
+
+@dataclass(frozen=True, slots=True)
+class Superseded:
+    """The analysis' next result has another history than its last, as after a restart."""
+
+    analysis: str
+    stops: dict[str, int]
+    """By whole run: the step before which its results still count. Those of other runs do not."""
+
+
+@dataclass(frozen=True, slots=True)
+class Replaced:
+    """Another job has been submitted under the name, and the feed follows that too."""
+
+    job: int
+    successor: int
+
+
+@dataclass(frozen=True, slots=True)
+class JobEnded:
+    """The job has given all that it ever will."""
+
+    job: int
+    reason: str
+    """Why its last run was aborted or is unconfirmed, if it was. See `protocol/control/endings.py`."""
+    is_forgotten: bool = False
+    """The cluster dropped the job before it was read to its end, or another cluster has taken its place."""
+
+
+FeedEvent: TypeAlias = Began | Refused | Published | Missed | Overtaken | Superseded | Replaced | JobEnded

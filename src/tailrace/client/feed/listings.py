@@ -1,0 +1,176 @@
+"""What a placement says about one submitted job, be that a dict or a recipe.
+
+Only this package reads the scheduler's records of a job on a reader's behalf. So those records can change
+without any change to `job.results`, the commands, the recorder or the dashboard.
+"""
+
+from functools import cached_property
+from itertools import pairwise
+from typing import NamedTuple
+
+from tailrace.protocol.control import chains, endings
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement, Span
+from tailrace.protocol.state import legs, snapshots
+
+
+class RunRefusal(NamedTuple):
+    run: str
+    reason: str
+
+
+class Listing:
+    """One job in one placement. Its *programs* are what the cluster has compiled for its runs and legs."""
+
+    def __init__(self, placement: Placement, entry: Campaign | JobEntry) -> None:
+        self._placement, self.id, self.name, self.priority = placement, entry.id, entry.name, entry.priority
+        if isinstance(entry, Campaign):
+            self._campaign, self._chain = entry, chains.of_campaign(entry)
+        else:
+            self._campaign = Campaign(entry.id, entry.name, entry.priority, None, "", entry.id)
+            self._chain = chains.of_one_program(entry.run, entry.id)
+        self._only_program = entry if isinstance(entry, JobEntry) else None
+        self.is_one_program = self._only_program is not None
+        """Whether it is a dict whose ranks have not redistributed. Its readers need no scheduler."""
+        self.spans, self.may_grow, self.is_dict = self._chain
+        self.line = self._campaign.cluster
+        """Recipes that have replaced one another, and so share their history, have this in common."""
+
+    @cached_property
+    def programs(self) -> dict[int, JobEntry]:
+        """By id, oldest first: those that the cluster retains."""
+        listed = {
+            job.id: job for job in ([self._only_program] if self._only_program else self._placement.jobs)
+        }
+        return {span.job: listed[span.job] for span in self.spans if span.job in listed}
+
+    @cached_property
+    def merged(self) -> set[int]:
+        """The numbers of the spans that stand for several legs, and so no longer tell of any one of them."""
+        numbers = [-1, *(span.number for span in self.spans)]
+        after_a_jump = {number for before, number in pairwise(numbers) if number != before + 1}
+        return after_a_jump - {span.number for span in self.spans if span.job in self.programs}
+
+    @cached_property
+    def pipelines(self) -> dict[int, dict[str, Pipeline]]:
+        """By program and analysis."""
+        return {program.id: program.by_name() for program in self.programs.values()}
+
+    @property
+    def analyses(self) -> list[str]:
+        """Those that any of its retained programs has."""
+        return [*{analysis: None for pipelines in self.pipelines.values() for analysis in pipelines}]
+
+    def program_with(self, analysis: str, run: str | None = None) -> JobEntry | None:
+        """The latest retained program that has the analysis, in any leg of that run or else in any run."""
+        for program in reversed(self.programs.values()):
+            if analysis in self.pipelines[program.id] and (not run or legs.is_same_run(program.run, run)):
+                return program
+        return None
+
+    def programs_in(self, run: str) -> list[JobEntry]:
+        """Those of all the run's legs."""
+        return [program for program in self.programs.values() if legs.is_same_run(program.run, run)]
+
+    @property
+    def is_active(self) -> bool:
+        """Whether it is to serve further runs or legs."""
+        return not self.is_one_program and self._campaign.is_active
+
+    @property
+    def is_replaced(self) -> bool:
+        """Whether another job has been submitted in its place. That one may still be refused."""
+        is_named = any(job.replaces == self.id for job in self._placement.jobs)
+        return is_named or self._campaign.state == "replaced"
+
+    @property
+    def has_had_run(self) -> bool:
+        """Whether any run has been open since it was submitted."""
+        return bool(self.spans)
+
+    def has_same_runs_as(self, earlier: "Listing") -> bool:
+        return self.spans[-1:] == earlier.spans[-1:]
+
+    @property
+    def latest_run(self) -> str:
+        """The latest run or leg for which it has had a program or a refusal, if any."""
+        return next((span.run for span in reversed(self.spans) if span.job or span.refusal), "")
+
+    @property
+    def compiling_for(self) -> str:
+        """The present run or leg, if the job has neither a program nor a refusal for it yet."""
+        return next((span.run for span in self.spans[-1:] if span.is_awaited), "")
+
+    @property
+    def unserved_run(self) -> str:
+        """The present run or leg, if the job has no program for it, refused or not."""
+        return next((span.run for span in self.spans[-1:] if not (span.is_closed or span.job)), "")
+
+    @property
+    def present_program(self) -> JobEntry | None:
+        """That of the latest run or leg, if it has one."""
+        return self.programs.get(self.spans[-1].job) if self.spans else None
+
+    @property
+    def refusal(self) -> RunRefusal | None:
+        """Why it has no program for the latest run or leg in which it was compiled, if it was refused."""
+        last = next((span for span in reversed(self.spans) if span.job or span.refusal), None)
+        return RunRefusal(last.run, last.refusal) if last and last.refusal else None
+
+    @property
+    def is_refused_now(self) -> bool:
+        return any(span.refusal for span in self.spans[-1:])
+
+    @property
+    def is_between_legs(self) -> bool:
+        """Whether it has served the present run, and its program for the next leg is on its way."""
+        last = self.spans[-1] if self.spans else None
+        is_due = last and (last.is_closed or last.is_awaited) and self._chain.goes_on_in(last.run)
+        return bool(last and is_due and self.programs_in(last.run))
+
+    @property
+    def last_program(self) -> JobEntry | None:
+        """The program that can tell how the job's latest run has ended, if there is one."""
+        return self.programs.get(self._last_served.job) if self._last_served else None
+
+    def end_reason(self, of_program: str | None) -> str | None:
+        """Why its latest run was cut short. It is empty for a closed run, and None until the run's end.
+
+        `of_program` is the same for `last_program`, whose coordinators know it before the placement does.
+        """
+        if (span := self._last_served) is None:
+            return None
+        if (reason := of_program if self.last_program else span.ending) is None:
+            return None
+        return endings.graver(reason, span.refusal and endings.refused_from(span.first, span.refusal))
+
+    @cached_property
+    def _last_served(self) -> Span | None:
+        """The last span of the latest run in which the job has had a program."""
+        served = next((span for span in reversed(self.spans) if span.job), None)
+        return self._chain.of_run(served.run)[-1] if served else None
+
+    @property
+    def history(self) -> snapshots.History:
+        """The runs of its line, and the states that the workers hold of its earlier programs."""
+        return self._campaign.history
+
+    def surviving(self, run: str) -> dict[str, int]:
+        """While that run is the latest: by whole run, the step from which a later run supersedes it."""
+        segments = [] if self.is_dict else self.history.segments
+        # The cluster forgets old legs, so each run's last leg speaks for them all.
+        last_leg = next((own.run for own in reversed(segments) if legs.is_same_run(own.run, run)), run)
+        by_leg = snapshots.surviving_in(segments, last_leg) or {run: FOREVER}
+        return {legs.whole_run(leg): stop for leg, stop in reversed(by_leg.items())}
+
+
+def find(placement: Placement, job_id: int) -> Listing | None:
+    """Returns None if the cluster does not list the job."""
+    entry = placement.campaign(job_id) or placement.job(job_id)
+    return Listing(placement, entry) if entry else None
+
+
+def submitted(placement: Placement) -> list[Listing]:
+    """What analysts have submitted, without peeks. The last of a name counts."""
+    listed = placement.listed()
+    return [Listing(placement, job) for job in listed if isinstance(job, Campaign) or not job.is_peek]
