@@ -166,10 +166,11 @@ settle_next_link() {
 
 export warned=$PWD/tailrace-$SLURM_JOB_ID.warned
 export recorded=$PWD/tailrace-$SLURM_JOB_ID.recorded # Only this shows a good end: srun gives 0 for a lost node too.
+export recording=$PWD/tailrace-$SLURM_JOB_ID.recording
 export interrupted=$PWD/tailrace-$SLURM_JOB_ID.interrupted
 contact=$PWD/tailrace-$SLURM_JOB_ID.json
 stopping=$PWD/tailrace-$SLURM_JOB_ID.stopping
-rm -f "$contact" "$warned" "$recorded" "$stopping" "$interrupted" # A job that was requeued may have left them.
+rm -f "$contact" "$warned" "$recorded" "$recording" "$stopping" "$interrupted" # A requeued job may have left them.
 
 # The other steps are stopped through Slurm, because srun answers a SIGTERM by killing its tasks outright. The script
 # stays until they have ended, which at the time limit leaves the ranks time for a last checkpoint.
@@ -181,7 +182,7 @@ stop_steps() {
     [[ ${is_terminated:-} || ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || true
     until scancel --signal=TERM "$this_job" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
-    rm -rf "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
+    rm -rf "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$recording" "$stopping"
 }
 trap 'trap "" TERM; settle_next_link; stop_steps' EXIT
 trap 'trap "" TERM; is_terminated=1; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM
@@ -265,11 +266,13 @@ until [[ -s $contact ]]; do
 done
 
 # SIGTERM only retires a worker. When Slurm ends the job no other will come, so the signal is repeated,
-# once the ranks have had 8 s for their last step.
+# once the ranks have had 8 s for their last step, and the recorder has saved the states.
 run_workers() {
     trap '' USR1 USR2
     "$@" --machine "$SLURMD_NODENAME" --rack "${rack_of[$SLURMD_NODENAME]:-}" &
-    trap 'kill $!; timeout 8 tail --pid=$! -f /dev/null; while kill $! 2>/dev/null; do sleep 0.5; done' TERM
+    trap 'kill $!; timeout 8 tail --pid=$! -f /dev/null
+        while [[ -e $recording ]] && kill -0 $! 2>/dev/null; do sleep 0.2; done
+        while kill $! 2>/dev/null; do sleep 0.5; done' TERM
     wait $!
 }
 step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(commas "${analysis_nodes[@]}")" \
@@ -292,7 +295,8 @@ give_up_lost_nodes &
 node_watcher=$!
 
 if [[ $KEEP ]]; then
-    on_analysis_node recorder bash -c 'trap : TERM; "$@" && : >"$recorded"' recorder \
+    on_analysis_node recorder \
+        bash -c 'trap : TERM; trap "rm -f \"\$recording\"" EXIT; : >"$recording"; "$@" && : >"$recorded"' recorder \
         tailrace submit "$contact" "$analysis" --keep "$KEEP" --until stopped &
 else
     on_analysis_node analyst python -u "$analysis" "$contact" &

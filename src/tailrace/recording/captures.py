@@ -43,6 +43,7 @@ class CaptureSaver:
         self._folder, self._quota_bytes = directory / FOLDER, quota_bytes
         self._lock = threading.Lock()
         self._saved: dict[Path, _Saved] = {}
+        self._last_held: dict[int, dict[str, int]] = {}
         self._used_bytes = storage.despite_disk_faults(self._sweep, f"{self._folder} is not ready")
 
     def _sweep(self) -> int:
@@ -58,6 +59,14 @@ class CaptureSaver:
         held = job.captures()
         for _ in merged({analysis: self._saving(job, analysis, held[analysis]) for analysis in held}):
             pass
+
+    def has_saved_held(self, job: Job) -> bool:
+        """Whether `follow` has saved the captures that the job held when this was first asked."""
+        if job.id not in self._last_held:
+            self._last_held[job.id] = {name: held[-1].step for name, held in job.captures().items() if held}
+        return all(
+            self.next_steps.get((job.id, name), 0) > step for name, step in self._last_held[job.id].items()
+        )
 
     def mend(self, jobs: Mapping[int, Job]) -> None:
         """Saves each capture again that has gone from the directory, or else names it."""

@@ -33,6 +33,7 @@ from tailrace.recording.checkpoints import Announcer, Progress
 from tailrace.recording.confirmations import Confirmer
 from tailrace.recording.manifest import STATES
 from tailrace.recording.recorder import Reading, Recorder
+from tailrace.recording.termination import Termination
 
 logger = logging.getLogger("tailrace")
 
@@ -95,6 +96,8 @@ class _Occasion(NamedTuple):
     """The runs and steps of other checkpoints: those of an analysis that is far ahead, or left behind."""
     finished: frozenset[int]
     """The pipelines that have reached the end of that run, or of their job."""
+    last_states: frozenset[tuple[int, int | None]]
+    """As `Termination.states`."""
 
 
 class Keeper:
@@ -139,6 +142,7 @@ class Keeper:
         self._aborted: dict[str, str] = {}
         """The reason of each run that was seen to end without being closed."""
         self._said: set[str] = set()
+        self._termination, self._is_root_leaving = Termination(), False
 
     def run(self) -> None:
         """Returns once the command is to end. If it fails instead, the cluster waits for the next one."""
@@ -150,7 +154,8 @@ class Keeper:
                 self._campaign.name,
                 self._recorder.directory,
             )
-            error = self._keep()
+            with self._termination.on_sigterm():
+                error = self._keep()
         except ClusterStopped:
             error = self._after_stop()
         except KeyboardInterrupt:
@@ -176,7 +181,24 @@ class Keeper:
                 self._announce()
             if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                 return error
+            if self._has_met_last_goals(occasion):
+                raise KeyboardInterrupt
             time.sleep(POLL_S)
+
+    def _has_met_last_goals(self, occasion: _Occasion) -> bool:
+        """Whether it has had SIGTERM, and the last results, states and captures are on disk."""
+        goals = self._termination
+        is_recorded = all(
+            follower.is_done
+            or follower.is_stalled
+            or follower.reading.next_step > goals.last_results.get(follower.pipeline.id, -1)
+            for follower in self._followers
+        )
+        if not (goals.is_settled and is_recorded and self._is_noted()):
+            return False
+        is_saved = not goals.states or self._saver.has_finished(occasion)
+        listed = (follower.job for follower in self._followers if self._placement.job(follower.job.id))
+        return is_saved and all(map(self._captures.has_saved_held, listed))
 
     def _after_stop(self) -> ClusterError | None:
         """Writes what has been read. Returns an error if the command has not done all that it was to."""
@@ -250,6 +272,9 @@ class Keeper:
             self._pass_checkpoints(stats.checkpoint)
             if stats.run_state.schedule.aborted:
                 self._aborted[legs.whole_run(placement.run)] = stats.run_state.schedule.aborted
+        self._is_root_leaving = stats.is_leaving if stats else self._is_root_leaving
+        pipelines = (own for job in placement.jobs if job.campaign in self._recipes for own in job.pipelines)
+        self._termination.follow(pipelines, self._run_state, is_root_leaving=self._is_root_leaving)
 
     def _find_recipes(self, placement: Placement) -> None:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
@@ -407,7 +432,14 @@ class Keeper:
         first_steps = min(2, run_state.accepted) if latest.run == present else 0
         is_served = not latest.unserved
         return _Occasion(
-            campaign.id, latest.run, is_served, first_steps, checkpoint, frozenset(ahead), frozenset(finished)
+            campaign.id,
+            latest.run,
+            is_served,
+            first_steps,
+            checkpoint,
+            frozenset(ahead),
+            frozenset(finished),
+            self._termination.states,
         )
 
     def _save(self, occasion: _Occasion) -> None:

@@ -107,7 +107,7 @@ class Scheduler(Machine):
             return f"the contact file's file system: {self.log.error or 'it does not answer'}"
         if awaited := self._awaited():
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
-        if all(worker.leaving for worker in self.membership.workers.values()):
+        if self.membership.are_all_leaving:
             return "another worker to take the leaving workers' data, or `tailrace stop`"
         if isinstance(self.phase, Sealing) and self.phase.awaits_rank:
             return "a rank, to show that the remaining workers are not themselves cut off"
@@ -465,6 +465,7 @@ class Scheduler(Machine):
         registry, admission = self.registry, self.registry.admission
         awaited = self._awaited()
         admission.reasons.awaited = name_workers(awaited) if awaited else ""
+        admission.declare_retiring(self.membership.are_all_leaving)
         for progress in phase.progress_reports if registry.run else ():
             if admission.progress and progress.own_serial > admission.progress.own_serial:
                 phase.deaf_ticks = 0

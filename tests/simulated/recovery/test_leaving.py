@@ -8,6 +8,7 @@ from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Follow, Pin
+from tailrace.scheduler.flow import skips
 from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import Story
@@ -182,13 +183,16 @@ def test_it_waits_with_those_results_only_while_it_hears_a_peer_that_stays(other
     assert world.run(TIMEOUTS.rejoin * TICK_S + 1, have_left)
 
 
-def test_all_workers_go_on_serving_a_run_until_new_ones_come():
+def test_all_workers_finish_the_open_steps_and_take_no_more_until_a_new_one_comes():
     story = Story(workers=3)
     have_left, published = retire(story, list(story.cluster.workers)), len(story.results)
     story.world.run(10)
     assert len(story.results) > published + 40 and "tailrace stop" in story.scheduler.waiting_for
+    assert story.results[published].status == "ok" and not story.cursors[100].uncommitted()
+    assert (story.results[-1].status, story.results[-1].reason) == ("skipped", skips.RETIRING)
     story.cluster.add_worker()
     assert story.world.run(10, have_left)
+    assert story.world.run(10, lambda: story.results[-1].status == "ok")
     assert story.finish() == []
 
 

@@ -218,6 +218,8 @@ class RunState(Message):
     No lost worker can therefore have published this step or a later one.
     """
     ranks_given_up: GivenUp = GivenUp.NONE
+    is_retiring: bool = False
+    """Every worker wants to leave, so no further step is offered until another joins."""
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
     unreserved_bytes: int = FOREVER

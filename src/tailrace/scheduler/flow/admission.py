@@ -219,6 +219,10 @@ class Admission:
     def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
         self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
+    def declare_retiring(self, is_retiring: bool) -> None:
+        if is_retiring != self.run_state.is_retiring:
+            self._run_state = replace(self.run_state, is_retiring=is_retiring)
+
     def abort(self, reason: str) -> None:
         schedule = self.run_state.schedule
         aborted = endings.graver(schedule.aborted, reason)
@@ -296,7 +300,7 @@ class Admission:
 
     def _may_offer(self, progress: ProgressReport, invited: JobEntry | None = None) -> bool:
         schedule = self.run_state.schedule
-        is_ending = progress.ranks.left or schedule.aborted
+        is_ending = progress.ranks.left or schedule.aborted or self.run_state.is_retiring
         is_unheard = len(schedule.admitted) - len(schedule.leased) > MOST_UNHEARD
         is_held = self.newcomers.holds_first_step(self.run_state, self._running, invited)
         return not (is_ending or is_unheard or is_held)

@@ -27,6 +27,7 @@ UNREADY = (
 RECOVERY = "recovery: the cluster was changing its placement"
 WAITING = "recovery: the cluster was waiting for "
 TAKEOVER = "recovery: the cluster was replacing its scheduler"
+RETIRING = WAITING + "a worker that stays, since all were retiring. Start new workers before old ones retire."
 CATCHING_UP = "it is catching up after a change of the placement"
 CROWDED_OUT = "suspended: the hung analyses of its job hold all of the job's memory. Cancel the job."
 GAVE_WAY = "overload: a rank kept its link or its buffers for a higher priority"
@@ -71,6 +72,8 @@ class Reasons:
             self._resumed_at = run_state.schedule.reached
         if progress.ranks.left or run_state.schedule.aborted:
             self._common = f"the run is ending: {run_state.schedule.aborted or 'a rank has closed'}"
+        elif run_state.is_retiring:
+            self._common = RETIRING
         elif self.awaited:
             self._common = WAITING + self.awaited
         elif budget.credits == 0:

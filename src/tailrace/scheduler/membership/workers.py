@@ -61,6 +61,10 @@ class Membership:
         self._outages: dict[str, Outage] = {}
         self._damaged_paths = DamagedPaths()
 
+    @property
+    def are_all_leaving(self) -> bool:
+        return all(worker.leaving for worker in self.workers.values())
+
     def add(self, worker: Worker) -> None:
         self.workers[worker.link] = self._by_id[worker.member.id] = worker
         insort(self._sorted_ids, worker.member.id)

@@ -1,0 +1,29 @@
+# What happens when the analysis allocation ends?
+
+## The problem
+
+A batch system sends SIGTERM to every process, and kills them some seconds later. The scheduler exits and a stand-in takes over, the workers stay for want of a successor, and the recorder used to exit.
+So the cluster went on accepting steps whose states nobody would save ([6005](bugs/6005-sigterm-saves-nothing.md)).
+
+## The options
+
+None of those that lost was built.
+
+| Option | Why, or why not |
+|---|---|
+| The recorder saves once, and exits. | Every step that is accepted between that save and the kill is still lost. |
+| The recorder tells the cluster to stop. | A signal to the recorder alone must not stop the job. Jobs without a recorder would still accept steps just before the kill. |
+| Take the open offers back. | An offer never changes, and a rank may have heard its verdict already. |
+| The recorder waits for the open steps, and saves once. | Offers reach two steps ahead, which in a slow simulation is long after the kill. Nothing would then be saved. |
+| **No offers while every worker retires, and a save whenever a state has moved.** | Both rest on facts, and need no timer. The last save before the kill has all that could be had. |
+
+## The rule
+
+The scheduler sets `RunState.is_retiring` while all of its workers want to leave, and clears it when another joins. The recorder's `Termination` follows the committed results and states, and stops following once nothing is open.
+The recorder must know whether the workers have had the signal too, while the scheduler is just being replaced. It already probes the root worker, whose answer says whether that one is leaving.
+
+## What remains
+
+- If the recorder's signal comes so much earlier than the root worker's that it has settled, it saves the states of that moment, and exits. That looks just like a signal to the recorder alone.
+- A kill that comes before the open steps are done loses those from the state. The next run names the gap.
+- Retiring all workers before a new one has joined used to skip nothing. No loss comes before no skips.
