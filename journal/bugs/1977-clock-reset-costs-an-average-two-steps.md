@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester of the fixes to partial states. The second fix of [1725](1725-carried-slope-after-a-stray-time.md) caused it.
 
+Superseded: [there are no stray times or tentative states any more](../new-clocks.md).
+
 ## How it showed
 
 With the times 0 to 5 and then 0, 1, 2, `time_average(derivative(u))` failed the first two steps of the new clock. Before, it failed one.

@@ -1,6 +1,8 @@
 # 220: A clock that goes back disturbs other states
 
-State: partly fixed. Harm: wrong. Found by the operator tester. What remains is bug 4213.
+State: fixed. Harm: wrong. Found by the operator tester.
+
+Superseded: [a time that goes back now begins a new average](../new-clocks.md). The rest describes 0.7.0 and before.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # 4213: An average mixes two clocks
 
-State: partly fixed. Harm: wrong. Found by the tester `leads`, a model. These are the cases (a) and (d) of [220](220-clock-goes-back.md).
+State: fixed. Harm: wrong. Found by the tester `leads`, a model. These are the cases (a) and (d) of [220](220-clock-goes-back.md).
+
+Superseded: [a time that goes back now begins a new average](../new-clocks.md). The rest describes 0.7.0.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: promise. Found by the lead, a model, with the simulator.
 
+Superseded: [there are no stray times or tentative states any more](../new-clocks.md).
+
 ## How it showed
 
 Step 88 had a stray time, and step 89 an earlier one still. Within a run, a third step that is behind then fails as a first one does. After a restart at 90 it began the average afresh instead.

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `chains`, a model.
 
+Superseded: [there are no stray times or tentative states any more](../new-clocks.md).
+
 ## How it showed
 
 Steps 0 to 8 have the times 0 to 8, and step 9, a checkpoint, has the stray time 0. A restart at 10 goes on with the times 1 and 2, and is abandoned. The corrected restart at 10 has the times 10 and 11. Only one stray step survives, which is to be left out (A2, G7, K4). Yet the average is `ok` 9.5 and 9.59 for 5 and 5.5, with `since=9`. Its first `reason` says that the time "went back and stayed there", which is not so. It weighs the stray step over the whole old span, and the second value has no `reason`.

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `chains`, a model.
 
+Superseded: [there are no stray times or tentative states any more](../new-clocks.md).
+
 ## How it showed
 
 There is no directory. The members A to D put steps 0 to 9, and D one more, whose time is 0. A's restart at 10 starts afresh, with 10 for 5 (G7, K4). The manual promises three side states, and only two members keep theirs.

@@ -4,7 +4,8 @@
 With `sketch` as a second argument, the sample is of a sketched POD, with `lags` of lags and windows,
 with `float32` of states that follow float32 arithmetic, and with `rates` of maths between two derivatives.
 With `sliced` it is of partial states, which a second run takes to larger blocks.
-With `gaps` it is of an average that has left steps out.
+With `gaps` it is of an average that has left steps out. The sample of a tentative state has the same recipe:
+version 0.7.0 ran it at the times 0, 1, 2 and 0.
 """
 
 import sys
@@ -184,7 +185,7 @@ if __name__ == "__main__":
             simulate(cluster.address, sampled, range(RESTART, SECOND_RESTART), [0, 10, 20, 24])
         else:
             simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
-        if sys.argv[2:] == ["gaps"]:  # Steps 4 and 5 are left out, and step 7 has a stray time.
+        if sys.argv[2:] == ["gaps"]:  # Steps 4 and 5 are left out, and the time of step 7 goes back.
             simulate(
                 cluster.address,
                 sampled,

@@ -38,8 +38,8 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     """The mean of all steps so far, weighted by simulation time, in float64 or complex128.
 
     It is the integral by the trapezoidal rule divided by the time since the first step, so uneven and skipped
-    steps need no care. The first step's mean is that step. A step whose time goes back is `failed`.
-    If the next is behind too, the clock has begun again, and the average starts afresh.
+    steps need no care. The first step's mean is that step. A time that goes back begins a new average, and
+    the result's `since` and `reason` say so.
     `version` is as in `scan`.
     """
     require_numbers("time_average", x)

@@ -114,9 +114,13 @@ class _State(Struct):
     size_bytes: int = 0
     times: tuple[float | None, float | None] = (None, None)
     gaps: tuple[tuple[int, int], ...] = ()
-    stray: int | None = None
     failed: tuple[int, ...] | None = None
-    is_stray_settled: bool = False
+    went_back: int | None = None
+    stray: int | None = None
+    """Up to format 6: a step that was left out because its time went back.
+
+    If it is the state's own last step, the state holds nothing else, and was only a candidate.
+    """
 
 
 class _History(Struct):
@@ -182,9 +186,9 @@ def encode_history(history: History) -> bytes:
             signature=_stored(_Identity, state.signature, coverage=""),
             folder=Path(state.folder).name,
             gaps=state.coverage.gaps,
-            stray=state.coverage.stray,
             failed=state.coverage.failed,
-            is_stray_settled=state.coverage.is_stray_settled,
+            went_back=state.coverage.went_back,
+            stray=None,
         )
         for state in history.snapshots
     ]
@@ -197,18 +201,18 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
         Segment(**_fields_of(run, "checkpoints", "beat", *_MOMENTS), clock=_clock(run))
         for run in manifest.history.segments
     ]
+    listed = [state for state in manifest.history.snapshots if state.stray != state.state_version]
     states = [
         Snapshot(
-            **_fields_of(state, "signature", "times", "folder", *Coverage._fields),
+            **_fields_of(state, "signature", "times", "folder", "remark", "stray", *Coverage._fields),
             signature=_signature(state.signature),
             times=Times(*state.times),
-            coverage=Coverage(
-                tuple(map(Gap._make, state.gaps)), state.stray, state.failed, state.is_stray_settled
-            ),
+            remark=_remark(state),
+            coverage=Coverage(tuple(map(Gap._make, state.gaps)), state.failed, state.went_back),
             held=False,
             folder=paths.text_of(path.parent / Path(state.folder).name),
         )
-        for state in manifest.history.snapshots
+        for state in listed
     ]
     history = History(segments, states)
     if manifest.format == 1:
@@ -223,7 +227,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     may_be_padded = {
         state.folder: stored.signature.coverage == "padded"
         or (not state.signature.scans and state.line != state.pipeline)
-        for state, stored in zip(history.snapshots, manifest.history.snapshots, strict=True)
+        for state, stored in zip(history.snapshots, listed, strict=True)
         if stored.signature.coverage or manifest.format == 1
     }
     return with_kept_elements(history, may_be_padded, read_map) if may_be_padded else history
@@ -232,6 +236,13 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
 def _clock(run: _Run) -> Clock:
     moments: dict[str, Any] = {name: tuple(map(Moment._make, getattr(run, name))) for name in _MOMENTS}
     return Clock(run.checkpoints, beat=OutputBeat(*run.beat) if run.beat else None, **moments)
+
+
+def _remark(state: _State) -> str:
+    if state.stray is None:
+        return state.remark
+    doubt = f"has left out step {state.stray}, whose time went back, and mixes two clocks if one began there"
+    return snapshots.joined_remarks(state.remark, doubt)
 
 
 def _signature(stored: _Identity) -> Signature:

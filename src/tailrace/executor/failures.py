@@ -7,7 +7,6 @@ import threading
 import traceback
 
 from tailrace.executor import children
-from tailrace.protocol.control import clocks
 
 _LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys.stdlib_module_names}
 """A failure is reported at the innermost line of code that lies outside these packages."""
@@ -19,14 +18,17 @@ shortage = threading.Event()
 
 
 class ClockError(ValueError):
-    """The step's time lies before the latest that the state has taken in, and its watermark did not know."""
+    """The step's time lies before the latest that the state has taken in, and its watermark did not know.
+
+    A state of format 1 has no time, and nor has one whose last step was a warm-up without a finite one.
+    """
 
     def __init__(self, time: float, latest: float) -> None:
         super().__init__(time, latest)
         self.time, self.latest = time, latest
 
     def __str__(self) -> str:
-        return clocks.went_back(self.time, self.latest)
+        return f"the time {self.time:g} follows {self.latest:g}, so a new average begins with the next step"
 
 
 def explain(error: BaseException) -> str:

@@ -220,11 +220,11 @@ class Runner:
             self._emit(Outcome(self._load.epoch, number, "failed", str(error), imports=step.imports))
             step.unfinished = 0
         except (Exception, SystemExit) as error:
-            latest = error.latest if isinstance(error, failures.ClockError) else None
+            is_behind = isinstance(error, failures.ClockError)
             reason = failures.explain(error)
             # Other contents are the likely cause of whatever their module raises.
             reason = self.imports.refusal(step.imports) or reason
-            self._emit(Outcome(self._load.epoch, number, "failed", reason, state_time=latest))
+            self._emit(Outcome(self._load.epoch, number, "failed", reason, is_behind=is_behind))
             step.unfinished = 0
         if not (step.ready and step.unfinished):
             self._runnable.remove(number)

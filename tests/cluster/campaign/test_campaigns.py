@@ -375,7 +375,7 @@ def test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_not
 
 @pytest.mark.parametrize("fault", ["none", "worker"])
 def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
-    """A step's value is its number. Step 2 has a stray time, and the new clock passes the old one."""
+    """A step's value is its number. Step 2 goes back, and the second run begins another clock."""
     runs = {0: [0, 1, 0, 3], 4: [0, 1, 2, 3, 4], 9: [5, 6]}
     arrays = {"x": tailrace.Block((3,), (0,), (3,), "float64")}
     results = []
@@ -391,32 +391,8 @@ def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
                     cluster.workers[0].kill()
             bridge.close()
             results += job.latest().results("mean", timeout=60)
-    assert [result.step for result in results if result.status != "ok"] == [2]
-    good = [result for result in results if result.status == "ok"]
-    assert [result.since for result in good] == [0] * 3 + [4] * 7
+    assert [result.since for result in results] == [0] * 2 + [2] * 2 + [4] * 7
     np.testing.assert_allclose(
-        [result.value for result in good], [(result.since + result.step) / 2 for result in good]
+        [result.value for result in results], [(result.since + result.step) / 2 for result in results]
     )
-    assert [result.step for result in good if "time does not go on" in result.reason] == [4]
-
-
-@pytest.mark.parametrize(("clock", "since"), [(13, 0), (1, 2)])
-def test_a_checkpoint_and_a_save_at_a_step_that_went_back_hold_both_states(tmp_path, clock, since):
-    """Step 2 goes back and ends the run. The next run shows that it was a stray, or began a new clock."""
-
-    def play(first, times, **options):
-        arrays = {"x": tailrace.Block((3,), (0,), (3,), "float64")}
-        with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:
-            job = client.submit(lambda arrays: {"mean": tailrace.time_average(arrays["x"])[:, 0]}, **options)
-            bridge = tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=first)
-            for step, time in enumerate(times, first):
-                assert bridge.wait_for_analysis(60)
-                bridge.put({"x": np.full(3, float(step))}, time=time, checkpoint=step == 2)
-            bridge.close()
-            results = list(job.latest().results("mean", timeout=60))
-            job.save(tmp_path)
-        return results[-1]
-
-    assert play(0, [10, 11, 0], name="edge").status == "failed"
-    last = play(3, [clock, clock + 1], name="edge", resume=tmp_path)
-    assert (last.value, last.since) == (pytest.approx((since + 4) / 2), since)
+    assert [result.step for result in results if "afresh" in result.reason] == [2, 4]

@@ -66,18 +66,7 @@ def test_a_new_clock_hides_no_gap_of_the_other_scans(cluster, client):
     job = submit(client, lambda u: count(u) + 0 * tailrace.time_average(u))
     results_of(cluster, job, range(4))
     last = results_of(cluster, job, range(8, 11), time=lambda step: 2.5 + (step - 8) / 10)[-1]
-    assert (last.value, last.reason) == (6, "the value lacks steps from 4 to 7")
-
-
-@pytest.mark.parametrize("time_step", [1, 10])
-def test_an_average_says_if_it_may_mix_two_clocks(cluster, client, time_step):
-    def time(step):
-        return float(step if step < 5 else time_step * (step - 5))
-
-    job = submit(client, tailrace.time_average)
-    for steps in range(8), range(8, 10):
-        last = results_of(cluster, job, steps, time=time)[-1]
-        assert ("step 5 was taken for a stray one" in last.reason) == (last.since == 0) == (time_step == 10)
+    assert (last.value, last.reason) == (7, "the value lacks steps from 4 to 7")
 
 
 CONDITIONS = {
@@ -129,63 +118,43 @@ def test_a_resumed_state_without_a_step_is_saved_though_its_directory_has_moved(
 
 
 @pytest.mark.parametrize("is_saved", [False, True])
-@pytest.mark.parametrize(("times", "covered"), [([3.0, 6.0], [5, 6, 7]), ([6.0, 7.0], [0, 1, 2, 3, 4, 6, 7])])
-def test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them(
-    cluster, client, tmp_path, is_saved, times, covered
-):
-    """With the second times only one step is behind, and that is left out."""
-    times = np.array([0.0, 1.0, 2.0, 3.0, 4.0, 0.0, *times])
-    mean = np.trapezoid(covered, times[covered]) / np.ptp(times[covered])
-    job = submit(client, tailrace.time_average)
-    results_of(cluster, job, range(6), time=times.item)
-    for _ in range(2):  # The simulation goes back to the same checkpoint once more.
-        if is_saved:
-            job.save(tmp_path)
-            job.cancel()
-            job = submit(client, tailrace.time_average, resume=tmp_path)
-        first, last = results_of(cluster, job, range(6, 8), time=times.item)
-        assert (last.value, last.since) == (pytest.approx(mean), covered[0])
-        assert ("time went back" in first.reason) == (covered[0] == 5)
-        assert ("stray" in last.reason) == (covered[0] == 0)
-
-
-@pytest.mark.parametrize("is_saved", [False, True])
-@pytest.mark.parametrize("first_times", [(1.0, 6.0), (6.0, 1.0)])
-def test_an_abandoned_restart_does_not_choose_the_clock_for_the_next(
-    cluster, client, tmp_path, is_saved, first_times
+def test_every_restart_after_a_time_that_went_back_goes_on_from_the_new_average(
+    cluster, client, tmp_path, is_saved
 ):
     before = [0.0, 1.0, 2.0, 3.0, 4.0, 0.0]
     job = submit(client, tailrace.time_average)
-    results_of(cluster, job, range(6), time=before.__getitem__)
-    for first_time in first_times:
+    turn = results_of(cluster, job, range(6), time=before.__getitem__)[-1]
+    assert (turn.value, turn.since, "time went back at step 5" in turn.reason) == (5, 5, True)
+    for first_time in 1.0, 6.0, 3.0:  # The simulation goes back to the same checkpoint each time.
         if is_saved:
             job.save(tmp_path)
             job.cancel()
             job = submit(client, tailrace.time_average, resume=tmp_path)
         times = np.array([*before, first_time, first_time + 1])
-        covered = [5, 6, 7] if first_time < 4 else [0, 1, 2, 3, 4, 6, 7]
-        mean = np.trapezoid(covered, times[covered]) / np.ptp(times[covered])
-        last = results_of(cluster, job, range(6, 8), time=times.item)[-1]
-        assert (last.value, last.since) == (pytest.approx(mean), covered[0])
+        mean = np.trapezoid([5, 6, 7], times[5:]) / np.ptp(times[5:])
+        first, last = results_of(cluster, job, range(6, 8), time=times.item)
+        assert (last.value, last.since, first.reason) == (pytest.approx(mean), 5, "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4213")
-def test_a_rollback_to_between_two_steps_behind_keeps_the_first(cluster, client):
+def test_a_rollback_to_just_after_a_time_that_went_back_keeps_that_step(cluster, client):
     time = [0.0, 1.0, 2.0, 3.0, 4.0, 0.0, 3.0, 6.0].__getitem__
     job = submit(client, tailrace.time_average)
     results_of(cluster, job, range(8), time=time)
     assert results_of(cluster, job, range(6, 8), time=time)[-1].since == 5
 
 
-def test_a_restart_revives_no_new_clock_that_has_gone_back_in_its_turn(cluster, client, tmp_path):
-    time = [5.0, 6.0, 3.0, 1.0, 2.0, 7.0].__getitem__
-    results_of(cluster, job := submit(client, tailrace.time_average), range(4), time=time)
+def test_a_saved_state_knows_that_the_time_went_back_at_a_step_that_failed(cluster, client, tmp_path):
+    def mean_slope(u):
+        return tailrace.time_average(tailrace.derivative(u))
+
+    time = [1.0, 2.0, 3.0, 0.0, 10.0, 20.0, 30.0].__getitem__
+    job = submit(client, mean_slope)
+    assert results_of(cluster, job, range(4), time=time)[-1].status == "failed"
     job.save(tmp_path)
     job.cancel()
-    (state,) = {state.folder for state in files.read_history(tmp_path).snapshots}
-    job = submit(client, tailrace.time_average, resume=tmp_path, adopt={"x": state})
-    first, second = results_of(cluster, job, range(4, 6), time=time)
-    assert (first.status, second.since) == ("failed", 0)
+    results = results_of(cluster, submit(client, mean_slope, resume=tmp_path), range(4, 7), time=time)
+    first, *_, last = (result for result in results if result.status == "ok")
+    assert (last.value, "time went back at step 3" in first.reason) == (pytest.approx(0.1), True)
 
 
 def test_an_average_goes_on_from_the_true_run_though_the_likelier_ones_clock_is_ahead(cluster, client):

@@ -17,6 +17,7 @@ from tests.cluster.saved_states import (
     SECOND_RESTART,
     field,
     float32_recipe,
+    gaps_recipe,
     lags_recipe,
     rates_recipe,
     recipe,
@@ -69,6 +70,23 @@ def test_an_average_of_format_1_gives_way_to_a_new_clock(cluster, client):
     last, fields = results["average"][-1], np.array([field(step)[:, :4] for step in range(since, STEPS.stop)])
     assert_close(last.value, np.trapezoid(fields, axis=0) / (len(fields) - 1))
     assert (last.since, results["sum"][-1].since) == (since, 0)
+
+
+@pytest.mark.parametrize(("first_time", "covered"), [(4.0, [0, 1, 2, 4, 5, 6]), (1.0, [4, 5, 6])])
+def test_the_tentative_state_that_version_0_7_saved_is_ignored(
+    cluster, client, tmp_path, first_time, covered
+):
+    """The sample's times were 0, 1, 2 and 0. Its second state holds only the last of those steps."""
+    path = shutil.copytree(ROOT / "tests/unit/samples/tentative-states-6", tmp_path / "states")
+    times = np.array([0, 1, 2, 0, *(first_time + np.arange(3))])
+    job = client.submit(gaps_recipe, name="sample", resume=path)
+    first, _, last = simulate(cluster.address, job, STEPS, [0, 24], times.item)["average"]
+    job.save(path)
+    job.cancel()
+    mean = np.trapezoid([field(step)[0, 0] for step in covered], times[covered]) / np.ptp(times[covered])
+    assert (last.value, last.since, last.reason) == (pytest.approx(mean), covered[0], "")
+    assert ("left out step 3" if covered[0] == 0 else "went back at step 4") in first.reason
+    assert len(list(path.glob("step-3-*"))) == 1
 
 
 def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_path):

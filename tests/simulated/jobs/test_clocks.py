@@ -1,4 +1,4 @@
-"""A time average through stray times and new clocks, at restarts and within runs, amid faults."""
+"""A time average through times that go back, at restarts and within runs, amid faults."""
 
 import numpy as np
 import pytest
@@ -8,7 +8,9 @@ from tailrace.executor import packing
 from tailrace.executor.kernels import running_means
 from tailrace.scheduler.placement import memory_plan
 from tests.simulated import campaign
+from tests.simulated.borders import Borders
 from tests.simulated.campaign import Campaign, HeadReader, Run
+from tests.simulated.redistribution import MovingRun
 
 
 def recipe(_, arrays):
@@ -20,7 +22,7 @@ def recipe_in_floats(edition, arrays):
 
 
 class FaultyRun(Run):
-    """One step in five has a stray time, and one in ten begins a new clock."""
+    """In one step in five the time goes back for that step alone, and in one in ten for good."""
 
     def put(self):
         rng, clock = self.world.rng, self.clock
@@ -53,12 +55,12 @@ def results_of(played, seed):
 
 
 @pytest.mark.parametrize(("seed", "is_large"), [(0, False), (1, False), (2, False), (3, True), (4, True)])
-def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, is_large, monkeypatch):
-    """A large state has no room for a second one beside it, so its new clock counts from the second step."""
+def test_an_average_covers_every_step_since_the_time_last_went_back(seed, is_large, monkeypatch):
+    """A large state has room for only one step at a time."""
     monkeypatch.setattr(campaign, "recipe", recipe)
     if is_large:
         monkeypatch.setattr(memory_plan, "RUN_AHEAD_SHARE", 0)
-    check_averages(seed, is_large)
+    check_averages(seed)
 
 
 @pytest.mark.parametrize("seed", range(5, 9))
@@ -68,30 +70,53 @@ def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(seed, monkeypatch):
     monkeypatch.setattr(running_means, "SMALL_MEAN_BYTES", 0)
     monkeypatch.setitem(running_means.LOG_LENGTHS, np.dtype(float), 4)
     monkeypatch.setattr(packing, "APART_BYTES", 1)
-    check_averages(seed, is_large=True)
+    check_averages(seed)
 
 
-def check_averages(seed, is_large):
-    covered, behind, restarts = [], [], 0
+def check_averages(seed):
+    covered, restarts = [], 0
     for results in results_of(Campaign(seed), seed):
         for got, weight, since in results:
-            now, is_afresh = (got.step, got.time, weight), False
+            now = got.step, got.time, weight
             if "time does not go on" in got.reason:  # The restart is taken for another simulation.
                 assert got is results[0][0] and got.time < covered[-1][1]
                 covered = []
-            if not covered or got.time >= covered[-1][1]:
-                covered, behind = [*covered, now], []
-            elif behind and (is_large or (got is results[0][0] and got.time < behind[0][1])):
-                covered, behind, is_afresh = [now], [], True
-            elif behind and got.time >= behind[0][1]:
-                covered, behind, is_afresh = [*behind, now], [], True
-            else:
-                behind = [] if behind else [now]
-                assert got.status == "failed" and "follows" in got.reason
-                continue
+            is_afresh = bool(covered) and got.time < covered[-1][1]
+            covered = [now] if is_afresh else [*covered, now]
             steps, times, weights = np.array(covered, float).T
             span = times[-1] - times[0]
             assert got.value == pytest.approx(np.trapezoid(weights, times) / span if span else weight, abs=2)
             assert (since, "time went back" in got.reason) == (steps[0], is_afresh)
             restarts += is_afresh
     assert restarts
+
+
+def means(arrays):
+    first = arrays["x"][:, 0]
+    mean = tailrace.time_average(first)
+    return {"alone": mean, "beside a lag": np.where(first.lag(1) < 0, 0, mean)}
+
+
+@pytest.mark.parametrize("phase", [0, 1])
+@pytest.mark.parametrize("border", ["redistribution", "replacement"])
+def test_a_border_before_or_after_a_step_that_goes_back_changes_nothing(border, phase):
+    """The time goes back at every second step, so each phase has the border on another side of that."""
+    story = Borders(0)
+    story.submit(means)
+    run = MovingRun(story.world, "run", 0, 0.4)
+    for step in range(40):
+        if step == 4 and border == "redistribution":
+            run.redistribute()
+        elif step == 4:
+            story.submit(means)
+        run.clock = (step + phase) % 2 - step
+        run.step(waits=True)
+    run.end(killed=False)
+    assert story.world.run(300, lambda: not story._unfinished())
+    story.final = story.placement
+    spans = [span for recipe in story.final.campaigns for span in recipe.spans]
+    assert sum(span.first < span.end for span in spans) == 2
+    for name in "alone", "beside a lag":
+        for step, got, since in story.followed("edge", name)[2:]:
+            assert since == step - (step + phase) % 2
+            assert got.value == pytest.approx((run.weights[since] + run.weights[step]) / 2)

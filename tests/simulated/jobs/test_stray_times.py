@@ -6,7 +6,7 @@ import pytest
 
 import tailrace
 from tailrace.graph.ir import expressions
-from tests.simulated.campaign import Campaign, HeadReader, Run
+from tests.simulated.campaign import PLACES, Campaign, HeadReader, Run
 
 
 def rates(edition, arrays):
@@ -79,10 +79,22 @@ def test_workers_that_join_after_a_stray_time_take_no_leased_slope_against_it(ca
 
 
 def test_the_average_of_a_slope_begins_again_with_a_new_clocks_second_step(monkeypatch):
+    """The slope fails where the time goes back, so its carried lag then has to fill up again."""
     monkeypatch.setattr("tests.simulated.campaign.recipe", averaged_rate)
     campaign = Campaign(0)
     campaign.world.task_s = 0.001
     campaign.propose()
     put(run := begin(campaign, 0), [1, 2, 3, 4, 0, 1, 2])
     got = results(campaign, run, "mean")
-    assert [got[step].status for step in (4, 5, 6)] == ["failed", "ok", "ok"]
+    assert [got[step].status for step in (4, 5, 6)] == ["failed", "warmup", "ok"]
+
+
+def test_the_average_of_a_slope_begins_again_though_the_new_clock_has_passed_the_old_by_then(monkeypatch):
+    monkeypatch.setattr("tests.simulated.campaign.recipe", averaged_rate)
+    campaign = Campaign(0)
+    campaign.world.task_s = 0.001
+    campaign.propose()
+    put(run := begin(campaign, 0), [1, 2, 3, 4, 0, 10, 20])
+    last = results(campaign, run, "mean")[6]
+    assert last.value == pytest.approx((run.weights[6] - run.weights[5]) * PLACES.sum() / 10)
+    assert "time went back at step 4" in last.reason

@@ -16,7 +16,7 @@ from tests.unit.harness import STATIC_STEP, Simulation
 
 RANKS, STEPS = 8, 11
 TIMES = np.array([0, 0, 1, 1.5, 1.5, 4, 3, 5, 7.25, 8, 11])
-"""Time stands still twice, and has one stray value."""
+"""Time stands still twice, and goes back once."""
 
 
 def simulation(dtype="f4", steps=STEPS):

@@ -10,7 +10,6 @@ from tailrace.campaign import retention
 from tailrace.protocol.restarts import adoption
 from tailrace.protocol.state import lineage, side_states, snapshots
 from tailrace.protocol.state.contenders import contenders
-from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Snapshot
 
 
@@ -724,17 +723,6 @@ def test_a_run_whose_first_step_was_corrected_leaves_no_rival(times, length, mis
 def test_a_later_run_with_the_same_first_time_may_be_the_mistake(times):
     runs = [timed("a", 0, times[:20], (20,)), timed("b", 30, times[30:], follows="a")]
     assert parent([*runs, timed("d", 20, times[30:31], follows="a")], 30, times[30]) != "d"
-
-
-@pytest.mark.parametrize("members", ["a", "ab", "abd"])
-def test_a_stray_time_takes_no_members_only_place(members):
-    runs = [named(run.upper(), run, 0, range(20), (10, 20)) for run in (*members, "e")]
-    states = [checkpoint(run, step) for run in members for step in (10, 20)]
-    last = replace(checkpoint("e", 20), step=21, coverage=Coverage(stray=20))
-    tentative = replace(last, state_version=20)
-    kept = side_states.worth_keeping(History(runs, [*states, last, tentative]), "x", 2)
-    assert all(checkpoint(run, 20) in kept for run in members)
-    assert (tentative in kept) == (len(states) < 3)
 
 
 @pytest.mark.parametrize(("time", "follows"), [(29, "a"), (29.5, "a"), (38, "b"), (39, "b"), (39.5, "b")])

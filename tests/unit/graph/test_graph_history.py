@@ -226,41 +226,45 @@ def test_a_function_may_overwrite_the_time_average_that_it_is_given():
     np.testing.assert_allclose(values, 2)
 
 
-def test_a_time_average_fails_only_while_time_is_behind():
-    sim = Simulation({"x": np.array([[9.0], [2], [4], [99], [6]])}, times=[1, 1, 2, 0, 3])
-    results = sim.run(time_average(sim["x"])[:, 0])
-    assert [result.value for result in results] == [9, 2, 3, None, 4]
-    assert "0 follows 2" in results[3].reason
-
-
-def test_a_time_average_leaves_stray_times_out_and_begins_afresh_on_a_new_clock():
-    times = [10, 11, 0, np.nan, 12, 0, 13, 0, 5, 10, 15, 20]
-    values = np.array([2.0, 4, 99, 99, 6, 99, 8, 0, 10, 20, 30, 40])
+def test_a_time_that_goes_back_begins_a_new_average_and_one_that_stands_still_does_not():
+    times = [10, 11, 0, np.nan, -np.inf, 12, 12, 0, 5]
+    values = np.array([2.0, 4, 8, 99, 99, 6, 4, 0, 10])
     results = evaluate(lambda arrays: {"mean": time_average(arrays["x"])}, {"x": values}, times)["mean"]
     found = [(result.step, result.value, result.since) for result in results if result.status == "ok"]
-    assert found == [
-        (0, 2, 0),
-        (1, 3, 0),
-        (4, 4, 0),
-        (6, 5, 0),
-        (8, 5, 7),
-        (9, 10, 7),
-        (10, 15, 7),
-        (11, 20, 7),
-    ]
-    assert "finite" in results[3].reason
-    assert [result.step for result in results if "starts afresh" in result.reason] == [8]
+    assert found == [(0, 2, 0), (1, 3, 0), (2, 8, 2), (5, 7, 2), (6, 7, 2), (7, 0, 7), (8, 5, 7)]
+    assert all("finite" in results[step].reason for step in (3, 4))
+    assert {step: results[step].reason for step, *_ in found if results[step].reason} == {
+        step: f"the analysis starts afresh, since the simulation's time went back at step {step}"
+        for step in (2, 7)
+    }
 
 
-def test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one():
+def test_a_new_clock_leaves_the_other_scans_their_steps():
     def recipe(arrays):
-        x = arrays["x"]
-        return {"both": np.stack([time_average(x), scan(lambda old, new: (old + new,) * 2, 0.0, x)], axis=1)}
+        mean = time_average(arrays["x"])
+        sums = [scan(lambda old, new: (old + new,) * 2, 0.0, terms) for terms in (arrays["x"], mean)]
+        return {"all": np.stack([mean, *sums], axis=1)}
 
-    results = evaluate(recipe, {"x": np.arange(8.0)}, [0, 1, 2, 3, 4, 0, 1, 2])["both"]
-    assert results[5].status == "failed"
-    assert [result.value.tolist() for result in results[6:]] == [[6, 16], [6.5, 23]]
-    assert (results[6].since, "other scans go on" in results[6].reason) == (6, True)
+    results = evaluate(recipe, {"x": np.arange(8.0)}, [0, 1, 2, 3, 4, 0, 1, 2])["all"]
+    assert [result.value.tolist() for result in results[5:]] == [[5, 15, 10], [5.5, 21, 15.5], [6, 28, 21.5]]
+    assert (results[5].since, "other scans go on" in results[5].reason) == (5, True)
+
+
+def test_a_new_clock_leaves_a_carried_lag_its_steps():
+    def recipe(arrays):
+        return {"mean": time_average(arrays["x"] - arrays["x"].lag(1))}
+
+    results = evaluate(recipe, {"x": np.arange(5.0) ** 2}, [1, 2, 3, 0, 1])["mean"]
+    assert [(result.value, result.since) for result in results[3:]] == [(5, 3), (6, 3)]
+
+
+def test_a_step_that_goes_back_and_fails_ends_the_average_though_the_next_is_past_the_old_clock():
+    def recipe(arrays):
+        return {"mean": time_average(derivative(arrays["x"]))}
+
+    results = evaluate(recipe, {"x": np.arange(7.0)}, [1, 2, 3, 0, 10, 20, 30])["mean"]
+    assert [result.value for result in results[2:]] == [1, None, None, 0.1, 0.1]
+    assert (results[5].since, "went back at step 3" in results[5].reason) == (5, True)
 
 
 def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
@@ -268,7 +272,7 @@ def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
         return {"mean": time_average(arrays["x"].window(2).max(axis=1))}
 
     results = evaluate(recipe, {"x": np.arange(16.0)}, [4, 5, 6, *range(13)])["mean"]
-    assert (results[-1].value, results[-1].since) == (pytest.approx(np.mean(range(4, 16))), 3)
+    assert (results[-1].value, results[-1].since) == (pytest.approx(np.mean(range(3, 16))), 3)
 
 
 def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():
@@ -276,10 +280,10 @@ def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():
     assert max(spec.scratch_bytes.values()) + spec.working_bytes >= (15 + 16) * 48e6
 
 
-def test_a_single_stray_time_is_left_out_of_a_time_average():
+def test_an_average_never_mixes_an_old_clock_with_one_that_passes_it_at_once():
     values, times = np.array([100.0, 100, 1, 1, 1]), [3, 4, 0, 10, 20]
     results = evaluate(lambda arrays: {"mean": time_average(arrays["x"])}, {"x": values}, times)["mean"]
-    assert (results[2].status, results[-1].value) == ("failed", pytest.approx(413 / 17))
+    assert [(result.value, result.since) for result in results] == [(100, 0)] * 2 + [(1, 2)] * 3
 
 
 @pytest.mark.parametrize("lag", [0, 1])

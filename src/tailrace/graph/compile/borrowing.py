@@ -82,6 +82,6 @@ def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisS
         state_bytes=NO_AMOUNTS,
         renewed_bytes=NO_AMOUNTS,
         scratch_bytes=Amounts.of(scratch),
-        states=replace(peek.states, follows_clock=False),
+        states=replace(peek.states, clock_slots=lender.states.clock_slots),
         loan=Loan(pipeline, partitions),
     )

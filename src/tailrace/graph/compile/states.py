@@ -123,7 +123,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
         if all(map(is_whole, optional)):  # A part of them would not fit the initial values of the others.
             names |= optional
     timed = {state for scan in scans if scan.follows_clock for state in scan.states}
-    has_others = not all(scan.follows_clock for scan in scans)
+    has_others = any(slots.field not in timed for slots in graph.slots)
     clock_slots = [slots.numbers.tolist() for slots in graph.slots if has_others and slots.field in timed]
     return StateMap(
         arrays,
@@ -133,6 +133,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
         keys=keys,
         follows_clock=any(scan.follows_clock for scan in scans),
         clock_slots=[*chain(*clock_slots)],
+        has_other_scans=not all(scan.follows_clock for scan in scans),
     )
 
 

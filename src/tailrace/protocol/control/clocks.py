@@ -1,36 +1,22 @@
 """What becomes of a state that weighs steps by time, when the simulation's time goes back.
 
-One such step may have a stray time, or be the first of a new clock, and only the next step tells which. So it
-runs from the initial state, and its state is kept beside the old one. The step fails, as no value is known to
-be right. If the next step is behind too, it goes on from the new state, and otherwise from the old one.
-A new clock may pass the old one with its second step, so in that case every later value names the stray step.
-
-That takes memory for one more version of the state. A large state has none, so its new clock counts from the
-second step. It would otherwise need half as much memory again, for the sake of one step.
-
-An analysis may have other scans beside those that follow the clock. They must neither lose their steps nor
-take in the one that failed. So there the second step goes on from the old state, less the slots that follow
-the clock.
+A time that goes back begins a new average. That step starts from the analysis' state less the slots that
+follow the clock, so lags, windows and other scans go on. If the step fails or is lost, the state's coverage
+notes it, and the new average begins with the next step that makes a state.
 
 The task drivers and the coordinator all ask these functions, so they agree on a step's starting state.
 """
 
 from collections.abc import Callable
-from math import nan
+from math import isfinite
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import StateMap
-from tailrace.protocol.control.placement import RESUMED, NewClock, Watermark
+from tailrace.protocol.control.placement import RESUMED, Watermark
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
-
-AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
-AVERAGES_AFTER_NEW_CLOCK = (
-    "starts its time averages afresh, since the simulation's time went back and stayed there. "
-    "Its other scans go on"
-)
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -45,24 +31,18 @@ def is_following(f: object) -> bool:
     return getattr(f, "follows_clock", False) is True
 
 
-def went_back(time: float, latest: float) -> str:
-    return f"a time average needs times that do not go back, but {time:g} follows {latest:g}"
+def has_gone_back(watermark: Watermark, past: RestoreSource | None, time: float | None) -> bool:
+    """Whether the time has gone back since the state's last step, at a step with this time or before it.
 
-
-def keeps_second_state(steps_at_once: int) -> bool:
-    """Whether a new clock's first state is kept. Only an analysis with a small state runs steps at once."""
-    return steps_at_once > 1
-
-
-def _latest_time(watermark: Watermark, past: RestoreSource | None) -> float | None:
-    if watermark.times.last is None and watermark.state_version == RESUMED and past and past.origin:
-        return past.origin.times.last
-    return watermark.times.last
-
-
-def is_behind(watermark: Watermark, past: RestoreSource | None, time: float | None) -> bool:
-    latest = _latest_time(watermark, past)
-    return time is not None and latest is not None and time < latest
+    That is not known until the pipeline's origin is settled.
+    """
+    if past and past.awaits:
+        return False
+    latest, coverage = watermark.times.last, watermark.coverage
+    if watermark.state_version == RESUMED and past and past.origin:
+        latest, coverage = past.origin.times.last, past.covering(coverage)
+    is_behind = time is not None and latest is not None and isfinite(time) and time < latest
+    return is_behind or coverage.went_back is not None
 
 
 def starting_state(
@@ -70,50 +50,28 @@ def starting_state(
 ) -> tuple[int | None, list[int]]:
     """The state that a step at this time starts from: its version, and the slots to leave out of it.
 
-    The version of the initial state is None. Until a pipeline's origin is settled, no step is behind it.
+    The version of the initial state is None.
     """
-    if (past and past.awaits) or not (states.follows_clock and is_behind(watermark, past, time)):
+    if not (states.follows_clock and has_gone_back(watermark, past, time)):
         return watermark.state_version, []
-    if states.clock_slots:
-        return watermark.state_version, states.clock_slots
-    return watermark.new_clock.state_version if watermark.new_clock else None, []
+    return (watermark.state_version, states.clock_slots) if states.clock_slots else (None, [])
 
 
-def _begun_before_restart(watermark: Watermark, past: RestoreSource | None) -> NewClock | None:
-    """A new clock whose first step was the last that the origin saw. That step's state was not kept."""
-    if watermark.state_version != RESUMED or not (past and past.origin) or past.coverage.stray is None:
-        return None
-    is_open = past.coverage.stray > past.origin.state_version and not past.coverage.is_stray_settled
-    return NewClock(nan, None) if is_open else None
-
-
-def after_step_behind(
-    watermark: Watermark, past: RestoreSource | None, states: StateMap, step: int, time: float, *, keep: bool
-) -> tuple[Watermark, str]:
-    """The watermark once such a step has made its state, and why the step fails all the same, if it does."""
-    if (first := watermark.new_clock or _begun_before_restart(watermark, past)) is None:
-        latest = _latest_time(watermark, past)
-        assert latest is not None
-        failure = f"{went_back(time, latest)}. If the next step is behind too, the analysis begins again"
-        new_clock = NewClock(time, step if keep and not states.clock_slots else None)
-        coverage = watermark.coverage._replace(stray=step, is_stray_settled=False)
-        return replace(watermark, new_clock=new_clock, coverage=coverage), failure
-    if states.clock_slots:
-        remark = joined_remarks(watermark.remark, AVERAGES_AFTER_NEW_CLOCK)
-        watermark = replace(watermark, remark=remark, coverage=Coverage(watermark.coverage.gaps))
+def after_first_step(watermark: Watermark, states: StateMap, step: int, time: float) -> Watermark:
+    """The watermark once this step has begun a new average."""
+    turn = step if watermark.coverage.went_back is None else watermark.coverage.went_back
+    cause = f"since the simulation's time went back at step {turn}"
+    if states.has_other_scans:
+        remark = f"starts its time averages afresh, {cause}. Its other scans go on"
+        remark, coverage = joined_remarks(watermark.remark, remark), Coverage(watermark.coverage.gaps)
     else:
-        watermark = replace(watermark, remark=AFTER_NEW_CLOCK, coverage=Coverage())
-    since, first_time = (step, time) if first.state_version is None else (first.state_version, first.time)
-    times = Times(first_time, time)
-    return replace(watermark, state_version=step, since=since, times=times, new_clock=None), ""
+        remark, coverage = f"starts afresh, {cause}", Coverage()
+    times = Times(time, time) if isfinite(time) else Times()
+    return replace(watermark, state_version=step, since=step, times=times, remark=remark, coverage=coverage)
 
 
-def after_refusal(watermark: Watermark, state_time: float) -> Watermark:
-    """The watermark once the state itself has refused a step's time, as being before `state_time`.
-
-    Either the new clock has gone back in its turn, or the watermark lacked the state's time, which format 1
-    did not save.
-    """
-    if watermark.new_clock:
-        return replace(watermark, new_clock=None, coverage=watermark.coverage._replace(is_stray_settled=True))
-    return replace(watermark, times=Times(watermark.times.first, state_time))
+def after_failure(watermark: Watermark, step: int) -> Watermark:
+    """The watermark once a step has made no state, although the time has gone back."""
+    if watermark.coverage.went_back is not None:
+        return watermark
+    return replace(watermark, coverage=watermark.coverage._replace(went_back=step))

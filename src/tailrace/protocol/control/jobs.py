@@ -301,7 +301,9 @@ class StateMap(Struct, frozen=True):
     follows_clock: bool = False
     """Whether a scan needs times that do not go back, so that a new clock needs a new state."""
     clock_slots: list[int] = []
-    """The numbers of those scans' slots, if the analysis has other scans too."""
+    """The numbers of those scans' slots, if the analysis carries anything else."""
+    has_other_scans: bool = False
+    """Whether it also has scans that do not follow the clock."""
     classes: bytes = b""
     """A pickle of the recipe's modules and classes, to which the objects of an earlier state may belong."""
     keys: dict[str, str] = {}

@@ -66,14 +66,6 @@ class Checkpoint(NamedTuple):
     coverage: Coverage = Coverage()
 
 
-class NewClock(NamedTuple):
-    """A step whose time went back, and which may be the first of a new clock. See `clocks`."""
-
-    time: float
-    state_version: int | None
-    """That of the state which holds this step alone, or None if there is no room to keep it."""
-
-
 class Turn(NamedTuple):
     """A step after which the simulation's time went back."""
 
@@ -96,8 +88,6 @@ class Watermark(Struct, frozen=True, array_like=True):
     """The first step that its scans have taken in, in this run or an earlier one."""
     remark: str = ""
     """What its next value has to say: that the state began afresh, or left steps out."""
-    new_clock: NewClock | None = None
-    """The latest step that made a state, if its time lay before that of the state above."""
     times: Times = Times()
     """Those of its scans' state, as far as they are known."""
     turns: tuple[Turn, ...] = ()
@@ -117,7 +107,6 @@ class Watermark(Struct, frozen=True, array_like=True):
     def state_versions(self) -> set[int]:
         """The versions of the states that the analysis still needs."""
         versions = [self.state_version, *(checkpoint.state_version for checkpoint in self.checkpoints)]
-        versions += [self.new_clock.state_version] if self.new_clock else []
         return {version for version in versions if version is not None}
 
 

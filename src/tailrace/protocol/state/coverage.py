@@ -26,15 +26,13 @@ class Gap(NamedTuple):
 class Coverage(NamedTuple):
     gaps: tuple[Gap, ...] = ()
     """Oldest first."""
-    stray: int | None = None
-    """The latest step whose time went back, unless that has begun a new clock. See `clocks`."""
     failed: tuple[int, ...] | None = ()
     """The first steps after the state's last that failed or were lost. A lag counts those.
 
     It is None if the state has format 5 or an earlier one, which do not say.
     """
-    is_stray_settled: bool = False
-    """Whether the step after the stray one went back still further, so that no new clock has begun there."""
+    went_back: int | None = None
+    """The first step after the state's last whose time went back, but which made no state. See `clocks`."""
 
     def with_failed(self, steps: Iterable[int]) -> "Coverage":
         if self.failed is None:
@@ -58,8 +56,8 @@ class Coverage(NamedTuple):
         """Forgets the steps that a restart at this one supersedes."""
         gaps = (Gap(gap.first, min(gap.last, step - 1)) for gap in self.gaps if gap.first < step)
         failed = self.failed and tuple(earlier for earlier in self.failed if earlier < step)
-        stray = self.stray if (self.stray or 0) < step else None
-        return self._replace(gaps=tuple(gaps), stray=stray, failed=failed)
+        went_back = self.went_back if (self.went_back or 0) < step else None
+        return self._replace(gaps=tuple(gaps), failed=failed, went_back=went_back)
 
     def has_gap_from(self, step: int) -> bool:
         """Whether this step or a later one is left out."""
@@ -72,10 +70,4 @@ class Coverage(NamedTuple):
     @property
     def remarks(self) -> list[str]:
         """What each value has to say."""
-        found = [f"the value lacks {' and '.join(map(str, self.gaps))}"] if self.gaps else []
-        if self.stray is not None:
-            found.append(
-                f"the time of step {self.stray} was taken for a stray one. "
-                "If a new clock began there, the value mixes both clocks"
-            )
-        return found
+        return [f"the value lacks {' and '.join(map(str, self.gaps))}"] if self.gaps else []

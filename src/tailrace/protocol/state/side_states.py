@@ -19,7 +19,6 @@ from tailrace.protocol.state.snapshots import (
     surviving,
     surviving_in,
     surviving_states,
-    tentative_beside,
 )
 
 
@@ -28,24 +27,20 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
 
     With room for all checkpoints, as many side states stay. The states that were rolled back have what is
     left of that room, until there may be another checkpoint in their place.
-    Tentative states come last, since each holds only one step.
     """
     segments = list(history.segments)
     while len(segments) > 1 and segments[-1].unserved:  # Such a run has made no state that needs the room.
         segments.pop()
     own = [state for state in history.snapshots if state.analysis == analysis]
-    history = History(segments, [state for state in own if not state.is_tentative])
+    history = History(segments, own)
     alive = surviving_states(history, analysis)
     kept = furthest(alive, checkpoints)
     others = _ascending([state for state in history.snapshots if state not in alive])
-    tentative = [state for old in reversed(kept) for state in tentative_beside(own, old)]
-    if checkpoints < KEPT_CHECKPOINTS or not (others or tentative):
+    if checkpoints < KEPT_CHECKPOINTS or not others:
         return kept
     marks = Clock().merge(Clock(tuple(state.step for state in alive if state.is_checkpoint)))
     rolled_back = furthest((s for s in others if not marks.may_have_checkpoint(s.step)), checkpoints)
-    side_states = [
-        state for state in (*wanted(history), *reversed(rolled_back), *tentative) if state not in kept
-    ]
+    side_states = [state for state in (*wanted(history), *reversed(rolled_back)) if state not in kept]
     ids = list(dict.fromkeys(state.id for state in side_states))[: checkpoints + 1]
     return [state for state in side_states if state.id in ids] + kept
 

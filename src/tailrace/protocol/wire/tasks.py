@@ -145,8 +145,8 @@ class Outcome(Message):
     reason: str = ""
     numbers: Numbers | None = None
     """The value once more, for a store that has to act on it."""
-    state_time: float | None = None
-    """The latest time that the carried state has taken in, if the step failed because its own is earlier."""
+    is_behind: bool = False
+    """Whether the step failed because its time is before the latest that the carried state has taken in."""
     reads: bytes = b""
     """What the observed tasks of all partitions have read so far, packed as in `restarts.reads`."""
     imports: bytes = b""

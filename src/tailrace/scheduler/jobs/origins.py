@@ -195,8 +195,6 @@ class Origins:
             return None
         chosen = past.by_predecessor.get(own.parent, likeliest)
         self._histories.bequeath(job, restart_points([chosen], job.run, own.first_step))
-        if chosen.on_new_clock and own.clock.times:
-            return restore_sources.at_first_time(chosen, self._analysis(job, pipeline), own.clock.times[0])
         return chosen
 
     def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:

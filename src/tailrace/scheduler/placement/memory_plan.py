@@ -14,7 +14,7 @@ from math import ceil, inf
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.protocol.control import clocks, memory
+from tailrace.protocol.control import memory
 from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, MOST_STEPS, AnalysisSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, Placement
@@ -246,8 +246,7 @@ class Reservations:
 
     def _stored(self, spec: AnalysisSpec, at_once: int) -> Load:
         """What an analysis keeps in the store: the versions of its state, and its program."""
-        for_new_clock = spec.states.follows_clock and clocks.keeps_second_state(at_once)
-        stored = (1 + spec.snapshots + for_new_clock) * self._of_partitions(spec.state_bytes, 2)
+        stored = (1 + spec.snapshots) * self._of_partitions(spec.state_bytes, 2)
         # The first step after a restart replaces all of the restored state, which has one copy.
         restored = self._of_partitions(spec.state_bytes, 1) * bool(spec.snapshots)
         stored += np.maximum(at_once * self._renewed(spec, 2), restored)

@@ -263,7 +263,7 @@ class TaskDriver:
                     message.reason,
                     payload,
                     message.numbers,
-                    message.state_time,
+                    message.is_behind,
                     message.reads,
                     message.imports,
                 )
@@ -474,7 +474,8 @@ class TaskDriver:
         return min((step for step in self._windows if step >= self._starts_from.step), default=None)
 
     def _starting_state(self, step: int) -> tuple[int | None, list[int]]:
-        timestamp, past = self._timestamps.get(step), self._view.pipelines[self._pipeline.id].past
+        timestamp = self._timestamps.get(step)
+        past = self._view.pipelines.get(self.state_pipeline, self._pipeline).past
         time = timestamp.time if timestamp else None
         return clocks.starting_state(self._starts_from, past, self.analysis.spec.states, time)
 
@@ -533,7 +534,7 @@ class TaskDriver:
         reason: str,
         payload: Payload = b"",
         numbers: Numbers | None = None,
-        state_time: float | None = None,
+        is_behind: bool = False,
         reads: bytes = b"",
         imports: bytes = b"",
     ) -> None:
@@ -547,7 +548,7 @@ class TaskDriver:
             status,
             reason,
             numbers=numbers,
-            state_time=state_time,
+            is_behind=is_behind,
             reads=reads,
             imports=imports,
         )

@@ -180,7 +180,8 @@ class Coordinator:
             ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
         unsure = False
         if ended and time is not None and ended.status == "failed":
-            pass
+            if self._follows_clock and self._past and self._past.awaits:  # Its time may have gone back.
+                return False
         elif ended and time is not None and self._is_safe(ended, payload):
             if self._past and self._past.awaits:  # Only its origin can say which steps the state covers.
                 return False
@@ -208,18 +209,13 @@ class Coordinator:
             watermark = self._with_past(watermark)
             if ended.status == "warmup" and self._states.lags_feed_scans:
                 watermark = self._noting_warm_up(watermark, ended)
-        if ended.state_time is not None:
-            watermark = clocks.after_refusal(watermark, ended.state_time)
-        elif self._follows_clock and state_version == step and clocks.is_behind(watermark, self._past, time):
+        has_gone_back = self._follows_clock and clocks.has_gone_back(self._written, self._past, time)
+        if has_gone_back and state_version == step:
             assert time is not None
-            keep = clocks.keeps_second_state(self._view.pipelines[self._pipeline.id].at_once)
-            watermark, failure = clocks.after_step_behind(
-                watermark, self._past, self._states, step, time, keep=keep
-            )
-            if failure:
-                ended, payload = m.Ended(self._pipeline.id, step, "failed", failure), b""
-                capture_index, reason = self._index_capture(ended)
+            watermark = clocks.after_first_step(watermark, self._states, step, time)
         else:
+            if self._follows_clock and (has_gone_back or ended.is_behind):
+                watermark = clocks.after_failure(watermark, step)
             watermark = self._with_state_version(watermark, state_version, time)
         if watermark.state_version is not None:
             watermark = _noting_failure(watermark, step)
@@ -295,7 +291,7 @@ class Coordinator:
         """Gives the watermark another state version, and notes which steps that state covers."""
         if not self._has_scans or state_version == watermark.state_version:
             return replace(watermark, state_version=state_version)
-        watermark = replace(watermark, state_version=state_version, new_clock=None)
+        watermark = replace(watermark, state_version=state_version)
         if state_version is None:
             return replace(watermark, since=None, remark=AFTER_LOSS, times=Times(), coverage=Coverage())
         time = time if time is not None and isfinite(time) else None

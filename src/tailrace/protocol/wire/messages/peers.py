@@ -83,7 +83,7 @@ class Ended(Message):
     restart: bool = False
     """The carried state is lost too."""
     numbers: Numbers | None = None
-    state_time: float | None = None
+    is_behind: bool = False
     reads: bytes = b""
     imports: bytes = b""
     """These four are as in `tasks.Outcome`."""
