@@ -34,8 +34,9 @@ from tailrace.executor.program import (
 from tailrace.executor.reads.imports import ImportChangedError, ImportReads
 from tailrace.executor.reads.watcher import TaskReads
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.control import import_pins, steering
+from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
+from tailrace.protocol.restarts import import_pins
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import blobs
 from tailrace.protocol.wire.tasks import (
@@ -76,7 +77,7 @@ READS = -2
 REQUEST = -3
 """Likewise: the number and the inputs of a task that a caller is to run. See `remote_calls`."""
 IMPORTS = -4
-"""Likewise: what the imports behind those values have read. See `protocol.control.import_pins`."""
+"""Likewise: what the imports behind those values have read. See `protocol.restarts.import_pins`."""
 LEAST_SPENT_TICKS = 0.1
 """Less is not worth sending."""
 

@@ -1,4 +1,4 @@
-"""Observes what the imports of an analyst's modules read in an executor. See `protocol.control.import_pins`.
+"""Observes what the imports of an analyst's modules read in an executor. See `protocol.restarts.import_pins`.
 
 Those are the modules of `import_on_workers`, and any others of the analyst's that are not copied.
 """
@@ -16,8 +16,7 @@ from tailrace.executor.reads.events import EventLog, event_log
 from tailrace.executor.reads.fingerprints import Fingerprints, locate
 from tailrace.executor.reads.subjects import Observed, Picker
 from tailrace.executor.reads.watcher import Watcher
-from tailrace.protocol.control import import_pins
-from tailrace.protocol.restarts import reads
+from tailrace.protocol.restarts import import_pins, reads
 from tailrace.protocol.restarts.reads import Subject
 
 _UNPINNED = "variable", "mtime", "ctime"

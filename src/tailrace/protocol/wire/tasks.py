@@ -150,7 +150,7 @@ class Outcome(Message):
     reads: bytes = b""
     """What the observed tasks of all partitions have read so far, packed as in `restarts.reads`."""
     imports: bytes = b""
-    """What the imports of the step's executors have read. See `control.import_pins`."""
+    """What the imports of the step's executors have read. See `restarts.import_pins`."""
 
 
 class Finished(Message):

@@ -13,12 +13,12 @@ from math import isfinite
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import shifts
-from tailrace.protocol.control import clocks, import_pins
+from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Turn, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
-from tailrace.protocol.restarts import reads
+from tailrace.protocol.restarts import import_pins, reads
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks

@@ -1,9 +1,9 @@
-"""Carries the pins of an analysis' imports from one leg of a run to the next. See `control.import_pins`."""
+"""Carries the pins of an analysis' imports from one leg of a run to the next. See `restarts.import_pins`."""
 
 from functools import reduce
 
-from tailrace.protocol.control import import_pins
 from tailrace.protocol.control.placement import Campaign, Pipeline
+from tailrace.protocol.restarts import import_pins
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 
