@@ -1,5 +1,7 @@
 # Noise that follows from the step
 
+**Superseded by [noise from facts](noise-from-facts.md).** The code that this entry describes is in release 0.7.0, under `executor/copies/noise`.
+
 Each worker has its own copy of a function's random generator, and so has each pipeline. Which numbers should a copy give?
 
 ## The problem

@@ -1,6 +1,6 @@
 # 5522: Noise that is drawn for several steps at a time repeats after a move
 
-State: partly fixed. Harm: wrong. Found by the tester `memory`, a model.
+State: fixed. Harm: wrong. Found by the tester `memory`, a model.
 
 ## How it showed
 
@@ -15,11 +15,12 @@ Such a copy never sets `Watcher.partition`, so `Keeper` drops it at the next epo
 
 ## Fix
 
-After a move, a refill that a new copy would not have drawn marks the generator as a source of noise. From the third batch on the numbers are new, and the copy is kept across epochs. The first two batches still repeat.
+A draw from a copied generator now fails the step, and so does every later call of that copy. `tailrace.noise` seeds each refill from its step, so no batch comes twice. See [the rule](../noise-from-facts.md).
+In 0.7.0 the first two batches after a move repeated.
 
 ## Test
 
-`test_noise_that_is_drawn_for_several_steps_is_new_from_the_third_batch_after_a_move` in `tests/unit/executor/copies/test_generators.py`. The tester's case is an expected failure.
+`test_numbers_that_were_drawn_on_an_earlier_step_serve_no_later_one` in `tests/unit/executor/copies/test_generators.py`, and `tests/cluster/own_code/test_noise.py`.
 
 ## What did not work
 

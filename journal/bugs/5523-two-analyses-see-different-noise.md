@@ -1,6 +1,6 @@
 # 5523: After a worker's crash, two analyses of one random sample see different samples
 
-State: partly fixed. Harm: wrong. Found by the tester `memory`, a model.
+State: fixed. Harm: wrong. Found by the tester `memory`, a model.
 
 ## How it showed
 
@@ -15,12 +15,13 @@ From reading, they also differ if both move at different steps, and always after
 
 ## Fix
 
-A call that several pipelines make is seeded before each step, from the seed and the step's number. See [the rule](../noise-by-step.md).
+A draw from a copied generator now fails the step, and the numbers of `tailrace.noise` depend only on the seed, the step and the block. See [the rule](../noise-from-facts.md).
+In 0.7.0 this held only for a function that changed none of its variables.
 
 ## Test
 
-`test_two_pipelines_see_the_same_noise_whenever_either_moves` and the two tests after it in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+`test_analyses_of_one_array_see_the_same_noise_on_any_steps_and_workers` in `tests/unit/executor/test_noise_by_step.py`.
 
 ## Cost
 
-Such a call does not get the seed's own sequence, even with no fault. Two analyses still differ after a move if their function also changes its variables, as by filling a table or keeping its steps (5731).
+A function that keeps noise in its variables loses that when it gets a fresh copy, and its results say so.

@@ -7,7 +7,6 @@ from itertools import pairwise
 from types import FunctionType, ModuleType
 from typing import Any
 
-from tailrace.executor.copies.noise import rights
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.ownership import import_on_workers
 from tailrace.executor.copies.taking import Copy
@@ -19,9 +18,7 @@ def pack_recipe(recipe: Any) -> bytes:
     for called, argument in pairwise(_values_named_in(recipe)):
         if called is import_on_workers and isinstance(argument, ModuleType):
             import_on_workers(argument)
-    copy = Copy([recipe], "the recipe", builds_analyses=True)
-    copy.claims = rights.claims_of_recipe(copy)
-    return pickle.dumps(copy)
+    return pickle.dumps(Copy([recipe], "the recipe", builds_analyses=True))
 
 
 def _values_named_in(recipe: Any) -> Iterator[Any]:
@@ -42,8 +39,6 @@ class OpenRecipe:
 
     def __init__(self, pickled: bytes) -> None:
         self.opened: Opened = pickle.loads(pickled)
-        if self.opened.watcher:
-            rights.note_spent(self.opened.watcher.spent_origins())
 
     def run(self, arrays: Any) -> Any:
         with self.opened.entered():

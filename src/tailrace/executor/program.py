@@ -10,8 +10,7 @@ refer to a call's copy of the analyst's code, and that to its tables, which are 
 
 import io
 import pickle
-from collections import Counter
-from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum
 from functools import cache
@@ -24,9 +23,7 @@ import numpy as np
 from msgspec import msgpack
 from zstandard import ZstdCompressor, decompress
 
-from tailrace.executor import bytecode, own_modules, remote_calls, templates
-from tailrace.executor.copies.noise.generators import Claim, Right
-from tailrace.executor.copies.noise.rights import REPEATED, Rights
+from tailrace.executor import bytecode, noise, own_modules, templates
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
@@ -60,7 +57,7 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 """A task's number, kind, details and inputs, the other partitions that use it, and its estimated bytes."""
 
 DASK_VERSION = version("dask")
-_APART = Copy, Opened, Table, Claim, Right
+_APART = Copy, Opened, Table
 _IN_PAGE = slice, range, Varying, Several, IntegerTuples, Slices
 """Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""
 
@@ -69,9 +66,12 @@ REMARK = -1
 PADDED_STEPS = -2
 """Likewise: for how many more steps its lags hold the zeros that Tailrace 0.6.0 has padded them with."""
 
-LITERAL, INPUT, APPLY = range(3)
+LITERAL, INPUT, APPLY, IN_BLOCK = range(4)
 Formula: TypeAlias = tuple[Any, ...]
-"""(LITERAL, value), (INPUT, position) or (APPLY, function, formulas, formulas by keyword)."""
+"""(LITERAL, value), (INPUT, position) or (APPLY, function, formulas, formulas by keyword).
+
+(IN_BLOCK, block, formula) gives a formula the noise of that block.
+"""
 
 
 class Absent(Enum):
@@ -121,6 +121,9 @@ def evaluate(formula: Formula, *inputs: Any) -> Any:
         return inputs[formula[1]]
     if formula[0] == LITERAL:
         return formula[1]
+    if formula[0] == IN_BLOCK:
+        with noise.in_block(formula[1]):
+            return evaluate(formula[2], *inputs)
     _, function, args, keywords = formula
     values = [inputs[arg[1]] if arg[0] == INPUT else evaluate(arg, *inputs) for arg in args]
     if not keywords:
@@ -150,13 +153,11 @@ def too_large(nbytes: int) -> str:
 class _SharedObjects:
     """The pickles of what tasks mention, by number."""
 
-    def __init__(self, what: str, claims: Mapping[Copy, Sequence[Claim]]) -> None:
+    def __init__(self, what: str) -> None:
         self._what = what
         self.pickles: dict[int, bytes] = {}
         self.tables: dict[int, bytes] = {}
         self._known: dict[int, tuple[object, list[int]]] = {}
-        self.claims = claims
-        self.with_generators: dict[int, Copy] = {}
 
     def add(self, value: object) -> list[int]:
         """Returns the value's number, and then those of all that its pickle refers to."""
@@ -166,14 +167,10 @@ class _SharedObjects:
         if id(value) not in self._known:
             pickled, needs = self._pickle(value)
             # A copy is numbered by its contents, so that equal pickles still mean equal values.
-            # A claim is not, since a peek has other claims than the job whose state it borrows.
-            contents = type(value).__name__.encode() if isinstance(value, Claim | Right) else pickled
-            number = number_for(contents) if isinstance(value, _APART) else len(self.pickles)
+            number = number_for(pickled) if isinstance(value, _APART) else len(self.pickles)
             while number in self.pickles:  # Two calls have a copy each, however alike those are.
                 number += 1
             self.pickles[number] = pickled
-            if isinstance(value, Copy) and value.origins:
-                self.with_generators[number] = value
             self._known[id(value)] = value, [number, *needs]
         return self._known[id(value)][1]
 
@@ -191,48 +188,15 @@ class _SharedPickler(bytecode.Pickler):
         self.needs: list[int] = []
 
     def reducer_override(self, item: Any) -> Any:
-        if item is self._value and type(item) is Copy:
-            return item.reduce_with(self._shared.claims.get(item, ()))
         if item is self._value or type(item) not in _APART:
             return super().reducer_override(item)
         self.needs += (numbers := self._shared.add(item))
         return _table if type(item) is Table else _shared, (numbers[0],)
 
 
-def dump(
-    pages: Mapping[int, Page], width: int, what: str = "the analysis", rights: Rights | None = None
-) -> Program:
+def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> Program:
     """`width` is as in `Program`, and `what` names the analysis in an error."""
-    program = _dump(pages, width, shared := _SharedObjects(what, {}))
-    if not shared.with_generators:
-        return program
-    claims = (rights or Rights()).claims_for(_places(pages.values(), shared))
-    return _dump(pages, width, _SharedObjects(what, claims))
-
-
-def _places(pages: Collection[Page], shared: _SharedObjects) -> dict[Copy, set[Hashable]]:
-    """For each copy that holds a random generator: the partitions and callers whose tasks use it."""
-    places: dict[int, set[Hashable]] = {number: set() for number in shared.with_generators}
-    instances = Counter(task for page in pages for task in page.numbers.tolist())
-
-    class Finder(pickle.Pickler):
-        def reducer_override(self, value: Any) -> Any:
-            if value is tuple:
-                return NotImplemented
-            for number in () if type(value) in _IN_PAGE else places.keys() & shared.add(value):
-                places[number] |= own
-            return tuple, ()
-
-    for page in pages:
-        for partition, (task, _, details, *_) in page.records(np.unique(page.partitions).tolist()):
-            callers = remote_calls.most_callers(details)
-            place = REPEATED if instances[task] > 1 else f"partition {partition}"
-            own = {f"caller {n}" for n in range(callers)} or {place}
-            Finder(io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(details)
-    return {copy: places[number] for number, copy in shared.with_generators.items()}
-
-
-def _dump(pages: Mapping[int, Page], width: int, shared: _SharedObjects) -> Program:
+    shared = _SharedObjects(what)
     uses: dict[int, list[int]] = {number: [] for number in pages}
     by_name = {*map(id, (_shared, unpack_varying, unpack_tuples, *_IN_PAGE))}
 
@@ -259,15 +223,13 @@ def load(
     partitions: Iterable[int],
     open_shared: Callable[[bytes], Any] | None = None,
     tables: Mapping[int, Payload] = {},
-    kept: dict[int, Opened] | None = None,
 ) -> Iterator[tuple[int, Record]]:
     """With `open_shared`, tasks get what it makes of the pickle of a function or a constant.
 
     `tables` has the contents of those tables that came apart from the program.
-    The copies in `kept` are not opened again, and new ones that hold a random generator are added to it.
     """
     program = msgpack.decode(packed, type=Program)
-    open_page = page_opener(program, open_shared, tables, kept)
+    open_page = page_opener(program, open_shared, tables)
     for number, own in groupby(partitions, lambda partition: partition // program.width):
         if number in program.pages:
             for partition, record in open_page(number).records(list(own)):
@@ -278,19 +240,13 @@ def page_opener(
     program: Program,
     open_shared: Callable[[bytes], Any] | None = None,
     tables: Mapping[int, Payload] = {},
-    kept: dict[int, Opened] | None = None,
 ) -> Callable[[int], Page]:
     """Returns a function that opens a page by its number. What several pages share is opened once."""
 
     @cache
     def fetch(number: int) -> Any:
-        if kept and number in kept:
-            return kept[number]
         pickled = program.shared[number]
-        value = open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
-        if kept is not None and type(value) is Opened and value.watcher:
-            kept[number] = value
-        return value
+        return open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
 
     by_number = {number: Table(number, contents) for number, contents in {**program.tables, **tables}.items()}
     lookups = {_shared.__name__: fetch, _table.__name__: by_number.__getitem__}

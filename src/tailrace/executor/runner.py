@@ -15,8 +15,7 @@ from typing import Any, Literal, Protocol, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
-from tailrace.executor.copies.noise import generators
+from tailrace.executor import failures, nested, noise, outcomes, packing, pieces, program, remote_calls
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
@@ -149,7 +148,6 @@ class Runner:
     def __init__(self, stopwatch: Stopwatch | None = None) -> None:
         self._stopwatch, self._reads = stopwatch, TaskReads()
         self.imports = ImportReads()
-        self._keeper = generators.Keeper()
         self._emitted: Emitted = []
         self._tables: dict[int, Payload] = {}
         self._times: dict[int, float] = {}
@@ -186,8 +184,7 @@ class Runner:
             case Table(number):
                 self._tables[number] = payload
             case Load():
-                with self._keeper.loading(message):
-                    self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
+                self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
 
     def take(self) -> Emitted:
         emitted, self._emitted = self._emitted, []
@@ -215,7 +212,7 @@ class Runner:
             return self.take()
         step = self._steps[number]
         try:
-            with np.errstate(all="ignore"):
+            with np.errstate(all="ignore"), noise.in_step(number):
                 self._advance(step, out_of_time)
         except ImportChangedError as error:
             self._emit(Outcome(self._load.epoch, number, "failed", str(error), imports=step.imports))
@@ -275,9 +272,7 @@ class Runner:
         own = [COORDINATOR] if load.is_caller else [n for n in partitions if primaries[n] == load.worker]
         tasks = {}
         try:
-            for partition, record in program.load(
-                payload, own, tables=self._tables, kept=self._keeper.opened
-            ):
+            for partition, record in program.load(payload, own, tables=self._tables):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:
@@ -323,7 +318,7 @@ class Runner:
         return self._steps[number]
 
     def _retain(self, first: int, lagged: list[int]) -> None:
-        self._retained, self._keeper.first_open_step = Retain(first, lagged), first
+        self._retained = Retain(first, lagged)
         oldest = min(lagged, default=first)
         for step in sorted(step for step in self._times if step < oldest)[:-EARLIER_TIMES]:
             del self._times[step]
@@ -506,7 +501,6 @@ class Runner:
         elif task.number in step.calls.returned:
             value = step.calls.returned.pop(task.number)
         elif task.kind in (CALL, ALWAYS):
-            self._keeper.step, self._keeper.partition = step.number, task.partition
             value = task.details[0](*task.details[1:], *inputs)
         else:
             value = self._exchange(step, task, inputs, absent)

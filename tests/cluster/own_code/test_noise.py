@@ -1,4 +1,4 @@
-"""A copied generator never starts again from numbers that its job has had."""
+"""No move, and no other process, changes the numbers of `tailrace.noise`."""
 
 import os
 import signal
@@ -14,11 +14,14 @@ from tests.system import PATIENCE_S
 ARRAYS = {"u": tailrace.Block((2,), (0,), (2,), "f8")}
 
 
-def noise_from(rng):
+def noise_from(rng, concurrent=1):
     def noise_and_process(_):
         return np.array([rng.random(), os.getpid()])
 
-    return lambda arrays: {"noise": arrays["u"].apply(noise_and_process, shape=(2,), dtype=float)}
+    def recipe(arrays):
+        return {"noise": arrays["u"].apply(noise_and_process, shape=2, dtype=float, concurrent=concurrent)}
+
+    return recipe
 
 
 def bridge_to(cluster):
@@ -34,10 +37,10 @@ def play(bridge, results):
     return played
 
 
-@pytest.mark.parametrize("seed", [None, 1])
+@pytest.mark.parametrize("concurrent", [1, 2])
 @pytest.mark.parametrize("move", ["dead executor", "redistribution", "redistribution of a dict"])
-def test_noise_is_not_repeated_after_a_move(move, seed, cluster, client):
-    recipe = noise_from(rng := np.random.default_rng(seed))
+def test_a_move_changes_no_draw(move, concurrent, cluster, client):
+    recipe = noise_from(tailrace.noise(1), concurrent)
     with ExitStack() as stack:
         bridge = stack.enter_context(bridge_to(cluster))
         job = client.submit(recipe({"u": client.array("u", PATIENCE_S)}) if "dict" in move else recipe)
@@ -49,13 +52,14 @@ def test_noise_is_not_repeated_after_a_move(move, seed, cluster, client):
         else:
             bridge.redistribute(ARRAYS)
         after = play(bridge, results)
-    assert [result.value[0] for result in before] == list(rng.random(3))
-    assert len({result.value[0] for result in before + after}) == 6
+    expected = [result.value[0] for result in tailrace.evaluate(recipe, {"u": np.zeros((6, 2))})["noise"]]
+    assert [(result.value[0], result.reason) for result in before + after] == [(x, "") for x in expected]
+    assert len(set(expected)) == 6
 
 
 @pytest.mark.parametrize("is_submitted_again", [False, True])
 def test_each_run_has_noise_of_its_own_if_there_is_no_seed(is_submitted_again, cluster, client):
-    recipe, noise = noise_from(np.random.default_rng()), set()
+    recipe, noise = noise_from(tailrace.noise()), set()
     with ExitStack() as stack:
         for run in range(2):
             if is_submitted_again or not run:

@@ -11,7 +11,7 @@ rebuilding       the functions that such a pickle calls as it loads
 compiled         the names of compiled functions, and the variables of Fortran modules
 jitted           Numba's functions and classes
 singletons       the names of installed packages' sentinels and generators
-noise            random generators, whose copies must not repeat each other's noise
+generators       ordinary random generators, whose copies would repeat each other's numbers
 installed        the values and options of installed packages
 caches           the entries of a `functools.cache`
 views            arrays that share their memory

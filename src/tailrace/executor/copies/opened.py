@@ -3,9 +3,8 @@
 import io
 import pickle
 import sys
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -13,10 +12,9 @@ import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
 from cloudpickle.cloudpickle import subimport
 
-from tailrace.executor.copies import caches, compiled, rebuilding
+from tailrace.executor.copies import caches, compiled, generators, rebuilding
 from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.settings import Setting, compare
-from tailrace.executor.copies.noise import generators, repeats
 from tailrace.executor.copies.ownership import import_folder
 from tailrace.executor.copies.tables import Table
 
@@ -27,14 +25,14 @@ class Opened:
         data: bytes,
         tables: Sequence[tuple[Table, bool]],
         settings: Sequence[Setting] = (),
-        claims: Sequence[tuple[int, generators.Claim]] = (),
+        generator_places: Sequence[int] = (),
         options: library_options.Options | None = None,
     ) -> None:
         """`tables` has the contents of the pickle's large arrays, and whether each is read-only.
 
-        `claims` names each random generator by its place in the pickle's memo.
+        `generator_places` says where its random generators are in the pickle's memo.
         """
-        self._packed = data, tables, settings, claims, options
+        self._packed = data, tables, settings, generator_places, options
         self._options = library_options.Options()
         """This call's options of libraries. While it runs, those that they have replaced."""
         self.modules: dict[str, ModuleType] = {}
@@ -74,10 +72,8 @@ class Opened:
             library_options.swap(replaced)
         self._options = wanted
         compare(settings)
-        memo = unpickler.memo.copy() if claims else {}
-        self.watcher = (
-            generators.Watcher([(memo[place], claim) for place, claim in claims]) if claims else None
-        )
+        memo = unpickler.memo.copy() if generator_places else {}
+        self._generators = [(memo[place], generators.state_of(memo[place])) for place in generator_places]
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Opened, self._packed
@@ -100,19 +96,13 @@ class Opened:
 
     def call(self, function: Callable[..., Any], constants: int, /, *arguments: Any) -> Any:
         """The first `constants` arguments are this call's own. The others may come from other calls."""
-        if self.watcher:
-            call = _WatchedCall(self, partial(function, *arguments[:constants]))
-            return self.watcher.call(call, arguments[constants:])
-        return self.call_unwatched(function, constants, *arguments)
-
-    def call_unwatched(self, function: Callable[..., Any], constants: int, /, *arguments: Any) -> Any:
         if self._classes:
             arguments = (*arguments[:constants], *map(self._adopted, arguments[constants:]))
         with self.entered():
-            return function(*arguments)
-
-    def reopened(self) -> "Opened":
-        return Opened(*self._packed)
+            returned = function(*arguments)
+        if any(generators.state_of(generator) != state for generator, state in self._generators):
+            raise RuntimeError(generators.REFUSAL)
+        return returned
 
     def _swap_fortran_variables(self) -> None:
         """A process can load a compiled module only once, so its calls must take turns."""
@@ -193,31 +183,6 @@ class Opened:
         return value
 
 
-class _WatchedCall:
-    """See `generators.Call`."""
-
-    def __init__(self, opened: Opened, function: Callable[..., Any]) -> None:
-        self._opened, self._function = opened, function
-
-    def __call__(self, *arguments: Any) -> Any:
-        return self._make(self._opened, arguments)
-
-    def on_new_copy(self, *arguments: Any) -> Any:
-        return self._make(self._opened.reopened(), arguments)
-
-    def digest_of_variables(self) -> object:
-        with self._opened.entered():
-            return repeats.digest_of_variables(self._opened.values)
-
-    def _make(self, copy: Opened, arguments: tuple[Any, ...]) -> Any:
-        function = self._function
-        if copy is not self._opened:
-            counterparts = dict(zip(map(id, self._opened.values), copy.values, strict=True))
-            _Splitter(file := io.BytesIO(), kept := list[Any](), counterparts).dump(function)
-            function = _Joiner(io.BytesIO(file.getvalue()), [counterparts.get(id(x), x) for x in kept]).load()
-        return copy.call_unwatched(function, 0, *arguments)
-
-
 def arrays_in(value: Any) -> list[Any]:
     """The arrays of numbers that its pickle would hold, each once."""
     kept: list[Any] = []
@@ -231,15 +196,15 @@ def _is_numbers(value: Any) -> bool:
 
 
 class _Splitter(pickle.Pickler):
-    """Pickles objects, and sets their code, their arrays and any wanted parts aside in a list."""
+    """Pickles objects, and sets their code and their arrays aside in a list."""
 
-    def __init__(self, file: io.BytesIO, kept: list[Any], other_ids: Container[int] = ()) -> None:
+    def __init__(self, file: io.BytesIO, kept: list[Any]) -> None:
         super().__init__(file)
-        self._kept, self._other_ids = kept, other_ids
+        self._kept = kept
 
     def persistent_id(self, item: Any) -> int | None:
         is_code = isinstance(item, type | FunctionType | ModuleType | caches.CACHE)
-        if not (is_code or _is_numbers(item) or id(item) in self._other_ids):
+        if not (is_code or _is_numbers(item)):
             return None
         self._kept.append(item)
         return len(self._kept) - 1

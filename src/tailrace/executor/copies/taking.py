@@ -14,19 +14,19 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
-from tailrace.executor.copies import compiled, jitted, singletons, views
+from tailrace.executor.copies import compiled, generators, jitted, singletons, views
 from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.installed_code import Reach
 from tailrace.executor.copies.installed.lazy_arrays import LazyArrays
 from tailrace.executor.copies.installed.settings import settings_behind
 from tailrace.executor.copies.names import names_in
-from tailrace.executor.copies.noise import generators, kinds
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.ownership import is_own
 from tailrace.executor.copies.pickler import Holder, importable_from
 from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
 from tailrace.executor.namespaces import closure_of, nested_code
+from tailrace.executor.noise import Noise
 
 MOST_NESTED = 40
 """Pickling recurses from each function into those that it names, and would exhaust Python's stack."""
@@ -69,18 +69,8 @@ class Copy:
         reach = Reach(written.functions, written.by_name)
         self._settings, self._options = settings_behind(reach), library_options.take(reach.modules)
         memo = written.memo.copy() if written.generators else {}
-        self._generators = {memo[id(generator)][0]: generator for generator in written.generators}
-        """By their places in the pickle's memo. Holding them keeps their ids from being used again."""
-        self.origins = [*map(kinds.Origin.of, self._generators.values())]
-        """Which random generators it has copied."""
-        self.claims: Sequence[generators.Claim] = ()
-        """Those that it travels with outside a program."""
-
-    @property
-    def names_a_draw(self) -> bool:
-        """Whether its code names a method of one of its random generators."""
-        methods = {name for found in self._generators.values() for name in dir(found) if name[0] != "_"}
-        return any(methods & names_in(function.__code__).words for function in self._functions)
+        self._generator_places = [memo[id(generator)][0] for generator in written.generators]
+        """Where its random generators are in the pickle's memo."""
 
     @property
     def imported_modules(self) -> list[str]:
@@ -99,10 +89,6 @@ class Copy:
         return Opened(self.data, self.tables)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return self.reduce_with(self.claims)
-
-    def reduce_with(self, claims: Sequence[generators.Claim]) -> tuple[Any, ...]:
-        """`claims` has one for each of `origins`, or is empty if the draws need no watching."""
         if late := self._undefined and self._undefined - set(_undefined(self._functions)):
             raise CopyError(
                 f"{self._what} uses {min(name for _, name in late)!r}, which got its value only after the "
@@ -112,7 +98,7 @@ class Copy:
             self.data,
             self.tables,
             self._settings,
-            [*zip(self._generators, claims, strict=False)],
+            self._generator_places,
             self._options,
         )
 
@@ -205,7 +191,9 @@ class _Writer(bytecode.Pickler):
         if kind is _Postponed:
             variables, self._postponed = self._postponed, []
             return len, ([*variables, _Postponed()] if variables else [],)
-        if issubclass(kind, kinds.KINDS) and not singletons.name_of(item):
+        if kind is Noise:  # A recipe's copy chooses no seed, which would then enter its definitions.
+            return NotImplemented if self._keeps_axes else item.reduce_for_a_call()
+        if issubclass(kind, generators.KINDS) and not singletons.name_of(item):
             self.generators.append(item)
         if not issubclass(kind, np.ndarray):
             return (self.lazy and self.lazy.reduce(item)) or super()._reduce_object(item)

@@ -9,7 +9,6 @@ from threading import Lock
 import numpy as np
 
 from tailrace.executor import nested, outcomes, program
-from tailrace.executor.copies.noise.rights import Rights
 from tailrace.executor.kernels import ranges
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, STEPS, TIMESTAMP
 from tailrace.graph.api import fallbacks
@@ -82,19 +81,10 @@ def compile_job(
         if goes_on := is_recipe or is_dict:
             reactions = {label: _with_carried_trigger(reaction) for label, reaction in reactions.items()}
         resumed = {n for n, x in reactions.items() if goes_on and resumable.has_past_to_keep(x.expressions)}
-        groups = sharing.pipelines(reactions, alone=resumed)
-        pipelines = groups if share else [[label] for label in reactions]
-        rights = Rights()
-
-        def compiled(names: list[str]) -> AnalysisSpec:
-            rights.pipeline = next(group[0] for group in groups if names[0] in group)
-            return _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws(), rights)
-
-        specs = [*map(compiled, pipelines)]
-        if rights.has_changed:
-            specs = [*map(compiled, pipelines)]
-    if is_dict:
-        rights.note_submitted()
+        specs = [
+            _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws())
+            for names in (sharing.pipelines(reactions, alone=resumed) if share else [[n] for n in reactions])
+        ]
     order = list(analyses) if len(specs) < len(analyses) else []
     return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
 
@@ -110,7 +100,7 @@ def _with_carried_trigger(reaction: Reaction) -> Reaction:
 
 @without_collecting()
 def _compile(
-    analyses: Mapping[str, Reaction], is_recipe: bool, is_resumable: bool, draws: Draws, rights: Rights
+    analyses: Mapping[str, Reaction], is_recipe: bool, is_resumable: bool, draws: Draws
 ) -> AnalysisSpec:
     """Compiles one pipeline."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
@@ -131,7 +121,7 @@ def _compile(
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.waiting_for(save_state(graph))
     if draws.has_grown:
-        return _compile(analyses, is_recipe, is_resumable, draws, rights)
+        return _compile(analyses, is_recipe, is_resumable, draws)
     end_trees_at_coordinator(graph)
     shard_plan, shards_made = sharding.finish() if sharding else (None, saved[:0])
     inputs = Groups.of_all(np.concatenate([result, *gates, saved, shards_made]))
@@ -156,7 +146,7 @@ def _compile(
         _count_tasks(graph, is_needed),
         state_bytes,
         footprint.scratch_bytes,
-        write_program(graph, is_needed, uses, is_shared, name, rights),
+        write_program(graph, is_needed, uses, is_shared, name),
         warmup.stretch,
         array.published_labels(),
         _origin(array),

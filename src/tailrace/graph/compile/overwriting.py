@@ -5,7 +5,7 @@ from collections.abc import Set
 import numpy as np
 
 from tailrace.executor.kernels import guards
-from tailrace.executor.program import APPLY, CALL, INPUT, Formula
+from tailrace.executor.program import APPLY, CALL, IN_BLOCK, INPUT, Formula
 from tailrace.graph.templates.tasks import Graph
 from tailrace.graph.templates.uses import Uses
 from tailrace.protocol.arrays.integers import starts_of
@@ -32,6 +32,8 @@ def copy_shared_arguments(graph: Graph, uses: Uses) -> None:
 def _copying(formula: Formula, places: Set[int]) -> Formula:
     if formula[0] == INPUT and formula[1] in places:
         return APPLY, guards.own_copy, [formula], {}
+    if formula[0] == IN_BLOCK:
+        return *formula[:2], _copying(formula[2], places)
     if formula[0] != APPLY:
         return formula
     _, function, args, keywords = formula

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import outcomes, program, templates
-from tailrace.executor.copies.noise.rights import Rights
 from tailrace.executor.program import CALL, PIECE
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE
@@ -26,9 +25,7 @@ So it is cut to this many binary digits, which compress far better than the size
 """
 
 
-def write_program(
-    graph: Graph, is_needed: Integers, uses: Uses, is_shared: bool, name: str, rights: Rights
-) -> Program:
+def write_program(graph: Graph, is_needed: Integers, uses: Uses, is_shared: bool, name: str) -> Program:
     """In a pipeline that `is_shared`, a call that raises fails only the analyses that need its value."""
     tasks, partitions, exports = _instances(graph, is_needed, uses)
     width = max(0, int(partitions.max())) // MOST_PAGES + 1
@@ -56,7 +53,7 @@ def write_program(
             own_targets.sizes,
             own_targets.tasks,
         )
-    return program.dump(pages, width, f"analysis {name!r}", rights)
+    return program.dump(pages, width, f"analysis {name!r}")
 
 
 def _excerpts(

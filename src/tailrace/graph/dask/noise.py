@@ -1,4 +1,4 @@
-"""Refuses a function of `map` or `scan` that draws from a global generator, since it is called only once."""
+"""Refuses a function of `map` or `scan` that draws noise, since it is called only once."""
 
 import dis
 import pickle
@@ -14,6 +14,7 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
+from tailrace.executor import noise
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import closure_of
 from tailrace.graph.dask import adapter
@@ -28,16 +29,13 @@ def refusing_draws(f: Callable[..., Any]) -> Iterator[None]:
     Another thread may have drawn it, or Dask's trial of a function that is passed to `map_blocks`.
     """
     numpys, pythons = _numpys_states(), random.getstate()
-    yield
+    with noise.refusing(noise.CALLED_ONCE):
+        yield
     has_numpy, has_python = _numpys_states() != numpys, random.getstate() != pythons
     for name, callee in _calls(f, set()) if has_numpy or has_python else ():
         is_pythons = any(callee is getattr(random, name) for name in random.__all__ if name.islower())
         if (has_python and is_pythons) or (has_numpy and _draws_from_numpy(name, callee)):
-            raise ValueError(
-                "this function is called only once, so its random numbers would be the same on every step: "
-                "for fresh noise draw them in x.map_blocks(f), and for fixed numbers use a generator with a "
-                "seed, such as np.random.default_rng(0)"
-            )
+            raise ValueError(noise.CALLED_ONCE)
 
 
 def _draws_from_numpy(name: str, callee: Any) -> bool:
