@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from tailrace.errors import JobRefused as JobRefused
     from tailrace.errors import ResultsMissed as ResultsMissed
     from tailrace.executor.copies.ownership import import_on_workers as import_on_workers
-    from tailrace.executor.noise import noise as noise
+    from tailrace.executor.own_code.noise import noise as noise
     from tailrace.graph import VirtualArray as VirtualArray
     from tailrace.graph import capture as capture
     from tailrace.graph import chunk_starts as chunk_starts
@@ -65,7 +65,7 @@ _MODULES = {
     "with_turnover": "graph",
     "without_copies": "graph",
     "import_on_workers": "executor.copies.ownership",
-    "noise": "executor.noise",
+    "noise": "executor.own_code.noise",
     "time_average": "analyses.averages",
     "evaluate": "offline",
     "LocalCluster": "local",

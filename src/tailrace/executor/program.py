@@ -23,11 +23,12 @@ import numpy as np
 from msgspec import msgpack
 from zstandard import ZstdCompressor, decompress
 
-from tailrace.executor import bytecode, noise, own_modules, templates
+from tailrace.executor import bytecode, own_modules, templates
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
 from tailrace.executor.kernels import elementwise
+from tailrace.executor.own_code import noise
 from tailrace.executor.templates import IntegerTuples, Several, Slices, Varying, unpack_tuples, unpack_varying
 from tailrace.protocol.arrays.integers import Integers, pack_columns, unpack_columns
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program

@@ -15,7 +15,8 @@ from typing import Any, Literal, Protocol, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import failures, nested, noise, outcomes, packing, pieces, program, remote_calls
+from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
+from tailrace.executor.own_code import noise
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,

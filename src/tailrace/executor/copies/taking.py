@@ -26,7 +26,7 @@ from tailrace.executor.copies.pickler import Holder, importable_from
 from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
 from tailrace.executor.namespaces import closure_of, nested_code
-from tailrace.executor.noise import Noise
+from tailrace.executor.own_code.noise import Noise
 
 MOST_NESTED = 40
 """Pickling recurses from each function into those that it names, and would exhaust Python's stack."""

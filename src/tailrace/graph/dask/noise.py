@@ -14,9 +14,9 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
-from tailrace.executor import noise
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import closure_of
+from tailrace.executor.own_code import noise
 from tailrace.graph.dask import adapter
 
 _ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD"
