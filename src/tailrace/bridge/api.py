@@ -9,9 +9,10 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from math import isfinite
+from numbers import Integral
 from operator import index
 from time import perf_counter, thread_time
-from typing import Any, Literal, Protocol, Self
+from typing import Any, Literal, NamedTuple, Protocol, Self
 
 from numpy.typing import ArrayLike
 
@@ -25,7 +26,6 @@ from tailrace.bridge.names import stated_names
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.receipt import Receipt, limit_s
-from tailrace.bridge.refusals import Refusals
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import AcceptancePredictor
@@ -33,6 +33,7 @@ from tailrace.net import contact, loops
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.shifts import Shift
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.steering import SteeringValue
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 from tailrace.protocol.wire.messages import ID_CHARACTERS, MAX_RANKS, MAX_STEP, Join
@@ -50,6 +51,8 @@ FIRST_CATCH_UP_S = 0.005
 STEERING_CATCH_UP_S = 0.009
 """These two replace it in the first put, and in `steering`."""
 FAILURE_CHARACTERS = 200
+MOST_GIVEN_UP = 1000
+"""A put may leave out this many steps before its own. Each costs it some microseconds."""
 
 
 class Communicator(Protocol):
@@ -76,6 +79,13 @@ class Summary:
     skipped: int
     undelivered: list[int]
     """Steps that are still pending, so that they may be lost."""
+
+
+class _Refusal(NamedTuple):
+    """A put that has raised."""
+
+    step: int
+    checkpoint: bool
 
 
 class Bridge:
@@ -154,7 +164,8 @@ class Bridge:
         """It makes the simulation's own threads take turns with the next step."""
         self._copying: int | None = None
         """The step that `put` is copying."""
-        self._refusals = Refusals(self._machine, self._give_up_step, self._abort)
+        self._refusal: _Refusal | None = None
+        """The latest put, if it raised on one of several ranks. The next must then state its step."""
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
@@ -203,7 +214,7 @@ class Bridge:
         self._check_process()
         self._arguments.require(name)
         with self._step_lock, self._lock:
-            return self._refusals.is_pending or self._machine.wants(name)
+            return self._refusal is not None or self._machine.wants(name)
 
     def buffer(self, name: str, order: Literal["C", "F"] = "C") -> Any:
         """An array to compute the next step's block into, so that `put` has nothing to copy.
@@ -236,23 +247,27 @@ class Bridge:
         *,
         checkpoint: bool = False,
         shift: Mapping[str, float] | None = None,
+        step: int | None = None,
     ) -> Receipt:
         """Hands over one step. The caller's own arrays are the caller's again as soon as this returns.
 
         `checkpoint`, on all ranks, says that the simulation can later restart at the step after this one.
         `shift` is for a moving window. By axis, it has what to add to the declared coordinates on this step.
+        `step` is this put's number, as a receipt has it. One past the next gives up the steps between.
+        After a put that raised on one of several ranks, it must be given.
         """
         # A full garbage collection walks all of the solver's objects, so it must wait until `put` is over.
-        is_collecting, step = gc.isenabled(), self._machine.handoff.position
+        is_collecting, position = gc.isenabled(), self._machine.handoff.position
         try:
             if is_collecting:
                 gc.disable()
-            step += self._refusals.move_on(time)
+            if step is not None or self._refusal:
+                self._go_to(step)
             return self._put(
                 arrays, time, wait, checkpoint, () if shift is None else self._check_shift(shift)
             )
         except BaseException:
-            self._refusals.note(step, time, checkpoint)
+            self._note_refusal(position if step is None else step, checkpoint)
             raise
         finally:
             if self in late_from:  # After a call such as `pop`, a signal could leave the collector off.
@@ -270,7 +285,7 @@ class Bridge:
         self._check_process()
         step, promise = machine.handoff.position, machine.promise
         checked = self._arguments.check(arrays, step, promise.unwanted if promise.step == step else ())
-        self._refusals.note_step(timestamp := float(step if time is None else time))
+        timestamp = float(step if time is None else time)
         if machine.statics.arrays is None:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
@@ -342,6 +357,34 @@ class Bridge:
     def _check_shift(self, shift: Mapping[str, float]) -> Shift:
         return self._arguments.check_shift(shift, self.size)
 
+    def _note_refusal(self, step: object, checkpoint: bool) -> None:
+        """A lone rank cannot fall out of step, so its next put is simply another try."""
+        if self.size > 1 and not self._machine.closing:
+            number = index(step) if isinstance(step, Integral) else self._machine.position
+            self._refusal = _Refusal(number, bool(checkpoint))
+
+    def _go_to(self, step: int | None) -> None:
+        """Makes the stated step the next.
+
+        Nothing else shows whether a put after a refused one is another try, or the simulation's next step.
+        """
+        refusal, position = self._refusal, self._machine.position
+        if step is None:
+            if refusal:
+                self._abort(failure := endings.unstated_step(refusal.step))
+                raise ValueError(failure)
+            return
+        if isinstance(step, bool) or not isinstance(step, Integral):
+            raise TypeError(f"step must be an integer, not {step!r}")
+        if not position <= index(step) <= position + MOST_GIVEN_UP:
+            raise ValueError(
+                f"the next step is {position}, so step must be that or up to {MOST_GIVEN_UP:,} more, not "
+                f"{step}: it counts the puts, from first_step={self._machine.join.first_step}"
+            )
+        for passed in range(position, step):
+            self._give_up_step(refusal == (passed, True))
+        self._refusal = None
+
     def _give_up_step(self, checkpoint: bool) -> None:
         """Uses up the next step, as a put does that is interrupted before it has copied anything."""
         self._check_process()
@@ -378,7 +421,8 @@ class Bridge:
         with self._step_lock, self._lock:
             if self._machine.closing:
                 raise ValueError("the bridge is closed")
-            self._refusals.leave_blocks()
+            if (refusal := self._refusal) and refusal.step == self._machine.position:
+                self._give_up_step(refusal.checkpoint)  # The ranks whose puts were not refused are past it.
             self._arguments = PutArguments(declared, self._machine.position)
             self._machine.redistribute(blocks, packed, statics)
         self._loop.call_soon_threadsafe(self._shell.flush)

@@ -111,7 +111,8 @@ def _variables_of_slurm_task() -> set[str]:
 def _id_of(launcher: Launcher) -> str:
     """It is empty if the launcher's id cannot be found."""
     if launcher.ids:
-        return " ".join(f"{name}={os.environ[name]}" for name in launcher.ids if name in os.environ)
+        text = " ".join(f"{name}={os.environ[name]}" for name in launcher.ids if name in os.environ)
+        return os.fsencode(text).decode(errors="backslashreplace")  # It must not depend on the locale.
     if address := _address_given_to_proxy():
         return address
     # Intel MPI has MPICH's signs too, but its ranks do not all inherit a socket to one port.

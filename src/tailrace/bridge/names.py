@@ -33,6 +33,7 @@ def _stated(argument: str, given: object, variable: str) -> str:
     if len(text) > MOST_CHARACTERS:
         raise ValueError(f"{source} may have {MOST_CHARACTERS:,} characters at most, not {len(text):,}")
     try:
-        return text.encode().decode()
-    except UnicodeEncodeError:
+        # In the C locale, as in many compiled ranks, each byte beyond ASCII has come as a surrogate.
+        return text.encode(errors="surrogateescape").decode()
+    except UnicodeError:
         raise ValueError(f"{source} is not valid UTF-8: {text!r}") from None

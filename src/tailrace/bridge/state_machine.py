@@ -19,7 +19,6 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
-from tailrace.bridge.second_tries import SecondTries
 from tailrace.protocol.arrays.assembly import Packed
 from tailrace.protocol.arrays.declaration import Declaration, as_list
 from tailrace.protocol.arrays.shifts import Shift
@@ -85,9 +84,6 @@ class Rank(Machine):
         """Steps that it voted for in a run that it has left. Other ranks may have had them accepted."""
         self._unfinished: set[int] = set()
         """The steps that have entered the outbox, and await `finish` or `interrupt`."""
-        self.second_tries = SecondTries()
-        self._withheld: dict[int, Sequence[tuple[m.Copy, Payload]]] = {}
-        """The copies of the steps that wait until a second try is confirmed."""
 
     @property
     def position(self) -> int:
@@ -282,12 +278,6 @@ class Rank(Machine):
         if self.join.rank == 0:
             timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked, shift)
             tiles = [(timestamp, b""), *tiles]
-        if self.second_tries.withholds(step):
-            self._withheld[step] = tiles
-        else:
-            self._fill(step, tiles)
-
-    def _fill(self, step: int, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
         self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
         if self.session and (tiles or step not in self.session.schedule.uncommitted):
             self.outbox.judge(self.session.schedule, first=step)
@@ -365,7 +355,6 @@ class Rank(Machine):
     def advance(self, now: float) -> None:
         self.note_puts()
         if self.session:
-            self._check_second_tries(self.session.schedule)
             self.session.advance(self._solver_state, now)
             if self.session.has_left and not self.closing:
                 self._start_over()
@@ -385,22 +374,6 @@ class Rank(Machine):
                 self.lookup.ask(question, links.holders if links else ())
         elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
             self.lookup.succeeded()
-
-    def _check_second_tries(self, schedule: Schedule) -> None:
-        tries = self.second_tries
-        if schedule.repeats:
-            tries.hear(schedule.repeats)
-        if tries.mistaken is not None:  # This overrules a clean close that is under way.
-            self.close()
-            assert self.closing
-            self.closing.failure = endings.last_words(self.join.rank, endings.lost_count(tries.mistaken))
-        has_failed = tries.mistaken is not None or endings.ending_of(schedule.aborted) == "aborted"
-        for step in list(self._withheld):
-            if not tries.withholds(step):
-                self._fill(step, self._withheld.pop(step))
-            elif has_failed:
-                del self._withheld[step]
-                self.outbox.abandon([step])
 
     def _session_of(self, step: int) -> RunSession | None:
         is_promised = self.parked is not None and step in self.parked.buffers.reserved
@@ -428,7 +401,6 @@ class Rank(Machine):
             failure,
             self.stall_s,
             self._awaits_commit,
-            self.second_tries,
             self.extras,
             self.beat,
         )

@@ -3,7 +3,7 @@
 import os
 from collections import deque
 from collections.abc import Callable
-from ctypes import POINTER, c_char_p, c_double, c_int, c_void_p
+from ctypes import POINTER, c_char_p, c_double, c_int, c_int64, c_void_p, memmove
 from dataclasses import dataclass, field
 from itertools import count
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from tailrace.bridge import Bridge, Receipt
 from tailrace.native import structs
-from tailrace.native.structs import CArray, CBlock, COptions, CReceipt, CTotals, Memory
+from tailrace.native.structs import CArray, CBlock, CNames, COptions, CReceipt, CTotals, Memory
 from tailrace.protocol.arrays.declaration import Block
 
 if TYPE_CHECKING:
@@ -25,11 +25,13 @@ WAITS = {0: False, 1: True, 2: None}
 CHECKPOINT = 4
 AUTO_TIMEOUT = -1.0
 SIGNATURES: dict[str, tuple[Any, ...]] = {
-    "open": (c_char_p, c_int, c_int, POINTER(CBlock), c_int, POINTER(COptions)),
+    "open": (c_char_p, c_int, c_int, POINTER(CBlock), c_int, POINTER(COptions), POINTER(CNames)),
+    "id": (c_void_p, c_void_p),
     "wait_for_analysis": (c_void_p, c_double),
     "wants": (c_void_p, c_char_p),
     "shift": (c_void_p, c_char_p, c_double),
     "buffer": (c_void_p, c_char_p, POINTER(c_int), POINTER(c_void_p)),
+    "step": (c_void_p, c_int64),
     "put": (c_void_p, c_double, POINTER(CArray), c_int, c_int, POINTER(CReceipt)),
     "stage": (c_void_p, POINTER(CArray)),
     "redistribute": (c_void_p, POINTER(CBlock), c_int),
@@ -60,6 +62,8 @@ class OpenBridge:
     lent_at: dict[tuple[str, int], NDArray[Any]] = field(default_factory=dict)
     """The same arrays by name and address, but for the empty ones."""
     shift: dict[str, float] = field(default_factory=dict)
+    step: int | None = None
+    """The number that has been stated for the next put."""
     failure: str = ""
 
     def add(self, step: dict[str, Values], array: CArray, copy: bool = False) -> None:
@@ -109,7 +113,14 @@ class Calls:
         self._engines: Engines | None = None
 
     def open(
-        self, address: bytes | None, rank: int, size: int, blocks: Pointer, length: int, options: Pointer
+        self,
+        address: bytes | None,
+        rank: int,
+        size: int,
+        blocks: Pointer,
+        length: int,
+        options: Pointer,
+        names: Pointer,
     ) -> int:
         if not address:
             raise ValueError("the address is empty: pass tcp://host:port or the path of the contact file")
@@ -117,12 +128,20 @@ class Calls:
         given = options[0] if options else COptions()
         chosen = {"put_timeout": given.put_timeout_s, "buffer_bytes": given.buffer_bytes}
         settings = {name: value for name, value in chosen.items() if value}
+        for name, *_ in CNames._fields_:
+            if names and (text := getattr(names[0], name)) is not None:
+                settings[name] = text.decode(errors="surrogateescape")
         bridge = Bridge(
             os.fsdecode(address), arrays=arrays, rank=rank, size=size, first_step=given.first_step, **settings
         )
         handle = next(self._handles)
         self._open[handle] = OpenBridge(bridge, memories)
         return handle
+
+    def id(self, handle: int, out: int) -> int:
+        text = self._find(handle).bridge.id.encode() + b"\0"
+        memmove(out, text, len(text))
+        return 0
 
     def wait_for_analysis(self, handle: int, timeout_s: float) -> int:
         bridge = self._find(handle).bridge
@@ -155,16 +174,22 @@ class Calls:
         out[0] = opened.lent[name][number[0] if number else 0].ctypes.data
         return 0
 
+    def step(self, handle: int, step: int) -> int:
+        self._find(handle).step = step
+        return 0
+
     def put(self, handle: int, time: float, arrays: Pointer, length: int, wait: int, out: Pointer) -> int:
         opened = self._find(handle)
-        refusals = opened.bridge._refusals
-        if refusals.move_on(time):
-            opened.left_over.clear()
-        number = opened.bridge._machine.position
+        bridge, stated, opened.step = opened.bridge, opened.step, None
+        position = bridge._machine.position
         try:
+            bridge._go_to(stated)
+            if bridge._machine.position > position:
+                opened.left_over.clear()
             return _fill_receipt(out, self._put(opened, time, arrays, length, wait))
         except BaseException:  # The put may have been refused before the bridge saw it.
-            refusals.note(number, time, bool(wait & CHECKPOINT))
+            bridge._note_refusal(position if stated is None else stated, bool(wait & CHECKPOINT))
+            opened.left_over, opened.staged = opened.left_over | opened.staged, {}
             raise
 
     def _put(self, opened: OpenBridge, time: float, arrays: Pointer, length: int, wait: int) -> Receipt:
@@ -204,7 +229,7 @@ class Calls:
         arrays, memories = _declaration(blocks, length)
         old.bridge.redistribute(arrays)
         self._open[handle] = OpenBridge(
-            old.bridge, memories, receipts=old.receipts, shift=old.shift, failure=old.failure
+            old.bridge, memories, receipts=old.receipts, shift=old.shift, step=old.step, failure=old.failure
         )
         return 0
 

@@ -56,6 +56,10 @@ class COptions(Structure):
     _fields_ = (("put_timeout_s", c_double), ("buffer_bytes", c_int64), ("first_step", c_int64))
 
 
+class CNames(Structure):
+    _fields_ = (("simulation", c_char_p), ("launch", c_char_p), ("follows", c_char_p))
+
+
 class CReceipt(Structure):
     _fields_ = (("step", c_int64), ("nbytes", c_int64), ("status", c_int))
 

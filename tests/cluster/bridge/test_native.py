@@ -11,8 +11,10 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.client.client import wait_for_run
 from tailrace.native import build as builder
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.wire.messages import UNKNOWN_ID
 from tests.cluster.native import (
     BARE,
     HERE,
@@ -263,3 +265,20 @@ def test_a_rank_with_a_bundle_hardly_touches_the_python_environment(tmp_path, is
     shared = (sys.prefix, sysconfig.get_path("stdlib"), os.path.dirname(tailrace.__file__))
     looked_up = [path for path in re.findall(r'"(/[^"]*)"', trace.read_text()) if path.startswith(shared)]
     assert len(looked_up) < 10 if is_unpacked else len(looked_up) > 1000
+
+
+@pytest.mark.parametrize("source", ["named.c", "named.f90"])
+def test_ranks_state_their_names_and_steps_and_get_one_id(cluster, client, tmp_path, source):
+    """Without the launch id that they give, the two processes would form no run."""
+    program = build(HERE / source, tmp_path, *STRICT)
+    with (
+        running(program, cluster.address, "0", env=BARE) as first_host,
+        running(program, cluster.address, "1", env=BARE) as second_host,
+    ):
+        run = wait_for_run(client, PATIENCE_S)
+        job = client.submit({"u": client.array("u") + 0})
+        seen = [facts(host.communicate(timeout=PATIENCE_S)[0]) for host in (first_host, second_host)]
+    assert (run.simulation, run.launch_id, run.follows) == ("Rånd", "given", "0123456789abcdef")
+    assert seen == [{"unopened": UNKNOWN_ID, "id": run.launch}] * 2
+    lost, good = job.results("u", start=0, timeout=PATIENCE_S)
+    assert (lost.status, good.value.tolist()) == ("lost", [1, 1])

@@ -15,6 +15,7 @@ from tests.system import PATIENCE_S
 @pytest.mark.parametrize("careless_rank", [0, 1])
 @pytest.mark.parametrize("tries_again", [False, True])
 def test_a_rank_keeps_in_step_after_a_refused_put(careless_rank, tries_again, cluster, client):
+    """The times would mislead: a second try has a new one, and the steps all have the same."""
     with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
         job = client.submit({"u": client.array("u", timeout=PATIENCE_S) + 0})
         for step in range(6):
@@ -23,17 +24,17 @@ def test_a_rank_keeps_in_step_after_a_refused_put(careless_rank, tries_again, cl
             for bridge in ranks.bridges:
                 if (step, bridge.rank) == (1, careless_rank):
                     with pytest.raises(ValueError, match="shape"):
-                        bridge.put({"u": np.zeros(7)}, step)
+                        bridge.put({"u": np.zeros(7)}, -1 if tries_again else 0)
                     if not tries_again:
                         continue
-                assert bridge.put({"u": np.full(1, float(step))}, step).step == step
+                assert bridge.put({"u": np.full(1, float(step))}, 0, step=step).step == step
     good = {result.step: result.value.tolist() for result in published(job)["u"] if result.status == "ok"}
     assert good == {step: [step, step] for step in good}
     assert {0, 5} <= good.keys() and (1 in good) == tries_again
 
 
 @pytest.mark.parametrize("careless_rank", [0, 1])
-def test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run(careless_rank, cluster, client):
+def test_a_rank_that_ignores_a_refusal_and_states_no_step_ends_the_run(careless_rank, cluster, client):
     with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
         job = client.submit({"u": client.array("u", timeout=PATIENCE_S) + 0})
         for step in range(5):
@@ -42,34 +43,10 @@ def test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run(careless_r
             for bridge in ranks.bridges:
                 length = 7 if (step, bridge.rank) == (1, careless_rank) else 1
                 with suppress(ValueError):
-                    bridge.put({"u": np.full(length, float(step))})
+                    bridge.put({"u": np.full(length, float(step))}, step)
     good = {result.step: result.value.tolist() for result in published(job)["u"] if result.status == "ok"}
-    assert "its own rising `time`" in job.aborted
+    assert "step=1 to try again, or step=2 to go on" in job.aborted
     assert good == {0: [0, 0]}
-
-
-@pytest.mark.parametrize("careless_rank", [0, 1])
-@pytest.mark.parametrize("times", [(0, 0, 1, 2), (0, 1, 2, 2, 3, 4)])
-def test_a_rank_that_took_a_repeated_time_for_a_second_try_sends_no_later_step(
-    careless_rank, times, cluster, client
-):
-    refused_step = len(times) - 4
-    with run(cluster, {"u": np.zeros((4, 2))}, {"u": (2,)}) as ranks:
-        job = client.submit({"u": client.array("u", timeout=PATIENCE_S) + 0})
-        careless, careful = ranks.bridges[careless_rank], ranks.bridges[1 - careless_rank]
-        for step, time in enumerate(times):
-            # The careless rank goes ahead, so the other one cannot have warned it in time.
-            for bridge in careless, careful:
-                if step <= refused_step + (2 if bridge is careless else 0):
-                    assert bridge.wait_for_analysis(PATIENCE_S)
-                    length = 7 if (step, bridge) == (refused_step, careless) else 1
-                    with suppress(ValueError):
-                        bridge.put({"u": np.full(length, float(time))}, time)
-        for time in times[refused_step + 1 :]:
-            careful.put({"u": np.full(1, float(time))}, time)
-    good = {result.step: result.value.tolist() for result in published(job)["u"] if result.status == "ok"}
-    assert good == {step: [times[step]] * 2 for step in range(refused_step + 1)}
-    assert f"the put of step {refused_step} was refused" in job.aborted
 
 
 def test_ranks_that_try_every_step_twice_lose_none(cluster, client):
@@ -80,44 +57,52 @@ def test_ranks_that_try_every_step_twice_lose_none(cluster, client):
             for bridge in ranks.bridges:
                 with pytest.raises(ValueError, match="shape"):
                     bridge.put({"u": np.zeros(7)}, step)
-            receipts = [bridge.put({"u": np.full(1, float(step))}, step) for bridge in ranks.bridges]
+            receipts = [bridge.put({"u": np.full(1, float(step))}, step=step) for bridge in ranks.bridges]
             assert [receipt.wait(PATIENCE_S) for receipt in receipts] == ["accepted"] * 2
     assert [result.value.tolist() for result in published(job)["u"]] == [[step] * 2 for step in range(8)]
 
 
+@pytest.mark.parametrize("time", [None, 1, 2])
+def test_no_time_stands_in_for_the_step(time, refused):
+    for _ in range(2):
+        with pytest.raises(ValueError, match="step=1 to try again, or step=2 to go on"):
+            refused.put({"u": np.ones(1)}, time)
+    with pytest.raises(ValueError, match="closed"):
+        refused.put({"u": np.ones(1)}, step=2)
+
+
+def test_only_the_put_after_a_refused_one_must_state_its_step(refused):
+    assert refused.put({"u": np.ones(1)}, step=np.int32(4)).step == 4
+    assert refused.put({"u": np.ones(1)}).step == 5
+
+
 @pytest.mark.parametrize(
-    ("good_times", "refused_time", "next_time"),
-    [
-        ([], None, None),
-        ([0], 1, None),
-        ([0], "soon", 2),
-        ([0], np.nan, 2),
-        ([0], 0, 0),
-        ([0], 0, 1),
-        ([0, 0], 1, 1),
-        ([1], 2, 0.5),
-    ],
+    ("step", "error"), [(0, ValueError), (1002, ValueError), (1.0, TypeError), (True, TypeError)]
 )
-def test_times_that_leave_the_step_in_doubt_refuse_all_later_puts(
-    good_times, refused_time, next_time, tmp_path
-):
-    with tailrace.Bridge(tmp_path / "none.json", rank=0, size=2, arrays=half()) as bridge:
-        for time in good_times:
-            bridge.put({"u": np.ones(1)}, time)
-        with pytest.raises(ValueError, match="shape"):
-            bridge.put({"u": np.ones(2)}, refused_time)
-        for time in (next_time, 3, 4):
-            with pytest.raises(ValueError, match="another try or the next step"):
-                bridge.put({"u": np.ones(1)}, time)
+def test_a_step_that_is_past_or_far_ahead_or_no_integer_is_refused_and_uses_up_none(step, error, refused):
+    with pytest.raises(error, match="step must be"):
+        refused.put({"u": np.ones(1)}, step=step)
+    assert refused.put({"u": np.ones(1)}, step=1).step == 1
 
 
-def test_a_clock_that_proves_constant_after_a_second_try_ends_the_run(refused):
-    refused.put({"u": np.ones(1)}, 1)
-    with pytest.raises(ValueError, match="another try or the next step"):
-        refused.put({"u": np.ones(1)}, 1)
+def test_a_put_that_was_interrupted_after_it_had_used_up_its_step_cannot_be_tried_again(refused, monkeypatch):
+    monkeypatch.setattr(refused._arguments, "take_back", lambda *_: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        refused.put({"u": np.ones(1)}, step=1)
+    with pytest.raises(ValueError, match="the next step is 2"):
+        refused.put({"u": np.ones(1)}, step=1)
+    with pytest.raises(ValueError, match="must state its number"):
+        refused.put({"u": np.ones(1)})
 
 
-def test_a_lone_rank_needs_no_time_to_try_again(tmp_path):
+def test_a_checkpoint_stays_marked_if_its_refused_step_is_given_up(refused):
+    with pytest.raises(ValueError, match="shape"):
+        refused.put({"u": np.ones(2)}, checkpoint=True, step=2)
+    refused.put({"u": np.ones(1)}, step=4)
+    assert refused._machine.checkpoints == (2,)
+
+
+def test_a_lone_rank_needs_no_step_to_try_again(tmp_path):
     with tailrace.Bridge(tmp_path / "none.json", rank=0, size=1, arrays=half(4)) as bridge:
         with pytest.raises(ValueError, match="shape"):
             bridge.put({"u": np.ones(2)})
@@ -129,10 +114,10 @@ def test_no_step_is_put_without_the_static_arrays_of_one_that_was_given_up(tmp_p
     with tailrace.Bridge(tmp_path / "none.json", rank=0, size=2, arrays=arrays) as bridge:
         for step in range(2):
             with pytest.raises(ValueError, match=f"missing from step {step}"):
-                bridge.put({}, step)
+                bridge.put({}, step=step)
         assert bridge.wants("area")
-        assert bridge.put({"area": np.ones(1)}, 2).step == 2
-        assert bridge.put({}, 3).step == 3
+        assert bridge.put({"area": np.ones(1)}, step=2).step == 2
+        assert bridge.put({}).step == 3
 
 
 def test_a_rank_without_the_window_takes_its_shift(tmp_path):
@@ -158,7 +143,7 @@ def refused(tmp_path):
 @pytest.mark.parametrize("step", [1, 2])
 def test_wants_holds_for_either_step_after_a_refused_put(step, refused):
     assert refused.wants("u")
-    assert refused.put({"u": np.ones(1)}, step).step == step
+    assert refused.put({"u": np.ones(1)}, step=step).step == step
 
 
 @pytest.mark.parametrize("lengths", [(2, 7, 2), (2, 3, 1)], ids=["of no blocks", "of the new blocks"])
@@ -173,23 +158,18 @@ def test_ranks_agree_on_a_redistribution_after_a_refused_put(lengths, cluster, c
         for bridge, start, length in moved:
             bridge.redistribute({"u": tailrace.Block((6,), (start,), (length,), "f8")})
         assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in ranks.bridges)
-        assert [bridge.put({"u": np.ones(length)}, 1).step for bridge, _, length in moved] == [1] * 3
+        assert [bridge.put({"u": np.ones(length)}, step=1).step for bridge, _, length in moved] == [1] * 3
     good = next(result for result in job.results("u", timeout=PATIENCE_S) if result.status == "ok")
     job.cancel()
     assert (good.step, good.value.tolist()) == (1, [1] * 6)
 
 
-def test_a_put_that_came_before_its_blocks_is_given_up_too(refused):
-    refused.redistribute(half(2))
-    with pytest.raises(ValueError, match="given up"):
-        refused.put({"u": np.ones(2)}, 1)
-
-
 def test_a_step_that_a_redistribution_gave_up_does_not_become_the_next(refused):
+    refused.redistribute(half(2))
+    with pytest.raises(ValueError, match="the next step is 2"):
+        refused.put({"u": np.ones(2)}, step=1)
     refused.redistribute(half(3))
-    with pytest.raises(ValueError, match="given up"):
-        refused.put({"u": np.ones(3)}, 1)
-    assert refused.put({"u": np.ones(3)}, 2).step == 2
+    assert refused.put({"u": np.ones(3)}, step=2).step == 2
 
 
 def test_a_rank_with_one_moving_axis_takes_a_shift_along_two(tmp_path):

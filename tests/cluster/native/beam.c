@@ -51,8 +51,10 @@ int main(int argc, char **argv) {
             {{"e/x", &p->x, &mixed}, {"e/u", &p->u, &mixed}, {"e/id", &p->id, &mixed}},
             {{"e/id", id, &apart}, {"e/u", u, &apart}, {"e/x", n ? x : NULL, &apart}}};
         expect_error(tailrace_put(bridge, step, &(tailrace_array){"e/x", x, NULL}, 1, 0, NULL) < 0, "a layout");
+        tailrace_step(bridge, step);
         expect_error(tailrace_put(bridge, step, arrays[0], 2, 0, NULL) < 0, "e['id'] was declared");
         tailrace_receipt receipt;
+        tailrace_step(bridge, step);
         tailrace_put(bridge, step, arrays[step % 2], 3, TAILRACE_DEFAULT_WAIT, &receipt);
         p[0].x = x[0] = -1e9;
         printf("%d\n", tailrace_wait_for_receipt(bridge, &receipt, 60));

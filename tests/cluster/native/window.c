@@ -18,6 +18,7 @@ int main(int argc, char **argv) {
         tailrace_wait_for_analysis(bridge, 60);
         tailrace_array array = {rank == 1 && step == 2 ? "misspelt" : "u", &u, NULL};
         tailrace_receipt receipt;
+        tailrace_step(bridge, step);
         if (tailrace_put(bridge, step, &array, 1, TAILRACE_WAIT, &receipt) == TAILRACE_ERROR) continue;
         if (tailrace_wait_for_receipt(bridge, &receipt, 0) == TAILRACE_ERROR || receipt.step != step) return 4;
     }

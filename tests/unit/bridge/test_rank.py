@@ -609,18 +609,6 @@ def test_how_long_close_waits_for_a_pending_step(driven, cluster, ticks):
     assert not driven.rank.is_closed(firm=True)
 
 
-def test_close_waits_as_long_for_a_step_that_a_second_try_withholds(driven):
-    driven.hear("old", admitted(0))
-    driven.rank.second_tries.withholds = lambda step: True
-    driven.put()
-    driven.rank.close()
-    for _ in range(2 * TIMEOUTS.abandon):
-        driven.tick(1)
-        driven.flush()
-        driven.hear("old", m.Beat())
-    assert not driven.sent(m.Copy) and not driven.rank.is_closed(firm=False)
-
-
 def test_the_wait_for_an_analysis_lasts_from_an_offer_of_the_step_until_its_vote():
     driven = Driven(offers=[])
     driven.hear("old", admitted(0, offers=[0]))

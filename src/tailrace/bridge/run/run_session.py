@@ -12,7 +12,6 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
-from tailrace.bridge.second_tries import SecondTries
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
@@ -40,7 +39,6 @@ class SolverState(NamedTuple):
     failure: str
     stall_s: float
     awaits_commit: bool
-    second_tries: SecondTries
     extras: tuple[Moment, ...]
     beat: OutputBeat | None
 
@@ -256,8 +254,6 @@ class RunSession:
             self._admitted_before,
             self.buffers.slots if self.buffers.contract.largest.particles else MOST_STEPS,
             self._room_votes(solver.position),
-            solver.second_tries.first_repeat,
-            bool(solver.second_tries.unchecked),
             solver.extras,
             solver.beat,
         )

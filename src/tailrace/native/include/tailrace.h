@@ -18,6 +18,7 @@ extern "C" {
 #define TAILRACE_MAX_DIMS 8
 #define TAILRACE_ERROR (-1)
 #define TAILRACE_AUTO_TIMEOUT (-1.0) /* For tailrace_close. */
+#define TAILRACE_ID_SIZE 17          /* For tailrace_id: 16 characters and a null. */
 
 enum tailrace_status { TAILRACE_ACCEPTED, TAILRACE_SKIPPED, TAILRACE_PENDING };
 
@@ -111,6 +112,13 @@ typedef struct tailrace_options {
     int64_t first_step; /* The number of the first put, in a run that starts from a checkpoint. */
 } tailrace_options;
 
+/* Each that is NULL comes from its environment variable, if that is set. */
+typedef struct tailrace_names {
+    const char *simulation; /* TAILRACE_SIMULATION: its name, which lasts through restarts. */
+    const char *launch;     /* TAILRACE_LAUNCH: the same on all ranks of one start, if no launcher gives one. */
+    const char *follows;    /* TAILRACE_FOLLOWS: the tailrace_id in the checkpoint that it restarts from. */
+} tailrace_names;
+
 typedef struct tailrace_receipt {
     int64_t step;
     int64_t nbytes;
@@ -130,6 +138,15 @@ typedef struct tailrace_totals {
  * Every other function accepts the NULL that a failure returns, and fails in its turn. */
 tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
                                int count, const tailrace_options *options);
+
+/* The same, for a simulation that states some of its names. `names` may be NULL. */
+tailrace_bridge *tailrace_open_named(const char *address, int rank, int size, const tailrace_block *blocks,
+                                     int count, const tailrace_options *options, const tailrace_names *names);
+
+/* Writes the run's id, to store in a checkpoint and to give as `follows` at the restart. Returns 0, and
+ * never waits. Rank 0 has the id from the start, and the others once the run has formed. Until then, and if
+ * the call fails, it is "not-yet-in-a-run". A restart that follows this starts its analyses afresh. */
+int tailrace_id(tailrace_bridge *bridge, char id[TAILRACE_ID_SIZE]);
 
 /* Returns 1 once the next step is admitted, and 0 after the timeout, when tailrace_error() says what
  * is missing. Fails if the ranks' blocks overlap, leave a gap or disagree. */
@@ -152,10 +169,13 @@ void *tailrace_buffer(tailrace_bridge *bridge, const char *name);
 /* The same for one of several blocks of a name, counted from 0 in the order of their declaration. */
 void *tailrace_block_buffer(tailrace_bridge *bridge, const char *name, int number);
 
+/* States the number of the next put, counted from `first_step`. The number of a failed put tries it again,
+ * and a higher one gives up the steps between. With a lower one, the put fails. Returns 0. */
+int tailrace_step(tailrace_bridge *bridge, int64_t step);
+
 /* Offers one step and returns its status. The arrays may be overwritten as soon as it returns.
- * `receipt` may be NULL. A failed call uses up no step, so it can be made again with the same `time`. If
- * one of several ranks goes on to another time instead, it gives that step up, and keeps up with the rest.
- * That needs a rising `time` on every rank. Otherwise its next put aborts the run, and all later ones fail. */
+ * `receipt` may be NULL. A failed call uses up no step. On one of several ranks, tailrace_step must then
+ * come before the next put. Otherwise that put aborts the run, and all later ones fail. */
 int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
                  tailrace_receipt *receipt);
 

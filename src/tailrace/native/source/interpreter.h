@@ -6,11 +6,14 @@
 
 /* `install` in embedded.py fills these in, in this order. Each takes and releases the GIL itself. */
 struct tailrace_calls {
-    int (*open)(const char *, int, int, const tailrace_block *, int, const tailrace_options *);
+    int (*open)(const char *, int, int, const tailrace_block *, int, const tailrace_options *,
+                const tailrace_names *);
+    int (*id)(tailrace_bridge *, char *);
     int (*wait_for_analysis)(tailrace_bridge *, double);
     int (*wants)(tailrace_bridge *, const char *);
     int (*shift)(tailrace_bridge *, const char *, double);
     int (*buffer)(tailrace_bridge *, const char *, const int *, void **);
+    int (*step)(tailrace_bridge *, int64_t);
     int (*put)(tailrace_bridge *, double, const tailrace_array *, int, int, tailrace_receipt *);
     int (*stage)(tailrace_bridge *, const tailrace_array *);
     int (*redistribute)(tailrace_bridge *, const tailrace_block *, int);

@@ -83,6 +83,11 @@ static void start(void) {
 
 tailrace_bridge *tailrace_open(const char *address, int rank, int size, const tailrace_block *blocks,
                                int count, const tailrace_options *options) {
+    return tailrace_open_named(address, rank, size, blocks, count, options, NULL);
+}
+
+tailrace_bridge *tailrace_open_named(const char *address, int rank, int size, const tailrace_block *blocks,
+                                     int count, const tailrace_options *options, const tailrace_names *names) {
     if (is_forked()) return NULL;
 
     /* Signals wait until the host has its SIGINT handler back, and the bridge's thread starts with
@@ -96,13 +101,18 @@ tailrace_bridge *tailrace_open(const char *address, int rank, int size, const ta
     intptr_t handle = TAILRACE_ERROR;
     SHIELDED(pthread_once(&started, start));
     if (calls.open)
-        SHIELDED(handle = calls.open(address, rank, size, blocks, count, options));
+        SHIELDED(handle = calls.open(address, rank, size, blocks, count, options, names));
     else if (!error[0])
         report("Python failed to start in an earlier tailrace_open");
 
     pthread_sigmask(SIG_SETMASK, &host_mask, NULL);
     /* A number and not an address, so that use after tailrace_close is an error and not a crash. */
     return handle > 0 ? (tailrace_bridge *)handle : NULL;
+}
+
+int tailrace_id(tailrace_bridge *bridge, char id[TAILRACE_ID_SIZE]) {
+    strcpy(id, "not-yet-in-a-run"); /* With an empty id, a restart would go on from whichever run fits. */
+    FORWARD(id, bridge, id);
 }
 
 int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s) {
@@ -133,6 +143,8 @@ void *tailrace_block_buffer(tailrace_bridge *bridge, const char *name, int numbe
     lend(bridge, name, &number, &data);
     return data;
 }
+
+int tailrace_step(tailrace_bridge *bridge, int64_t step) { FORWARD(step, bridge, step); }
 
 int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
                  tailrace_receipt *receipt) {

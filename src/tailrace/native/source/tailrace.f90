@@ -12,10 +12,11 @@ module tailrace
   public :: tailrace_open, tailrace_wait_for_analysis, tailrace_put, tailrace_stage, tailrace_redistribute
   public :: tailrace_wait_for_receipt, tailrace_statistics, tailrace_close, tailrace_error
   public :: tailrace_column, tailrace_label_axis, tailrace_wants, tailrace_buffer, tailrace_steering
-  public :: tailrace_shift
+  public :: tailrace_shift, tailrace_id
 
   integer, parameter, public :: TAILRACE_FAILED = -1
   integer, parameter, public :: TAILRACE_ACCEPTED = 0, TAILRACE_SKIPPED = 1, TAILRACE_PENDING = 2
+  integer, parameter, public :: TAILRACE_ID_LENGTH = 16
   integer, parameter :: MAX_DIMS = 8, MAX_ARRAYS = 32
   integer(c_int), parameter :: DEFAULT_WAIT = 2, CHECKPOINT_FLAG = 4
   real(c_double), parameter :: AUTO_TIMEOUT = -1
@@ -65,6 +66,10 @@ module tailrace
     integer(c_int64_t) :: buffer_bytes = 0, first_step = 0
   end type
 
+  type, bind(c) :: c_names
+    type(c_ptr) :: simulation = c_null_ptr, launch = c_null_ptr, follows = c_null_ptr
+  end type
+
   ! What a c_axis points to.
   type :: axis_labels
     character(kind=c_char, len=:), allocatable :: name, units
@@ -100,12 +105,26 @@ module tailrace
       type(c_layout), intent(out) :: layout
     end function
 
-    type(c_ptr) function c_open(address, rank, size, blocks, count, options) bind(c, name="tailrace_open")
+    type(c_ptr) function c_open(address, rank, size, blocks, count, options, names) &
+        bind(c, name="tailrace_open_named")
       import
       character(kind=c_char), intent(in) :: address(*)
       integer(c_int), value :: rank, size, count
       type(c_block), intent(in) :: blocks(*)
       type(c_options), intent(in) :: options
+      type(c_names), intent(in) :: names
+    end function
+
+    integer(c_int) function c_id(bridge, id) bind(c, name="tailrace_id")
+      import
+      type(c_ptr), value :: bridge
+      character(kind=c_char), intent(out) :: id(*)
+    end function
+
+    integer(c_int) function c_step(bridge, step) bind(c, name="tailrace_step")
+      import
+      type(c_ptr), value :: bridge
+      integer(c_int64_t), value :: step
     end function
 
     integer(c_int) function c_wait_for_analysis(bridge, timeout_s) bind(c, name="tailrace_wait_for_analysis")
@@ -279,7 +298,9 @@ contains
     if (present(moving)) block%fields%moving(place) = merge(1_c_int, 0_c_int, moving)
   end subroutine
 
-  subroutine tailrace_open(bridge, address, rank, size, blocks, put_timeout, buffer_bytes, stat, first_step)
+  ! Each of `simulation`, `launch` and `follows` that is absent comes from its environment variable.
+  subroutine tailrace_open(bridge, address, rank, size, blocks, put_timeout, buffer_bytes, stat, first_step, &
+                           simulation, launch, follows)
     type(tailrace_bridge), intent(out) :: bridge
     character(*), intent(in) :: address
     integer, intent(in) :: rank, size
@@ -288,17 +309,35 @@ contains
     integer(c_int64_t), intent(in), optional :: buffer_bytes
     integer, intent(out), optional :: stat
     integer, intent(in), optional :: first_step
+    character(*), intent(in), optional :: simulation, launch, follows
     type(c_block), allocatable :: fields(:)
     type(c_options) :: options
+    type(c_names) :: names
+    character(kind=c_char, len=:), allocatable, target :: simulation_text, launch_text, follows_text
 
+    if (present(simulation)) call point_to_text(simulation, simulation_text, names%simulation)
+    if (present(launch)) call point_to_text(launch, launch_text, names%launch)
+    if (present(follows)) call point_to_text(follows, follows_text, names%follows)
     call point_to_all(blocks, fields)
     if (present(put_timeout)) options%put_timeout_s = put_timeout
     if (present(buffer_bytes)) options%buffer_bytes = buffer_bytes
     if (present(first_step)) options%first_step = first_step
     bridge%handle = c_open(trim(address) // c_null_char, int(rank, c_int), int(size, c_int), &
-                           fields, ubound(blocks, 1, c_int), options)
+                           fields, ubound(blocks, 1, c_int), options, names)
     if (present(stat)) stat = merge(0, TAILRACE_FAILED, c_associated(bridge%handle))
   end subroutine
+
+  ! The run's id, to store in a checkpoint and to give as `follows` at the restart. Rank 0 has it from the
+  ! start, and the others once the run has formed. Until then it is "not-yet-in-a-run".
+  function tailrace_id(bridge) result(id)
+    type(tailrace_bridge), intent(in) :: bridge
+    character(TAILRACE_ID_LENGTH) :: id
+    character(kind=c_char, len=TAILRACE_ID_LENGTH + 1) :: text
+    integer(c_int) :: unused
+
+    unused = c_id(bridge%handle, text)
+    id = text(:TAILRACE_ID_LENGTH)
+  end function
 
   subroutine tailrace_wait_for_analysis(bridge, timeout, ready, stat)
     type(tailrace_bridge), intent(in) :: bridge
@@ -351,6 +390,8 @@ contains
   ! compiler's temporary, lives no longer than that. Any beyond 32 go through tailrace_stage.
   ! Several blocks of a name come in the order of their declaration, each under that name, or in one
   ! array with a last axis that counts them. A column of particles has one axis, of any length.
+  ! `step` is the put's number, counted from 0 or from `first_step`. After a failed put on one of several
+  ! ranks it must be given: the same number tries again, and a higher one gives up the steps between.
   subroutine tailrace_put(bridge, time, name1, array1, name2, array2, name3, array3, name4, array4, &
                           name5, array5, name6, array6, name7, array7, name8, array8, name9, array9, &
                           name10, array10, name11, array11, name12, array12, name13, array13, &
@@ -359,7 +400,7 @@ contains
                           name22, array22, name23, array23, name24, array24, name25, array25, &
                           name26, array26, name27, array27, name28, array28, name29, array29, &
                           name30, array30, name31, array31, name32, array32, wait, receipt, stat, &
-                          checkpoint)
+                          checkpoint, step)
     type(tailrace_bridge), intent(in) :: bridge
     real(c_double), intent(in) :: time
     character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, &
@@ -372,9 +413,10 @@ contains
     logical, intent(in), optional :: wait, checkpoint
     type(tailrace_receipt), intent(out), optional :: receipt
     integer, intent(out), optional :: stat
+    integer, intent(in), optional :: step
     type(description), target :: described(MAX_ARRAYS)
     type(c_array) :: arrays(MAX_ARRAYS)
-    integer(c_int) :: count, waits
+    integer(c_int) :: count, waits, unused
 
     count = 0
     if (present(array1)) call add(name1, array1)
@@ -412,6 +454,7 @@ contains
     waits = DEFAULT_WAIT
     if (present(wait)) waits = merge(1_c_int, 0_c_int, wait)
     if (present(checkpoint)) waits = waits + merge(CHECKPOINT_FLAG, 0_c_int, checkpoint)
+    if (present(step)) unused = c_step(bridge%handle, int(step, c_int64_t))
     call set_stat(c_put(bridge%handle, time, arrays, count, waits, receipt), stat)
 
   contains
@@ -555,6 +598,16 @@ contains
       fields%axes(i)%count = size(block%axes(i)%coords)
       if (fields%axes(i)%count > 0) fields%axes(i)%coords = c_loc(block%axes(i)%coords)
     end do
+  end subroutine
+
+  ! `kept` must outlive the use of `pointer`.
+  subroutine point_to_text(text, kept, pointer)
+    character(*), intent(in) :: text
+    character(kind=c_char, len=:), allocatable, intent(out), target :: kept
+    type(c_ptr), intent(out) :: pointer
+
+    kept = trim(text) // c_null_char
+    pointer = c_loc(kept)
   end subroutine
 
   subroutine describe(name, array, described, pointers)

@@ -26,11 +26,11 @@ def last_words(rank: int, failure: str | None) -> str:
     return failure and f"rank {rank} failed: {failure}"
 
 
-def lost_count(step: int) -> str:
+def unstated_step(step: int) -> str:
     """The failure of a rank that no longer knows which step the simulation is at."""
     return (
-        f"the put of step {step} was refused, and the next put's time does not show whether "
-        "it is another try or the next step. Give each step its own rising `time`, on every rank"
+        f"the put of step {step} was refused, so the next must state its number: "
+        f"step={step} to try again, or step={step + 1} to go on. In C, call tailrace_step before the put"
     )
 
 

@@ -9,7 +9,6 @@ from tailrace.protocol.control import endings, room_votes
 from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.room_votes import RoomVotes
-from tailrace.protocol.control.run_state import Repeats
 from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state.snapshots import Clock, Moment, OutputBeat
@@ -218,7 +217,6 @@ class ProgressReport(Message):
     ranks: RankSummary = RankSummary()
     votes: Votes = Votes()
     room: RoomVotes = RoomVotes()
-    repeats: Repeats = Repeats()
     contracts: ContractSummary = ContractSummary()
     pipelines: PipelineSummary = PipelineSummary()
     crowding: Crowding = Crowding()
@@ -250,7 +248,6 @@ class ProgressReport(Message):
             ranks=self.ranks if self.ranks == other.ranks else self.ranks.merge(other.ranks),
             votes=self.votes.merge(other.votes),
             room=self.room if self.room == other.room else room_votes.merged([self.room, other.room]),
-            repeats=self.repeats.merge(other.repeats),
             contracts=self.contracts.merge(other.contracts),
             pipelines=self.pipelines.merge(other.pipelines),
             crowding=self.crowding.merge(other.crowding),
@@ -269,7 +266,6 @@ class ProgressReport(Message):
             or self.crowding.step != sent.crowding.step
             or self.votes.adds_to(sent.votes)
             or self.room.adds_to(sent.room)
-            or (self.repeats.is_wanted and self.repeats != sent.repeats)
             or self.contracts.adds_to(sent.contracts)
             or self.pipelines.adds_to(sent.pipelines)
         )

@@ -90,21 +90,6 @@ class Offer(Struct, frozen=True, array_like=True, gc=False):
     """
 
 
-class Repeats(Struct, frozen=True, array_like=True):
-    """Where some ranks' clocks stood still, for `bridge/second_tries.py`. The default stands for no rank."""
-
-    is_wanted: bool = False
-    """Some rank waits to learn this."""
-    steps: frozenset[int] = frozenset()
-    """Each rank's first step whose time the step after it had too."""
-    put_before: int = FOREVER
-    """Every rank has put the steps before this one, or has left."""
-
-    def merge(self, other: "Repeats") -> "Repeats":
-        is_wanted = self.is_wanted or other.is_wanted
-        return Repeats(is_wanted, self.steps | other.steps, min(self.put_before, other.put_before))
-
-
 class Schedule(Message):
     """The run state as far as ranks need it. A step before `reached` that is not listed is skipped."""
 
@@ -139,8 +124,6 @@ class Schedule(Message):
     """A recipe is not ready for the first step yet, so `wait_for_analysis` waits a moment longer."""
     provisional: list[int] = []
     """The steps that no rank may accept yet, since all pipelines skip them if their particles lack room."""
-    repeats: Repeats | None = None
-    """None unless a rank waits for them."""
 
     @property
     def version(self) -> tuple[int, int]:

@@ -257,7 +257,6 @@ class Admission:
             reached=reached,
             aborted=endings.graver(old.aborted, ranks.why_not_closed(self._first_disconnected)),
             unknown_before=reached if self.verdicts_unknown and progress.present else old.unknown_before,
-            repeats=progress.repeats if progress.repeats.is_wanted else None,
         )
         is_rerouted = progress.present and not ranks.left
         return replace(

@@ -17,7 +17,7 @@ from tailrace.protocol.control.progress_report import (
     some_ranks,
 )
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
-from tailrace.protocol.control.run_state import Repeats, RunState
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -176,11 +176,6 @@ def count_votes(
         low=0 if is_any_unheard else min([FOREVER, *{status.low for status in voters}]),
         votes=Votes(yes, no & offers, admitted),
         room=_count_room_votes(sessions, run_state),
-        repeats=Repeats(
-            any(status.wants_repeats for status in voters),
-            frozenset(status.first_repeat for status in known if status.first_repeat is not None),
-            0 if is_any_unheard else min([FOREVER, *{status.position for status in voters}]),
-        ),
         contracts=ContractSummary(
             answered, adopted, max({status.since for status in voters}, default=0), slots
         ),

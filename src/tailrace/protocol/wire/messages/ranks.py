@@ -110,9 +110,6 @@ class RankStatus(Message):
     slots: Annotated[int, Meta(ge=1)] = MOST_STEPS
     room: RoomVotes | None = None
     """None if the rank declares no particles."""
-    first_repeat: Step | None = None
-    """As in `Repeats.steps`."""
-    wants_repeats: bool = False
     extras: tuple[Moment, ...] = ()
     beat: OutputBeat | None = None
 
@@ -125,7 +122,7 @@ class RankStatus(Message):
             return True
         return any(
             getattr(self, name) != getattr(told, name)
-            for name in ("position", "low", "adopted", "phase", "slots", "room", "wants_repeats", "extras")
+            for name in ("position", "low", "adopted", "phase", "slots", "room", "extras")
         )
 
     def only_moves_on_from(self, told: "RankStatus") -> bool:
