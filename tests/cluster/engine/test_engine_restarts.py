@@ -1,7 +1,7 @@
 """However a code with openPMD stops and restarts, its states hold each regular output once."""
 
 import subprocess
-from itertools import islice
+from itertools import islice, repeat
 
 import pytest
 
@@ -62,24 +62,38 @@ STORIES = {
     "a checkpoint in a pause": (45, [[10, 20, 60, 70], [60, 70, 80]], [10, 20, 60, 70, 80]),
     "a last output after a pause": (50, [[40, 50, 100]], [40, 50, 100]),
     "a short restart with two beats": (40, [[9, 19, 29, 30], [30, 39, 40, 49, 54, 59]], range(9, 60, 10)),
+    "a restart whose outputs fit several beats": (
+        100,
+        [[25, 35, 37], [37, 41, 42, 45, 48], [55]],
+        [25, 35, 45, 55],
+    ),
+    "a restart at a multiple off the beat": (100, [[41, 51, 60], [60, 61, 64, 69], [71]], [41, 51, 61, 71]),
+    "a stop in a pause": (100, [[10, 20, 57], [57, 60, 70]], [10, 20, 60, 70]),
     "a last output that is irregular": (50, [[0, 10, 14, 17]], [0, 10, 17]),
 }
 """The interval of the checkpoints, the iterations of each run, and those that must count in the end."""
-OPEN = {
-    "a short restart with two beats": pytest.mark.xfail(reason="bug 5721", raises=AssertionError, strict=True)
-}
+NEW_BEATS = {"the same with a new beat": [25, 50]}
+"""The `FirstOutput` of each run, where a code counts its outputs from its restart."""
 
 
-@pytest.mark.parametrize("story", [pytest.param(story, marks=OPEN.get(story, ())) for story in STORIES])
+@pytest.mark.parametrize("story", STORIES)
 def test_each_regular_output_counts_once(story, write, client):
     checkpoint_interval, runs, counted = STORIES[story]
     with submitted(client, recipe, story.replace(" ", "-")) as job:
-        for iterations in runs:
-            write(iterations, CheckpointInterval=checkpoint_interval)
+        for iterations, first_output in zip(runs, NEW_BEATS.get(story, repeat(counted[1])), strict=False):
+            write(iterations, CheckpointInterval=checkpoint_interval, FirstOutput=first_output)
             results = [result for result in published(job.latest())["sum"] if result.status != "skipped"]
     assert results[-1].value == sum(counted)
     assert {result.status for result in results} == {"ok"}
     assert not any("left out" in result.reason for result in results)
+
+
+def test_outputs_on_another_beat_are_refused_with_the_value_to_set(cluster, environment):
+    parameters = {"Address": cluster.address, "Interval": 10, "FirstWait": 0, "StepWait": 0}
+    command = [*python_command([HERE / "adios2_outputs.py"], 1, parameters), "[0, 9, 19]"]
+    ended = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert ended.returncode
+    assert "set the parameter FirstOutput to 9" in ended.stderr
 
 
 def test_an_output_after_a_pause_never_arrives_without_its_values(write, client):
@@ -92,15 +106,12 @@ def test_an_output_after_a_pause_never_arrives_without_its_values(write, client)
 
 
 SIGNALLED = """
-import gc, json, sys, time, adios2, tailrace
+import json, sys, adios2
 from adios2_outputs import write
 adios = adios2.Adios()
 for iteration in 25, 35, 45, 47:
     write(adios, json.loads(sys.argv[1]), iteration)
-(bridge,) = [found for found in gc.get_objects() if issubclass(type(found), tailrace.Bridge)]
-while not getattr(bridge._machine.session._told, "extras", ()):
-    time.sleep(0.05)
-bridge._loop.call_soon_threadsafe(lambda: print("it has reported", flush=True))
+print("it has written", flush=True)
 input()
 """
 
@@ -109,7 +120,7 @@ def test_a_run_that_is_killed_after_a_signalled_checkpoint_loses_no_output(
     write, cluster, client, environment
 ):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    parameters = {"Address": cluster.address, "Interval": 10, "CheckpointInterval": 40}
+    parameters = {"Address": cluster.address, "Interval": 10, "FirstOutput": 25, "CheckpointInterval": 40}
     command = python_command(["-B", "-c", SIGNALLED], 1, parameters)
     with submitted(client, recipe, "killed") as job:
         with subprocess.Popen(command, env=environment, cwd=HERE, **pipes) as program:
@@ -118,7 +129,7 @@ def test_a_run_that_is_killed_after_a_signalled_checkpoint_loses_no_output(
                 assert any(result.time == 45 for result in job.latest().results("sum", timeout=PATIENCE_S))
             finally:
                 program.terminate()
-        write([47, 55, 65], {"cells": 1}, CheckpointInterval=40)
+        write([47, 55, 65], {"cells": 1}, FirstOutput=25, CheckpointInterval=40)
         assert published(job.latest())["sum"][-1].value == sum(range(25, 66, 10))
 
 
@@ -137,7 +148,7 @@ write(adios, parameters, iterations[-1])
 """
 
 
-@pytest.mark.parametrize("iterations", [[25, 30, 40], [0, 9, 19], [25, 30], [0, 4]], ids=str)
+@pytest.mark.parametrize("iterations", [[25, 30, 40], [0, 9, 20], [25, 30], [0, 4]], ids=str)
 def test_held_outputs_do_not_wait_for_a_cluster_that_has_ended(iterations, environment):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:

@@ -3,22 +3,13 @@
 from typing import Any
 
 from tailrace.bridge import Bridge
-from tailrace.protocol.state.snapshots import MOST_EXTRAS, Moment, OutputBeat
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 
 
 class EngineBridge(Bridge):
-    def __init__(
-        self,
-        address: str,
-        *,
-        may_repeat: bool,
-        first_time: float | None,
-        first_lead: int | None,
-        **options: Any,
-    ) -> None:
-        self._may_repeat, self._first_time, self._first_lead = may_repeat, first_time, first_lead
+    def __init__(self, address: str, *, may_repeat: bool, first_time: float | None, **options: Any) -> None:
+        self._may_repeat, self._first_time = may_repeat, first_time
         super().__init__(address, **options)
 
     @property
@@ -42,21 +33,6 @@ class EngineBridge(Bridge):
         machine, step = self._machine, self.position - 1
         if step not in machine.checkpoints:
             machine.checkpoints = (*machine.checkpoints[-1:], step)
-
-    def note_extra(self, next_step: int, time: float) -> None:
-        """Tells the cluster at once that a restart which begins at this time goes on with that step."""
-        machine = self._machine
-        with self._lock:
-            if machine.join.rank or machine.closing:
-                return
-            machine.extras = (*machine.extras, Moment(next_step, time))[-MOST_EXTRAS:]
-        self._loop.call_soon_threadsafe(self._shell.flush)
-
-    def note_beat(self, lead: int) -> None:
-        """Says that the last step and the next have this lead. The next put tells the cluster."""
-        machine = self._machine
-        if not machine.join.rank and (machine.beat is None or machine.beat.lead != lead):
-            machine.beat = OutputBeat(self.position - 1, lead)
 
     def redistribute_and_skip(self, arrays: dict[str, Any], steps: int) -> None:
         """A redistribution voids the ranks' votes, so steps that pass right after it are never admitted."""

@@ -1,23 +1,18 @@
-"""Puts an engine's steps through a bridge. ADIOS2 has no declarations, so the first step stands for one."""
+"""Puts an engine's steps through a bridge. ADIOS2 has no declarations, so the first step stands for one.
+
+A restart must number its steps as the run before would have, and knows nothing but its own iterations. So
+only the regular outputs count, which the settings name. Codes add others where they stop, where they are
+told to write a checkpoint, and where they restart.
+"""
 
 import signal
 from collections.abc import Callable
 from dataclasses import replace
-from math import isfinite
 from typing import Any
 
 from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
 from tailrace.native.engine.bridge import EngineBridge
-from tailrace.native.engine.iterations import (
-    MOST_HELD,
-    first_regular,
-    interrupted_beat,
-    is_regular,
-    lead_of,
-    likeliest_regular,
-    number_of,
-)
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
@@ -38,12 +33,11 @@ class Feed:
         self._settings, self._report = settings, report
         self._regular_iteration = number if first.iteration is None else first.iteration
         """That of the latest output which was a step, or else of the first."""
-        self._regular_time = first.time
-        self._first_outputs: dict[int, Step] = {}
-        """By iteration: the run's first outputs, while they do not show which are regular."""
-        self._extras: dict[int, tuple[Step, int]] = {}
-        """By iteration: the outputs since the last regular one, each with the iteration of the one before it.
-        One is a step if it ends the run or begins a new beat."""
+        self._step_offset = number - settings.step_at(self._regular_iteration)
+        """By how much its steps' numbers exceed those that their iterations give, as with `FirstStep`."""
+        self._held: tuple[int, Step] | None = None
+        """The latest output and its iteration, if that is irregular. It is a step only if it ends the run."""
+        self._has_put = False
         self._dropped: set[str] = set()
         """The arrays whose values the present output has not kept."""
         self._has_waited = False
@@ -73,9 +67,8 @@ class Feed:
                 put_timeout=settings.put_timeout,
                 buffer_bytes=settings.buffer_bytes,
                 first_step=number,
-                may_repeat=bool(first.iteration and settings.interval and settings.first_step is None),
+                may_repeat=settings.may_repeat(first.iteration),
                 first_time=None if first.time is None else float(first.time),
-                first_lead=_first_lead(first.iteration, settings),
             )
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
@@ -88,7 +81,7 @@ class Feed:
     @property
     def holds_output(self) -> bool:
         """Whether it needs the values of the latest output even after the next has been written."""
-        return bool(self._first_outputs or self._extras)
+        return self._held is not None
 
     def may_read(self, variable: str) -> bool:
         """Whether the next step needs this ADIOS2 variable's values. A no holds until that step is put."""
@@ -104,7 +97,7 @@ class Feed:
 
     def put(self, step: Step) -> None:
         """Takes one output."""
-        latest, interval = self.latest_iteration, self._settings.interval
+        latest, settings = self.latest_iteration, self._settings
         iteration = self.bridge.position if step.iteration is None else step.iteration
         if latest is not None and iteration <= latest:
             raise ValueError(
@@ -114,100 +107,51 @@ class Feed:
         self.latest_iteration = iteration
         if latest is not None:
             self.is_flowing &= self.bridge.has_cluster
-            if not self._first_outputs:
-                self._follow(step, iteration, latest, is_patient=False)
-                return
-        self._first_outputs[iteration] = step
-        if (place := first_regular([*self._first_outputs], interval or 1)) is not None:
-            self._put_first_outputs(place, is_patient=latest is None)
-        elif latest is None:  # The put may come as Python ends, when it is too late to join a run.
-            self.is_flowing = self.bridge.wait_for_analysis(self._patience_s(is_patient=True))
+        if follows_irregular := self._held is not None:
+            assert latest is not None
+            settings.check_irregular(latest, iteration)
+            self._leave_out_held()
+        if not settings.is_regular(iteration):
+            self._held = iteration, step
+            if latest is None:  # The first put may come as Python ends, when it is too late to join a run.
+                self.is_flowing = self.bridge.wait_for_analysis(self._patience_s(is_patient=True))
+            return
+        # A code adds an output where it writes a checkpoint out of turn.
+        follows_checkpoint = follows_irregular or settings.has_checkpoint(self._regular_iteration, iteration)
+        is_new_leg = self._go_to(step, iteration)
+        if self._has_put and follows_checkpoint:
+            self.bridge.mark_step_before()
+        self._has_put = True
+        self._put(step, latest is None or is_new_leg, self._is_checkpoint(iteration))
 
     def put_held(self) -> None:
         """The run is ending. A restart replaces a last output that is not regular."""
-        interval = self._settings.interval or 1
-        if self.holds_output:
+        if self._held and not self._has_put:  # It could only displace the stop that the run began from.
+            self._leave_out_held()
+        if self._held:
+            (iteration, step), self._held = self._held, None
             self.is_flowing &= self.bridge.has_cluster
-        if self._first_outputs:
-            self._put_first_outputs(likeliest_regular([*self._first_outputs], interval), is_patient=True)
-        if not self._extras:
-            return
-        last, (step, _) = self._extras.popitem()
-        beat = interrupted_beat(last, self._regular_iteration, [*self._extras], interval)
-        for extra in [*self._extras]:
-            self._settle(extra, is_on_beat=extra == beat, is_patient=True)
-        self._go_to(step, last, 0)
-        self.bridge.mark_step_before()
-        self._put(step, is_patient=True, is_checkpoint=False)
-
-    def _put_first_outputs(self, place: int, is_patient: bool) -> None:
-        """Begins with the one at this place."""
-        outputs = [*self._first_outputs.items()]
-        (latest, first), *later = outputs[place:]
-        self._first_outputs, interval = {}, self._settings.interval or 1
-        for _, step in outputs[:place]:
-            self._note_extra(step, number_of(latest, interval), first.time)
-        for _ in range(number_of(self._regular_iteration, interval), number_of(latest, interval)):
-            self.bridge.give_up_step()  # The run before has had this step, so a recipe takes it for a repeat.
-        is_new_leg = self._go_to(first, latest, 0)
-        self._put(first, is_patient or is_new_leg, self._is_checkpoint(latest))
-        for iteration, step in later:
-            self._follow(step, iteration, latest, is_patient)
-            latest = iteration
-
-    def _follow(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
-        """Takes the output that comes after the one at the iteration `latest`."""
-        interval = self._settings.interval or 1
-        if is_regular(iteration, self._regular_iteration, [*self._extras], interval):
-            for extra in [*self._extras]:
-                self._settle(extra, (iteration - extra) % interval == 0, is_patient)
-            self._put_regular(step, iteration, latest, is_patient)
-            return
-        self._extras[iteration] = step, latest
-        self._note_extra(step, self.bridge.position, self._regular_time)
-        if len(self._extras) > MOST_HELD:
-            self._settle(min(self._extras), is_on_beat=False, is_patient=False)
-
-    def _note_extra(self, extra: Step, next_step: int, regular_time: float | None) -> None:
-        """A restart that repeats this output may join a step too early, which its own time shows."""
-        if extra.time is not None and isfinite(extra.time) and extra.time != regular_time:
-            self.bridge.note_extra(next_step, float(extra.time))
-
-    def _settle(self, extra: int, is_on_beat: bool, is_patient: bool) -> None:
-        """Puts the held output of this iteration if it is on the beat and its step is free, or drops it."""
-        step, before = self._extras.pop(extra)
-        if is_on_beat and self._steps_ahead(extra):
-            self._put_regular(step, extra, before, is_patient)
-            return
-        self._report(
-            f"the output at iteration {extra} is left out, since Interval is "
-            f"{self._settings.interval} and the last step was at iteration {self._regular_iteration}"
-        )
-        self._dropped, self._has_waited = set(), False
-
-    def _steps_ahead(self, iteration: int) -> int:
-        """By how many steps a regular output follows the last one."""
-        if not (interval := self._settings.interval):
-            return 1
-        return number_of(iteration, interval) - number_of(self._regular_iteration, interval)
-
-    def _put_regular(self, step: Step, iteration: int, latest: int, is_patient: bool) -> None:
-        regular, ahead = self._regular_iteration, self._steps_ahead(iteration)
-        if (interval := self._settings.interval) and (iteration - regular) % interval == 0:
-            self.bridge.note_beat(lead_of(iteration, interval))
-        is_new_leg = self._go_to(step, iteration, ahead - 1)
-        # A code adds an output where it writes a checkpoint out of turn.
-        if latest != regular or self._settings.has_checkpoint(regular, iteration):
+            self._go_to(step, iteration)
             self.bridge.mark_step_before()
-        self._put(step, is_patient or is_new_leg, self._is_checkpoint(iteration))
+            self._put(step, is_patient=True, is_checkpoint=False)
+
+    def _leave_out_held(self) -> None:
+        assert self._held
+        self._report(
+            f"the output at iteration {self._held[0]} is left out, since Interval is "
+            f"{self._settings.interval} and FirstOutput is {self._settings.first_output}"
+        )
+        self._held, self._dropped, self._has_waited = None, set(), False
 
     def _is_checkpoint(self, iteration: int) -> bool:
         return self._settings.has_checkpoint(iteration, iteration + (self._settings.interval or 1))
 
-    def _go_to(self, step: Step, iteration: int, skipped_steps: int) -> bool:
+    def _go_to(self, step: Step, iteration: int) -> bool:
         """Brings the bridge to the output's step and blocks. Returns whether that has begun a new leg."""
+        number = self._step_offset + self._settings.step_at(iteration)
+        skipped_steps = number - self.bridge.position if self._settings.interval else 0
         may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
-        self._regular_iteration, self._regular_time = iteration, step.time
+        self._regular_iteration = iteration
         if may_have_moved:
             self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)
         self._check_declared(step)
@@ -310,14 +254,6 @@ class Feed:
                 f"this rank's blocks of {name!r} have changed: if it is not put on every step, name it in "
                 "Static or Ignore, and if blocks move between ranks, set RedistributeInterval"
             )
-
-
-def _first_lead(iteration: int | None, settings: Settings) -> int | None:
-    """As in `Join`. A code that counts from its restart begins a beat one interval after a checkpoint."""
-    if iteration is None or not (interval := settings.interval):
-        return None
-    may_be_new_beat = settings.has_checkpoint(iteration - interval, iteration - interval + 1)
-    return None if may_be_new_beat else lead_of(iteration, interval)
 
 
 def _forms(step: Step) -> dict[str, object]:

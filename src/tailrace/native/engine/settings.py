@@ -9,7 +9,6 @@ from typing import Annotated
 import msgspec
 
 from tailrace.bridge.launch import process_in_launch
-from tailrace.native.engine.iterations import number_of
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 
 Count = Annotated[int, msgspec.Meta(ge=1)]
@@ -35,11 +34,40 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     step_wait: Seconds = 0.0
     first_step: int | None = None
     interval: Count | None = None
+    first_output: Annotated[int, msgspec.Meta(ge=0)] = 0
     checkpoint_interval: Count | None = None
     first_checkpoint: int = 0
     redistribute_interval: Count | None = None
     put_timeout: float = PUT_TIMEOUT_S
     buffer_bytes: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.first_output and not self.interval:
+            raise ValueError("FirstOutput needs Interval, the number of iterations between outputs")
+
+    def is_regular(self, iteration: int) -> bool:
+        """A code that writes its initial values does so at iteration 0, whatever its other outputs."""
+        return iteration == 0 or (iteration - self.first_output) % (self.interval or 1) == 0
+
+    def step_at(self, iteration: int) -> int:
+        """The step of the first regular output from this iteration on."""
+        interval = self.interval or 1
+        regular = iteration and iteration + (self.first_output - iteration) % interval
+        return -(-regular // interval)
+
+    def check_irregular(self, irregular: int, following: int) -> None:
+        """Raises if an irregular output and the very next one look like the code's own regular ones."""
+        if following - irregular == self.interval:
+            raise ValueError(
+                f"the outputs at iterations {irregular} and {following} are one Interval apart, but are not "
+                f"regular while FirstOutput is {self.first_output}: "
+                f"set the parameter FirstOutput to {irregular}"
+            )
+
+    def may_repeat(self, iteration: int | None) -> bool:
+        """Whether a run's first output may be a step that the run before has had."""
+        is_numbered = self.interval is not None and self.first_step is None
+        return bool(iteration and is_numbered and self.is_regular(iteration))
 
     def has_checkpoint(self, start: int, stop: int) -> bool:
         """Whether the simulation writes a checkpoint at an iteration from `start` to just before `stop`."""
@@ -73,7 +101,7 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     def first_number(self, iteration: int | None, next_number: int | None) -> int:
         """The step that a run begins with. `next_number` is where this process' last run has ended."""
         if iteration is not None and self.interval and self.first_step is None:
-            return number_of(iteration, self.interval)
+            return self.step_at(iteration)
         if next_number is not None:
             return next_number
         if self.first_step is not None or not iteration:
