@@ -1,5 +1,7 @@
 # Which outputs of a code are steps?
 
+The guessing of the beat below is superseded by [The engine is told its beat](engine-beat.md).
+
 A restart must number its steps as the run before would have. Its ranks know only their own iterations, and must agree without a cluster.
 The first engine rounded every iteration up to a multiple of `Interval`, and raised if that did not give the next step. But WarpX adds an output wherever it stops or is told to write a checkpoint.
 That caused bugs 4701, 4702 and 4718.

@@ -1,6 +1,9 @@
 # 4613: Workers use other settings
 
-State: partly fixed. Harm: wrong. Found by the tester `leads`, a model.
+State: open. Harm: wrong. Found by the tester `leads`, a model.
+
+The check below is frozen: it is neither widened nor deleted, and the bug does not count as fixed. No rule can see all state inside a library, since compiled state cannot be inspected and a memo looks like a setting.
+A study tried refusing memos too. That cured the expected failure, but refused ordinary use of Pillow and broke 12 tests. Deleting the check would turn its refusals into wrong answers. The way out is `import_on_workers`.
 
 ## How it showed, and its likely cause
 

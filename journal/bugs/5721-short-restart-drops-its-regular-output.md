@@ -1,6 +1,8 @@
 # 5721: Through the engine, a restart with one regular output loses it, if outputs lie off the multiples
 
-State: partly fixed. Harm: lost. Found by the tester `restarts`, a model.
+State: fixed. Harm: lost. Found by the tester `restarts`, a model.
+
+[`FirstOutput` now names the beat](../engine-beat.md), which ends the cases under "What is left". Each is a story in the test. The fix below is deleted.
 
 ## How it showed
 

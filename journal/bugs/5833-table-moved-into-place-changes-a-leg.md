@@ -1,6 +1,8 @@
 # 5833: A redistribution takes up a module's table that was renamed into place, or its removal
 
-State: partly fixed. Harm: wrong. Found by the tester `last`, a model.
+State: fixed. Harm: wrong. Found by the tester `last`, a model.
+
+[Each executor now pins what its imports read](../pinned-imports.md), which ends what was left. The fix below is deleted, and the test is `tests/cluster/own_code/test_pinned_imports.py`.
 
 ## How it showed
 

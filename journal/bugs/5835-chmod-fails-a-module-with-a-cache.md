@@ -1,6 +1,8 @@
 # 5835: A chmod of a module's table still fails a dict's later legs if the module has a cache
 
-State: partly fixed. Harm: lost. Found by the tester `last`, a model.
+State: fixed. Harm: lost. Found by the tester `last`, a model.
+
+[Each executor now pins what its imports read](../pinned-imports.md), which ends what was left. The fix below is deleted, and the test is `tests/cluster/own_code/test_pinned_imports.py`.
 
 ## How it showed
 
