@@ -31,6 +31,8 @@ def analyses(arrays):
 """
 KINDS = ["kill", "pause", "scheduler-restarted", "recorder-killed"]
 FAULT_S = 2
+PARTS = 128
+"""A step's weight is its number, and one of this many parts for each earlier run."""
 ROLLBACKS = 0.4
 """The share of the runs that go back to any checkpoint whose states are saved, as after a blow-up."""
 
@@ -90,19 +92,37 @@ def batch_job(segment: Segment, kind: str, chance: random.Random) -> None:
         send(signal.SIGKILL, [pid for process in everybody for pid in process.pids])
 
 
+def is_sum_of_some(total: float, terms: list[float]) -> bool:
+    """Whether some of the terms, which are whole multiples of `1 / PARTS`, add up to exactly this."""
+    if not (total * PARTS).is_integer():
+        return False
+    wanted, parts = int(total * PARTS), [int(term * PARTS) for term in terms]
+    # The terms that are left out have a sum too, and that is usually 0.
+    if (wanted := min(wanted, sum(parts) - wanted)) < 0:
+        return False
+    sums, up_to_wanted = 1, (2 << wanted) - 1  # Bit n is set if some of the terms so far add up to n.
+    for part in parts:
+        sums = (sums | sums << part) & up_to_wanted
+    return bool(sums >> wanted)
+
+
 def check(kept: Path, segments: list[Segment]) -> str:
     """A step that the recorder missed may be in the state. A step that it recorded is there exactly once."""
     rows = tailrace.open_results(kept)["slow"].load()
     assert list(rows.step.values) == list(range(rows.sizes["step"])), f"rows are missing: {rows.step.values}"
     assert len({*rows.since.values[rows.status.values == "ok"]}) == 1, "the state began afresh"
-    totals = np.zeros(1)
+    total, missed = 0.0, []
     for step, status, value in zip(
         rows.step.values.tolist(), rows.status.values, rows.value.values, strict=True
     ):
         number = max(segment.plan.number for segment in segments if segment.plan.first_step <= step)
-        with_it = totals + weights(number, step)[0]
-        assert status in ("skipped", "missed") or value in with_it, f"step {step} is {status}, with {value}"
-        totals = np.unique({"ok": [value], "missed": [totals, with_it], "skipped": totals}[status])
+        weight = weights(number, step)[0]
+        if status == "missed":
+            missed.append(weight)
+        elif status != "skipped":
+            is_right = status == "ok" and is_sum_of_some(value - total - weight, missed)
+            assert is_right, f"step {step} is {status}, with {value}"
+            total, missed = value, []
     return str(
         dict(zip(*(column.tolist() for column in np.unique(rows.status, return_counts=True)), strict=True))
     )
