@@ -148,7 +148,9 @@ def _from_record(record: Any, slot: StateSlot, failed_steps: int) -> LagState | 
     values, present = record["values"][:length][::-1].copy(), record["present"][:length][::-1]
     values.flags.writeable = False  # So a second worker is sent it once, and not on each step.
     if slot.kind == "window":
-        return WindowState(last, 0 if failed_steps else length, (values,))
+        # One that fills up again keeps its count, or it would not hop in step with the others any more.
+        held = 0 if failed_steps else int(present[::-1].cumprod().sum())
+        return WindowState(last, length, (values[-held:],) if held else ())
     if present.all() and values.ndim > 1:
         return LagState(last, (values,), is_resumed=True, failed_steps=failed_steps)
     segment = tuple(copy(value) if exists else ABSENT for value, exists in zip(values, present, strict=True))

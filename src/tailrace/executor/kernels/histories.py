@@ -168,7 +168,10 @@ class WindowState(NamedTuple):
     length: int
     """How many steps have come without a gap, up to `last`."""
     segments: tuple[Segment, ...]
-    """The values of as many of those steps as the window holds, and perhaps of a few before."""
+    """The values of as many of those steps as the window holds, and perhaps of a few before.
+
+    It has fewer while it fills up again, after its earlier values have become useless.
+    """
 
 
 def extend(
@@ -218,7 +221,7 @@ def when_due(n: int, hop: int, stretch: WindowState) -> Any:
 
 def when_full(n: int, stretch: WindowState, gate: Any) -> Any:
     """A window of carried values. The gate is only there to be ABSENT while the window is not due."""
-    return _concatenated(stretch.segments)[-n:] if stretch.length >= n else ABSENT
+    return _concatenated(stretch.segments)[-n:] if sum(map(len, stretch.segments)) >= n else ABSENT
 
 
 def stack(gate: Any, *values: Any) -> NDArray[Any]:
