@@ -87,7 +87,10 @@ class ImportReads:
             self._is_importing = False
 
     def _note(self, observed: Observed, began_ns: int) -> None:
-        inputs = {read for read in observed.subjects - observed.written if _is_pinned(read)}
+        inputs = observed.subjects - observed.written
+        # A later import may ask whether a file is there, and open nothing if it is not.
+        inputs |= {Subject("presence", read.name) for read in inputs if read.kind == "file"}
+        inputs = set(filter(_is_pinned, inputs))
         self.packed = import_pins.merged(self.packed, Watcher(is_in_run=False).packed(Observed(inputs)))
         for read in (read for read in sorted(inputs) if read.kind in ("file", "module")):
             with suppress(OSError):
