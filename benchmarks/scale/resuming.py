@@ -31,7 +31,7 @@ def compiled(ranks: int, layout: str) -> JobSpec:
     )
     return recipes.compile_recipe(
         recipe, run, campaign_messages.Compile(1, "job", run.id, None, "", 1 << 60, 1)
-    )
+    ).job
 
 
 def measure(ranks: int, layout: str) -> dict[str, float]:

@@ -12,7 +12,7 @@ from unittest import mock
 
 import tailrace
 from tailrace.bridge.arrays.statics import Statics
-from tailrace.campaign import transcripts
+from tailrace.campaign.legs import noting, transcripts
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.state import legs
 from tailrace.protocol.wire import fragments
@@ -67,7 +67,10 @@ class Redistributions(Campaign):
         self._is_fault_over = True
 
     def play(self):
-        with mock.patch.object(fragments, "INLINE_BYTES", self.inline_bytes):
+        transcript_bytes = min(self.inline_bytes, fragments.INLINE_TRANSCRIPT_BYTES)
+        with mock.patch.multiple(
+            fragments, INLINE_BYTES=self.inline_bytes, INLINE_TRANSCRIPT_BYTES=transcript_bytes
+        ):
             self._play()
 
     def _play(self):
@@ -104,7 +107,7 @@ class Redistributions(Campaign):
 
     def submit_dict(self, job=1000, priority=0):
         assert self.world.run(60, lambda: self.placement.run)
-        analyses = recipe(Edition(), transcripts.noted_arrays(self.cluster.scheduler.machine.registry.run))
+        analyses = recipe(Edition(), noting.noted_arrays(self.cluster.scheduler.machine.registry.run))
         spec = transcripts.compile_dict("", analyses, None)
         self.world.start(f"submitter{job}", submitter := Submitter(self.world, job, spec, priority))
         assert self.world.run(60, lambda: submitter.done) and not submitter.refusal

@@ -5,7 +5,6 @@ import secrets
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import cache, partial
 from operator import index
 from typing import TYPE_CHECKING, Any, Self
 from weakref import WeakSet
@@ -66,7 +65,7 @@ class Client:
         return arrays[name]
 
     def arrays(self, timeout: float | None = None) -> dict[str, "VirtualArray"]:
-        from tailrace.campaign.transcripts import noted_arrays  # Watching a cluster needs no Dask.
+        from tailrace.campaign.legs.noting import noted_arrays  # Watching a cluster needs no Dask.
 
         run = wait_for_run(self, timeout)
         return noted_arrays(run, self._fixed_axes.setdefault(legs.whole_run(run.id), set()))
@@ -93,7 +92,7 @@ class Client:
         No job of a lower `priority` can hold it back. With `replace`, it takes over from the running job of
         its name at a step's border. A step that keeps an executor for `deadline` seconds fails.
         """
-        from tailrace.campaign.transcripts import compile_dict
+        from tailrace.campaign.legs.transcripts import compile_dict
 
         if deadline is not None and not deadline > 0:
             raise ValueError(f"deadline must be a positive number of seconds, or None, not {deadline}")
@@ -144,13 +143,12 @@ class Client:
                 x = rebuilt["peek"]
 
     def _peek_in_leg(self, x: "VirtualArray", patience: peeks.Patience, job: Job | str | None) -> Any:
-        from tailrace.graph import compile_job
         from tailrace.graph.api import reactions
 
         if not x.opaque:
             require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
         name = f"peek-{secrets.token_hex(4)}"
-        compiled = cache(partial(compile_job, name, {"peek": reactions.one_look(x)}, None))
+        compiled = peeks.CompiledPeek(self._directory, name, x)
         lender, ended = job.name if isinstance(job, Job) else job, set[int]()
 
         def with_state() -> JobSpec:
@@ -169,7 +167,7 @@ class Client:
                         )
                     time.sleep(TICK_S)
 
-        spec = with_state() if reactions.has_scan(x) else compiled()
+        spec = with_state() if reactions.has_scan(x) else compiled.plain()
         while True:  # The scheduler drops a peek whose client it has not heard for a while.
             with peeks.holding(self._directory, job_id := _new_id()):
                 with deadlines.within(patience.timeout_s):
@@ -280,7 +278,7 @@ class Client:
 
     def _on_present_blocks(self, analyses: Mapping[str, "Analysis"], leg: str) -> dict[str, Any] | None:
         """The same analyses built anew, if the ranks have redistributed since their leg. Otherwise None."""
-        from tailrace.campaign import transcripts
+        from tailrace.campaign.legs import transcripts
 
         with suppress(ClusterError):  # The caller's own error says more.
             loops.call(self._directory.describe_once())

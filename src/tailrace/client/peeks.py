@@ -4,7 +4,8 @@ import asyncio
 import time
 from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
+from functools import cache
+from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
 
@@ -16,11 +17,14 @@ from tailrace.client.job import Job
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import Pipeline, Placement
+from tailrace.protocol.control.placement import Campaign, Pipeline, Placement
 from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
+
+if TYPE_CHECKING:
+    from tailrace.graph import VirtualArray
 
 RENEW_S = 1.0
 
@@ -47,16 +51,48 @@ def is_lender_coming(placement: Placement, leg: str, name: str | None) -> bool:
     return legs.is_later_leg(leg) and any(span.run == leg and span.is_awaited for span in present)
 
 
+class CompiledPeek:
+    """Compiles a peek in the ways that the running jobs call for, each at most once."""
+
+    def __init__(self, directory: Directory, name: str, x: "VirtualArray") -> None:
+        self._directory, self._name, self._x = directory, name, x
+        self._compiled: Callable[..., JobSpec | None] = cache(self._compile)
+
+    def plain(self) -> JobSpec:
+        return self.like(None, has_history=False)[0]
+
+    def like(self, campaign: Campaign | None, *, has_history: bool) -> list[JobSpec]:
+        """A job that began in an earlier leg has traced its functions on that leg's blocks."""
+        is_dict = campaign is None or campaign.is_dict
+        kind = (not is_dict, is_dict) if has_history else (False, False)
+        first_leg = campaign.transcript.leg if campaign and campaign.transcript else ""
+        earlier = [first_leg] if legs.is_other_leg(first_leg, self._x.timeline.run) else []
+        return [spec for leg in ["", *earlier] if (spec := self._compiled(leg, *kind))]
+
+    def _compile(self, traced_in: str, is_recipe: bool, is_dict: bool) -> JobSpec | None:
+        from tailrace.campaign.legs.transcripts import as_traced_in
+        from tailrace.graph import compile_job
+        from tailrace.graph.api.reactions import one_look
+
+        x: VirtualArray | None = self._x
+        if traced_in:
+            first, own = (loops.call(self._directory.run(leg)) for leg in (traced_in, self._x.timeline.run))
+            x = as_traced_in(first, self._x, own)
+        if x is None:
+            return None
+        return compile_job(self._name, {"peek": one_look(x)}, None, is_recipe=is_recipe, is_dict=is_dict)
+
+
 def with_state_of_job(
     directory: Directory,
     placement: Placement,
-    compiled: Callable[..., JobSpec],
+    compiled: CompiledPeek,
     name: str | None,
     ended: Container[int],
 ) -> JobSpec:
     """The peek as it runs on the state of the one running job that has its scans.
 
-    `compiled` compiles the peek. It has to carry its lags in the way that the job does.
+    The peek has to carry its lags in the way that the job does.
     A job that is being replaced still takes the steps that were promised, so it lends until it is known to
     have `ended`. That has the ids of such pipelines.
     """
@@ -68,9 +104,12 @@ def with_state_of_job(
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
         campaign = placement.campaign(job.campaign)
-        is_dict = campaign is None or campaign.is_dict
-        for pipeline, other in zip(job.pipelines, analyses, strict=True):
-            spec = compiled(is_recipe=not is_dict, is_dict=is_dict) if other.states.history else compiled()
+        pairs = (
+            (pipeline, other, spec)
+            for pipeline, other in zip(job.pipelines, analyses, strict=True)
+            for spec in compiled.like(campaign, has_history=bool(other.states.history))
+        )
+        for pipeline, other, spec in pairs:
             (own,) = spec.analyses
             if (
                 job.name in found
@@ -88,7 +127,8 @@ def with_state_of_job(
         called = "" if name is None else f" called {name!r}"
         raise JobRefused(
             f"this has a scan, such as a time average or a PCA, and no running job{called} carries all of "
-            "its state. Submit a job with the same scan of the same array. It may publish a thinned or "
+            "its state. Submit a job with the same scan of the same array, and get that array again with "
+            "client.array() if the job began after a redistribution. It may publish a thinned or "
             "reduced value, as long as that takes something from every rank's block. A sketched POD keeps "
             'its modes only at the points that its job publishes: for others, give that job method="full".'
         )

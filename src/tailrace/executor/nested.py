@@ -1,6 +1,5 @@
 """Walks the dicts, lists, tuples and dataclasses that hold an analysis' values."""
 
-import re
 from collections.abc import Callable
 from copy import copy
 from dataclasses import dataclass, fields, is_dataclass
@@ -71,16 +70,3 @@ def split(value: Any, kind: type | tuple[type, ...]) -> tuple[Any, list[Any]]:
 
 def fill(skeleton: Any, *leaves: Any) -> Any:
     return apply(lambda leaf: leaves[leaf.number] if isinstance(leaf, Hole) else leaf, skeleton)
-
-
-def steady_repr(key: Any) -> str:
-    """It lacks the addresses, which differ in a copy. Keys that only those tell apart keep their order."""
-    return re.sub(r" at 0x[0-9a-f]+", "", repr(key))
-
-
-def with_sorted_keys(value: Any) -> Any:
-    """The same structure, in which the order of a dict does not depend on how that was filled."""
-    if (items := children(value)) is None:
-        return value
-    keys = sorted(items, key=steady_repr) if type(value) is dict else items
-    return rebuild(value, {key: with_sorted_keys(items[key]) for key in keys})

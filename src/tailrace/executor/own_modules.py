@@ -8,17 +8,13 @@ import linecache
 import os
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import contextmanager
 from contextvars import ContextVar
 from importlib.abc import MetaPathFinder, SourceLoader
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import decode_source, spec_from_file_location
 from pathlib import Path
-from types import ModuleType
 from typing import Any
-
-AROUND_IMPORTS: set[Callable[[str], AbstractContextManager[None]]] = set()
-"""Each is given a module's name, and its text then runs in that context."""
 
 
 class Text(SourceLoader):
@@ -27,12 +23,6 @@ class Text(SourceLoader):
     def __init__(self, file: str, source: bytes) -> None:
         """A folder without an `__init__.py` has an empty one here."""
         self.file, self.source = file, source
-
-    def exec_module(self, module: ModuleType) -> None:
-        with ExitStack() as stack:
-            for around in AROUND_IMPORTS:
-                stack.enter_context(around(module.__name__))
-            super().exec_module(module)
 
     def get_filename(self, fullname: str) -> str:
         return self.file

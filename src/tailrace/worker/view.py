@@ -99,6 +99,7 @@ class View:
             pipeline.id: job.revision for job in placement.running() for pipeline in job.pipelines
         }
         self._snapshots = {snapshot.id for snapshot in placement.snapshots()}
+        self._transcripts = {(kept.job, n) for kept in placement.transcripts() for n in kept.fragments}
         self._holding_pipelines = {pipeline_id for job in placement.jobs for pipeline_id in job.state_holders}
 
     @property
@@ -227,7 +228,7 @@ class View:
             case Kind.STATE:
                 return True
             case Kind.PROGRAM:
-                return key.pipeline not in self.analyses
+                return key.pipeline not in self.analyses and not self.is_of_transcript(key)
             case Kind.RESULT:
                 return key.pipeline not in self.pipelines
             case Kind.SHARD:
@@ -235,6 +236,10 @@ class View:
                     key.step, self.pipelines[key.pipeline]
                 )
         return False
+
+    def is_of_transcript(self, key: Key) -> bool:
+        """Whether a program's fragment outlives its job, because later legs are compiled from it."""
+        return key.pipeline in self.pipelines and (key.pipeline, key.step) in self._transcripts
 
     def _was_sent_in_vain(self, key: Key) -> bool:
         """Whether a piece is only for jobs that have been cancelled since its step was offered.

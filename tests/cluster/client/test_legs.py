@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -31,13 +32,20 @@ class Rank:
         share = LENGTH // size
         self.blocks = {"u": tailrace.Block((LENGTH,), (rank * share,), (share,), float, dims=("r",))}
         self.bridge = tailrace.Bridge(cluster.address, rank=rank, size=size, arrays=self.blocks)
-        self.step, self.legs, self._share = 0, 0, share
+        self.step, self.legs, self._share, self._cuts = 0, 0, share, ()
 
     def put(self, steps=1, *, waits=True):
         for step in range(self.step, self.step + steps):
             assert not waits or self.bridge.wait_for_analysis(60)
-            self.bridge.put({"u": np.full(self._share, float(step))})
+            values = np.full(self._share, float(step))
+            self.bridge.put({"u": np.split(values, self._cuts) if self._cuts else values})
         self.step += steps
+
+    def cut_at(self, *cuts):
+        """Gives the only rank several blocks, from its next redistribution on."""
+        self._cuts, spans = cuts, pairwise([0, *cuts, LENGTH])
+        blocks = [tailrace.Block((LENGTH,), (at,), (stop - at,), float, dims=("r",)) for at, stop in spans]
+        self.blocks = {"u": blocks if cuts else blocks[0]}
 
     def redistribute(self, client=None):
         """Given a client, it returns once the cluster has opened the new leg."""
@@ -270,6 +278,20 @@ def test_a_peek_at_a_state_waits_for_its_job_in_the_next_leg(client, rank, pool)
     assert peek.result() in np.arange(rank.step).cumsum()[3:]
 
 
+@pytest.mark.parametrize("is_dict", [False, True])
+def test_a_peek_finds_a_state_that_was_traced_on_other_blocks(client, rank, pool, is_dict):
+    def analyses(arrays):
+        return {"x": running_sum(arrays["u"])}
+
+    client.submit(analyses(client.arrays()) if is_dict else analyses)
+    rank.put(3)
+    rank.cut_at(3)
+    rank.redistribute(client)
+    peek = pool.submit(client.peek, analyses(client.arrays())["x"], 60)
+    eventually(lambda: rank.put() or peek.done())
+    assert peek.result()[0] in np.arange(rank.step).cumsum()[3:]
+
+
 def test_a_peek_has_one_timeout_for_all_legs(client, rank, pool):
     client.submit(first(client.arrays()))
     peek = pool.submit(client.peek, client.array("u")[10_000:], timeout=5)
@@ -402,7 +424,7 @@ def test_a_stream_goes_on_while_the_scheduler_names_no_open_run(client, rank, po
         assert steps.result() == [0, 1]
 
 
-def test_an_analysis_that_would_change_its_meaning_fails_alone(client, rank, tmp_path, monkeypatch):
+def test_a_function_keeps_what_it_read_and_drew_as_it_was_traced(client, rank, tmp_path, monkeypatch):
     monkeypatch.setenv("PROBE_GAIN", "100")
     np.save(path := tmp_path / "weights.npy", np.full(LENGTH, 100.0))
     u = client.array("u")
@@ -412,21 +434,20 @@ def test_an_analysis_that_would_change_its_meaning_fails_alone(client, rank, tmp
         "file": tailrace.scan(lambda total, step: (total + step * np.load(path),) * 2, 0.0, u),
         "random": u.map(lambda step: step @ np.random.default_rng().random(LENGTH)) + 1,
     }
-    seeded = u.map(lambda step: step[0] + 0 * np.random.default_rng(1).random())
-    job = client.submit(changing | {"x": running_sum(seeded)})
+    job = client.submit(changing)
     rank.put(2)
     np.save(path, np.ones(LENGTH))
     for _ in range(2):
         rank.redistribute()
         rank.put()
-    with pytest.raises(tailrace.JobRefused, match="has built something else"):
-        client.submit({"file": changing["file"]})
+    late = client.submit({"file": changing["file"]})
+    rank.put()
     rank.bridge.close()
-    assert [result.value for result in job.results("x", timeout=30)] == [0, 1, 3, 6]
-    for name in changing:
-        results = list(job.results(name, timeout=30))
-        assert [result.status for result in results] == ["ok", "ok", "failed", "failed"]
-        assert ("PROBE_GAIN" if name == "missing" else "has built something else") in results[-1].reason
+    got = {name: [np.mean(result.value) for result in job.results(name, timeout=30)] for name in changing}
+    assert got["environment"] == got["missing"] == [0, 100, 200, 300, 400]
+    assert got["file"] == [0, 100, 300, 600, 1000]
+    np.testing.assert_allclose(got["random"], 1 + (got["random"][1] - 1) * np.arange(5))
+    assert [result.value[0] for result in late.results("file", timeout=30)] == [400]
 
 
 def test_a_capture_outlasts_any_number_of_legs_and_an_idle_client_finds_it(client, rank):

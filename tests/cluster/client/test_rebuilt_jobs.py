@@ -3,7 +3,9 @@
 import copy
 import importlib
 import sys
+from collections import defaultdict
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -97,54 +99,60 @@ def beside_a_large_table(gain, u):
     return int(gain.read_text()) * u.apply(lambda step: step[0] + (table[0] < 1), shape=(), dtype=float)
 
 
-@pytest.mark.parametrize(
-    "heat, is_dict", [(read_in_a_map, True), (read_in_a_map, False), (beside_a_large_table, False)]
-)
-def test_an_analysis_that_cannot_be_built_as_it_was_fails_and_keeps_its_state(
-    client, rank, gain, heat, is_dict
-):
-    def analyses(arrays):
-        return {"sum": running_sum(heat(gain, arrays["u"])), "other": running_sum(arrays["u"][:, 0])}
-
-    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
-    four_legs(rank, job, *(partial(gain.write_text, text) for text in ("100", "200", "1")))
-    assert (values(job, "sum"), values(job, "other")) == ([1, "failed", "failed", 5], [0, 1, 3, 6])
+def with_a_large_operand(gain, u):
+    weights = np.random.default_rng(0).random((1 << 17, LENGTH))
+    return int(gain.read_text()) * (u[:, 0] + (u[:, None] * weights).max(axis=(1, 2)) * 0 + 1)
 
 
 @pytest.mark.parametrize("is_dict", [False, True])
-def test_no_lag_reaches_across_a_leg_in_which_its_analysis_has_failed(client, rank, gain, is_dict):
+@pytest.mark.parametrize("heat", [read_in_a_map, beside_a_large_table, with_a_large_operand])
+def test_no_leg_reads_a_file_again_whatever_the_size_of_the_job(client, rank, gain, heat, is_dict):
     def analyses(arrays):
-        x = read_in_a_map(gain, arrays["u"])
-        return {"sum": running_sum(x), "rise": x - x.lag(1), "pair": x.window(2).sum(axis=1)}
+        return {"sum": running_sum(heat(gain, arrays["u"]))}
+
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, *edit_remove_and_restore(gain))
+    assert values(job, "sum") == [1, 3, 6, 10]
+
+
+class Fragile:
+    """The number 1, whose copy can only be opened while a file says so."""
+
+    def __init__(self, path):
+        self.path = path
+
+    def __array__(self, dtype=None, copy=None):
+        return np.array(1.0)
+
+    def __setstate__(self, state):
+        assert state["path"].read_text() == "1"
+        vars(self).update(state)
+
+
+@pytest.mark.parametrize("is_dict", [False, True])
+def test_an_analysis_that_cannot_be_built_for_a_leg_keeps_its_state_but_no_lag(client, rank, gain, is_dict):
+    def analyses(arrays):
+        x = arrays["u"][:, 0] + Fragile(gain)
+        lagged = {"rise": x - x.lag(1), "pair": x.window(2).sum(axis=1)}
+        return {"sum": running_sum(x), "other": running_sum(arrays["u"][:, 0])} | lagged
 
     job = client.submit(analyses(client.arrays()) if is_dict else analyses)
     four_legs(rank, job, *(partial(gain.write_text, text) for text in ("100", "1", "1")))
     assert values(job, "rise") == ["warmup", "failed", "warmup", 1]
     assert values(job, "pair") == ["warmup", "failed", "warmup", 7]
-    assert values(job, "sum") == [1, "failed", 4, 8]
+    assert (values(job, "sum"), values(job, "other")) == ([1, "failed", 4, 8], [0, 1, 3, 6])
 
 
-def test_a_recipe_that_counts_the_blocks_is_not_given_the_count_of_its_first_leg(client, rank, gain):
+def test_a_recipe_runs_in_its_first_leg_alone_and_keeps_that_count_of_the_blocks(client, rank, tmp_path):
     def analyses(arrays):
+        (tmp_path / "ran").touch()
         blocks = arrays["u"].map_blocks(lambda block: block[:1], chunks=(1,), dtype=float).shape[1]
-        one = 0 * arrays["u"][:, 0] + 1
-        return {"sum": one * blocks, "gain": one * int(gain.read_text())} | (
-            {"undivided": running_sum(one)} if blocks == 1 else {}
-        )
+        return {"sum": 0 * arrays["u"][:, 0] + blocks}
 
-    whole = rank.blocks["u"]
-    halves = [tailrace.Block((LENGTH,), (start,), (4,), float, dims=("r",)) for start in (0, 4)]
-    divide, join = (partial(rank.blocks.update, u=blocks) for blocks in (halves, [whole]))
     job = client.submit(analyses)
-    for change in join, divide, partial(gain.write_text, "100"), join:
-        assert rank.bridge.wait_for_analysis(60)
-        change()
-        rank.redistribute()
-        assert rank.bridge.wait_for_analysis(60)
-        rank.bridge.put({"u": np.split(np.zeros(LENGTH), len(rank.blocks["u"]))})
-    assert values(job, "sum") == [1, 2, 2, 1]
-    assert values(job, "gain") == [1, 1, "failed", 1]
-    assert next(job.runs()[-1].results("undivided", timeout=60)).value == 2
+    four_legs(rank, job, (tmp_path / "ran").unlink, partial(rank.cut_at, 4), partial(rank.cut_at, 1, 2))
+    assert values(job, "sum") == [1, 1, 1, 1]
+    assert not (tmp_path / "ran").exists()
 
 
 def test_a_dict_keeps_the_text_of_a_module_that_workers_import(client, rank, tmp_path, monkeypatch, request):
@@ -240,9 +248,57 @@ def test_a_dict_of_copied_analyses_goes_on(client, rank, copied):
     assert (values(job, "sum"), values(job, "steered")) == ([0, 1, 3, 6], [0, 1, 2, 3])
 
 
+def by_run(cluster, client, analyses, cuts):
+    """Each has one step of ones, on blocks with its own cuts. Returns the values of each analysis."""
+    job, found = client.submit(analyses), defaultdict(list)
+    for step, own in enumerate(cuts):
+        spans = [*pairwise([0, *own, LENGTH])]
+        blocks = [tailrace.Block((LENGTH,), (at,), (stop - at,), float, dims=("r",)) for at, stop in spans]
+        with tailrace.Bridge(
+            cluster.address, rank=0, size=1, arrays={"u": blocks}, first_step=step
+        ) as bridge:
+            assert bridge.wait_for_analysis(60)
+            bridge.put({"u": [np.ones(stop - at) for at, stop in spans]})
+        for name in (run := job.runs()[-1]).spec.by_name():
+            (result,) = run.results(name, timeout=60)
+            found[name].append(result.value if result.status == "ok" else result.status)
+    return found
+
+
 @pytest.mark.parametrize("is_dict", [False, True])
+def test_the_values_of_single_blocks_stay_those_of_the_first_leg(client, rank, is_dict):
+    def analyses(arrays):
+        sums = (arrays["u"] + 1).map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
+        swing = sums.window(2).max(axis=1) - sums.window(2).min(axis=1)
+        return {"sum": running_sum(sums[:, 0]), "change": (sums - sums.lag(1))[:, -1], "swing": swing[:, 0]}
+
+    rank.cut_at(1)
+    rank.redistribute(client)
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, partial(rank.cut_at, 3), rank.cut_at, partial(rank.cut_at, 2, 4))
+    assert values(job, "sum") == [1, 3, 6, 10]
+    assert (values(job, "change"), values(job, "swing")) == (["warmup", 7, 7, 7], ["warmup", 1, 1, 1])
+
+
+def test_a_restart_on_a_later_legs_blocks_knows_that_the_state_is_of_the_first_legs(cluster, client, rank):
+    def analyses(arrays):
+        sums = arrays["u"].map_blocks(lambda block: 1 + 0 * block[:1] + len(block), chunks=(1,), dtype=float)
+        return {"sum": running_sum(sums)[:, 0]}
+
+    rank.cut_at(1)
+    rank.redistribute(client)
+    job = client.submit(analyses)
+    four_legs(rank, job, *[partial(rank.cut_at, 3)] * 3)
+    rank.bridge.close()
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=rank.blocks, first_step=4) as rank.bridge:
+        rank.put()
+    (result,) = job.runs()[-1].results("sum", timeout=60)
+    assert (result.value, result.since) == (4, 4)
+    assert "values for each of the simulation's blocks" in result.reason
+
+
 @pytest.mark.parametrize("needs_two_blocks", [False, True])
-def test_no_state_or_lag_mixes_the_values_of_other_blocks(client, rank, is_dict, needs_two_blocks):
+def test_no_state_or_lag_mixes_the_values_of_other_blocks_at_a_restart(cluster, client, needs_two_blocks):
     def analyses(arrays):
         u = arrays["u"]
         sums = u.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
@@ -267,41 +323,22 @@ def test_no_state_or_lag_mixes_the_values_of_other_blocks(client, rank, is_dict,
             "element": running_sum(u.map_blocks(lambda block: 8 * block)[:, 0]),
         }
 
-    job = None
-    for edge in 1, 1, 3, 3:
-        assert rank.bridge.wait_for_analysis(60) if job else client.arrays()
-        spans = (0, edge), (edge, LENGTH - edge)
-        rank.blocks["u"] = [
-            tailrace.Block((LENGTH,), (at,), (size,), float, dims=("r",)) for at, size in spans
-        ]
-        rank.redistribute(client)
-        job = job or client.submit(analyses(client.arrays()) if is_dict else analyses)
-        assert rank.bridge.wait_for_analysis(60)
-        rank.bridge.put({"u": [np.ones(size) for _, size in spans]})
-    assert values(job, "first") == values(job, "taken") == [2, 4, 6, 12]
-    assert values(job, "change") == values(job, "change of last") == ["warmup", 0, "warmup", 0]
+    found = by_run(cluster, client, analyses, [[1], [1], [3], [3]])
+    assert found["first"] == found["taken"] == [2, 4, 6, 12]
+    assert found["change"] == found["change of last"] == ["warmup", 0, "warmup", 0]
     for name in "summed sizes", "squared", "weighted", "swing":
-        assert values(job, name) == ["warmup", 0, "warmup", 0], name
-    assert values(job, "summed changes") == ["warmup", 1, 2, 3]
-    assert values(job, "beside a sum") == ["warmup", 16, "warmup", 32]
-    assert values(job, "change of total") == ["warmup", 0, 0, 0]
+        assert found[name] == ["warmup", 0, "warmup", 0], name
+    assert found["summed changes"] == ["warmup", 1, 2, 3]
+    assert found["beside a sum"] == ["warmup", 16, "warmup", 32]
+    assert found["change of total"] == ["warmup", 0, 0, 0]
     for name in "total", "moment", "accumulated", "element":
-        assert values(job, name) == [8, 16, 24, 32], name
+        assert found[name] == [8, 16, 24, 32], name
 
 
-@pytest.mark.parametrize("is_dict", [False, True])
-def test_nor_does_one_whose_index_picks_among_the_old_blocks_alone(client, rank, is_dict):
+def test_nor_does_one_whose_index_picks_among_the_old_blocks_alone(cluster, client):
     def analyses(arrays):
         first = arrays["u"].map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)[:, 0]
         return {"sum": running_sum(first), "change": first - first.lag(1)}
 
-    job = None
-    for size in 4, 8, 4, 8:
-        assert rank.bridge.wait_for_analysis(60) if job else client.arrays()
-        starts = range(0, LENGTH, size)
-        rank.blocks["u"] = [tailrace.Block((LENGTH,), (at,), (size,), float, dims=("r",)) for at in starts]
-        rank.redistribute(client)
-        job = job or client.submit(analyses(client.arrays()) if is_dict else analyses)
-        assert rank.bridge.wait_for_analysis(60)
-        rank.bridge.put({"u": [np.ones(size) for _ in starts]})
-    assert (values(job, "sum"), values(job, "change")) == ([4, 8, 4, 8], ["warmup"] * 4)
+    found = by_run(cluster, client, analyses, [[4], [], [4], []])
+    assert (found["sum"], found["change"]) == ([4, 8, 4, 8], ["warmup"] * 4)

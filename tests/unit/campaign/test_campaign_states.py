@@ -41,7 +41,7 @@ def compiled(analysis, split=(2, 2), shape=SHAPE, room_bytes=1 << 30, cluster=1)
     ]
     run = Run("run", assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
     order = campaign_messages.Compile(1, "job", run.id, None, "", room_bytes, cluster)
-    return recipes.compile_recipe(recipes.pack(lambda arrays: {"x": analysis(arrays["phi"])}), run, order)
+    return recipes.compile_recipe(recipes.pack(lambda arrays: {"x": analysis(arrays["phi"])}), run, order).job
 
 
 def signature(analysis, split=(2, 2)):

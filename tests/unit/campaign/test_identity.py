@@ -44,7 +44,7 @@ def analysis_of(packed, cluster=1, **labels):
     blocks = [{"phi": tailrace.Block((4,), (0,), (4,), "float64", **labels)}]
     run = Run("run", assemble(blocks), [""], [None], 0.2)
     order = campaign_messages.Compile(cluster, "job", run.id, None, "", 1 << 30, cluster)
-    return recipes.compile_recipe(packed, run, order).analyses[0]
+    return recipes.compile_recipe(packed, run, order).job.analyses[0]
 
 
 def history_of(signature):
@@ -476,7 +476,7 @@ def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks(other_b
                 "y": sums(arrays["phi"])[:, other_block],
             }
         )
-        return recipes.compile_recipe(recipe, run, order).analyses[0]
+        return recipes.compile_recipe(recipe, run, order).job.analyses[0]
 
     def sums(x):
         return x.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
@@ -502,7 +502,7 @@ def test_a_state_of_particles_serves_any_number_of_ranks():
     def on(ranks, earlier):
         run = Run("run", simulation(ranks=ranks).layouts, [""] * ranks, [None] * ranks, 0.2)
         order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=earlier)
-        return recipes.compile_recipe(recipe, run, order).analyses[0]
+        return recipes.compile_recipe(recipe, run, order).job.analyses[0]
 
     old = on(2, [])
     assert restart(old, on(3, history_of(old.states.signature).snapshots)).origin

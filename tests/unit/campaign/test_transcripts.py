@@ -1,4 +1,4 @@
-"""A dict's calls mean the same when the cluster makes them again on other blocks."""
+"""A job's analyses mean the same on other blocks, and no analyst's code is traced again for those."""
 
 import copy
 import importlib
@@ -6,11 +6,9 @@ import os
 import pickle
 import subprocess
 import sys
-import time
 from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
-from unittest import mock
+from typing import NamedTuple
 
 import dask.array as da
 import numpy as np
@@ -20,13 +18,13 @@ from dask import delayed
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.campaign import submitted, transcripts
-from tailrace.campaign.identity import digests
-from tailrace.campaign.imports.import_inputs import ImportInputs
-from tailrace.campaign.imports.imported_files import MOST_TEXT_BYTES
-from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
-from tailrace.executor.own_modules import Text
+from tailrace.campaign import submitted
+from tailrace.campaign.legs import noting, transcripts
+from tailrace.campaign.legs.transcripts import Transcript
+from tailrace.graph import compile_job
+from tailrace.graph.compile.borrowing import borrow
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control.jobs import JobSpec
 from tests.unit.harness import Simulation
 
 PHI = np.random.default_rng(0).random((2, 6, 6))
@@ -41,10 +39,22 @@ def square_grid(splits):
     return sim
 
 
+def first_phi(splits=(2,)):
+    return noting.noted_arrays(square_grid(splits))["phi"]
+
+
+def packed(analyses):
+    job = Transcript(analyses).added_to(JobSpec("job", "run", None, [], 0))
+    return job.transcript, [*job.transcript_tables.values()]
+
+
+def replayed(parts, sim, **options):
+    return Transcript.unpack(*parts)[0].replay({name: sim[name] for name in sim.layouts}, **options)
+
+
 def in_next_leg(analysis):
-    phi = transcripts.noted_arrays(first_leg := square_grid((2,)))["phi"]
-    transcript, sim = transcripts.transcript_of({"x": analysis(phi)}), square_grid((3, 2))
-    return sim, transcripts.replay(transcript, first_leg, {"phi": sim["phi"]})["x"]
+    sim = square_grid((3, 2))
+    return sim, replayed(packed({"x": analysis(first_phi())}), sim, is_strict=True)["x"]
 
 
 @pytest.mark.parametrize(
@@ -56,8 +66,8 @@ def in_next_leg(analysis):
     ],
 )
 def test_coordinates_keep_their_axis(analysis, expected):
-    sim, replayed = in_next_leg(analysis)
-    np.testing.assert_allclose(sim.values(replayed), expected)
+    sim, later = in_next_leg(analysis)
+    np.testing.assert_allclose(sim.values(later), expected)
 
 
 def test_so_do_those_that_a_recipe_takes_from_outside():
@@ -68,16 +78,15 @@ def test_so_do_those_that_a_recipe_takes_from_outside():
 
 
 def test_coordinates_that_were_taken_as_fixed_still_fail_a_shifted_step():
-    sim, replayed = in_next_leg(lambda phi: phi * phi.coords["r"])
-    assert sim.compile(replayed).fixed_axes == ("r",)
+    sim, later = in_next_leg(lambda phi: phi * phi.coords["r"])
+    assert sim.compile(later).fixed_axes == ("r",)
 
 
 def test_an_elementwise_function_of_particles_is_replayed():
     first_leg, sim = (Simulation({"e": [{"w": RADIUS}]}, (ranks,)) for ranks in (2, 3))
     first_leg.id = "run"
-    total = transcripts.noted_arrays(first_leg)["e"]["w"].map(lambda w: 2 * w, elementwise=True).sum()
-    replayed = transcripts.replay(transcripts.transcript_of({"x": total}), first_leg, {"e": sim["e"]})["x"]
-    np.testing.assert_allclose(sim.values(replayed), [2 * RADIUS.sum()])
+    total = noting.noted_arrays(first_leg)["e"]["w"].map(lambda w: 2 * w, elementwise=True).sum()
+    np.testing.assert_allclose(sim.values(replayed(packed({"x": total}), sim)["x"]), [2 * RADIUS.sum()])
 
 
 class Model:
@@ -107,34 +116,94 @@ class Model:
         lambda step: step[[0, 3, 2]].cumsum(axis=0),
     ],
 )
-def test_a_function_that_builds_the_same_tasks_again_goes_on(function):
-    sim, replayed = in_next_leg(lambda phi: phi.map(copy.deepcopy(function)))
-    np.testing.assert_allclose(sim.values(replayed), sim.values(sim["phi"].map(copy.deepcopy(function))))
+def test_a_map_gives_the_values_of_its_first_blocks(function):
+    sim, later = in_next_leg(lambda phi: phi.map(copy.deepcopy(function)))
+    first = square_grid((2,))
+    np.testing.assert_array_equal(sim.values(later), first.values(first["phi"].map(copy.deepcopy(function))))
 
 
-@pytest.mark.parametrize("is_read", [False, True])
-def test_running_times_count_only_if_a_task_reads_them(is_read):
-    latest, totals, history = {}, {}, []
+class Totals(NamedTuple):
+    low: float
+    high: float
 
-    def timed(function):
-        def call(x):
-            latest["call"] = now = time.perf_counter()
-            totals["call"] = totals.get("call", 0) + now
-            history.append(now)
-            return function(x)
 
-        return call
+def with_gain_from(path):
+    """Each reads the file on its line, and no task does."""
 
-    inner = timed((lambda block: block * history[0]) if is_read else np.square)
-    outer = timed(lambda step: step.map_blocks(inner, dtype=float))
-    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
-    transcript = transcripts.transcript_of({"x": arrays["phi"].map(outer)})
-    replay = partial(transcripts.replay, transcript, leg, {"phi": leg["phi"]}, is_strict=True)
-    if is_read:
-        with pytest.raises(ValueError, match="has built something else"):
-            replay()
-    else:
-        np.testing.assert_allclose(leg.values(replay()["x"]), PHI**2)
+    def gain():
+        return float(path.read_text())
+
+    def add(total, step):
+        return total + gain() * step, gain() * step
+
+    return {
+        "map": lambda phi: phi.map(lambda step: gain() * step),
+        "of an expression": lambda phi: (phi[:, ::-1].lag(0) + 0).map(lambda step: gain() * step[::-1]),
+        "of two": lambda phi: phi.map(lambda a, b, c: gain() * a + b - c, phi, phi),
+        "in a tuple": lambda phi: phi.map(lambda step: Totals(step, gain() * step))[1],
+        "by key": lambda phi: phi.map(lambda step: delayed(dict)(x=gain() * step))["x"] + 0,
+        "map_blocks": lambda phi: phi.map_blocks(np.multiply, gain()),
+        "scan": lambda phi: tailrace.scan(add, lambda step: 0 * gain() * step, phi),
+        "beside the new blocks": lambda phi: phi.map(lambda step: (gain() - 1) * step) + phi,
+        "apply": lambda phi: phi.apply(np.multiply, gain(), shape=(6, 6), dtype=float),
+        "with a state": lambda phi: phi.apply(
+            lambda state, step: (state, state * step), shape=(6, 6), dtype=float, state=gain()
+        ),
+    }
+
+
+@pytest.mark.parametrize("kind", with_gain_from(None))
+def test_no_function_is_traced_again(kind, tmp_path):
+    (path := tmp_path / "gain").write_text("2")
+    parts = packed({"x": with_gain_from(path)[kind](first_phi())})
+    path.unlink()
+    sim = square_grid((3, 2))
+    np.testing.assert_allclose(sim.values(replayed(parts, sim, is_strict=True)["x"], seed=1), 2 * PHI)
+
+
+def test_an_elementwise_function_is_not_tried_again_and_follows_the_new_blocks(tmp_path):
+    def counted(x, shift):
+        with open(tmp_path / "calls", "a") as file:
+            file.write("x")
+        return (x + shift).astype("f4")
+
+    parts = packed({"x": first_phi().map(counted, RADIUS, elementwise=True)})
+    (tmp_path / "calls").unlink()
+    later = replayed(parts, sim := square_grid((3, 2)))["x"]
+    assert not (tmp_path / "calls").exists()
+    assert (later.expression.edges, later.dtype) == (sim["phi"].expression.edges, "f4")
+    np.testing.assert_allclose(sim.values(later), PHI + RADIUS, 1e-6)
+
+
+def test_map_blocks_keeps_its_first_chunks():
+    sim, sums = in_next_leg(
+        lambda phi: phi.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1, 1), dtype=float)
+    )
+    np.testing.assert_allclose(np.squeeze(sim.values(sums)), PHI.reshape(2, 2, -1).sum(axis=2))
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda phi: tailrace.alert(phi, above=0.5),
+        lambda phi: tailrace.time_average(phi).mean(axis=1),
+        lambda phi: tailrace.incremental_pca(phi, 1, feature_axes=(2,)),
+    ],
+)
+def test_tailraces_own_calls_follow_the_new_blocks(analysis):
+    sim, later = in_next_leg(analysis)
+    own, fresh = (compile_job("job", {"x": x}, None).analyses[0] for x in (later, analysis(sim["phi"])))
+    assert dict(own.reads.items()) == dict(fresh.reads.items())
+    assert own.sent_bytes.unpacked() == fresh.sent_bytes.unpacked()
+
+
+def test_a_large_table_goes_once_beside_the_calls():
+    table = np.random.default_rng(0).random(1 << 18)
+    phi = first_phi()
+    analyses = {n: phi.apply(lambda x, n=n: table[n], shape=(), dtype=float) for n in (1, 2)}
+    calls, tables = parts = packed(analyses)
+    assert len(calls) < 10_000 and [*map(len, tables)] == [table.nbytes]
+    assert (sim := square_grid((3,))).values(replayed(parts, sim)[2]) == [table[2]] * 2
 
 
 def ordered_by_sets(phi):
@@ -149,7 +218,13 @@ def ordered_by_sets(phi):
         return ({name: totals[name] + getattr(step, name)() for name in names},) * 2
 
     contractions = "ij,ij->", "ab,ab->", "xy,yx->", "pq,pq->", "...k,...k->..."
+
+    def parts(step):
+        return [getattr(step, name)() for name in names]
+
     return {axes: phi.map(lambda step, axes=axes: np.einsum(axes, step, PHI[0])) for axes in contractions} | {
+        "sum": phi.map(lambda step: sum(parts(step))),
+        "stack": phi.map(lambda step: da.stack(parts(step))),
         "tensordot": phi.map(lambda step: np.tensordot(step, step, 2)),
         "scan": tailrace.scan(lambda total, step: (total + da.einsum("mn,mn->", step, step),) * 2, 0.0, phi),
         "weighted": phi.map(weighted),
@@ -161,9 +236,9 @@ def ordered_by_sets(phi):
 
 
 def write_transcript_and_values(path):
-    analyses = ordered_by_sets(transcripts.noted_arrays(sim := square_grid((2,)))["phi"])
+    analyses, sim = ordered_by_sets(first_phi()), square_grid((2,))
     values = {name: sim.values(x) for name, x in ordered_by_sets(sim["phi"]).items()}
-    Path(path).write_bytes(pickle.dumps((transcripts.transcript_of(analyses), values)))
+    Path(path).write_bytes(pickle.dumps((packed(analyses), values)))
 
 
 @pytest.mark.parametrize("seed", ["1", "2"])
@@ -173,76 +248,12 @@ def test_the_order_of_sets_in_the_analysts_process_changes_no_meaning(tmp_path, 
     subprocess.run([sys.executable, "-c", script], env=environment, cwd=Path(__file__).parents[3], check=True)
     transcript, values = pickle.loads((tmp_path / "built").read_bytes())
     sim = square_grid((3, 2))
-    replayed = transcripts.replay(transcript, square_grid((2,)), {"phi": sim["phi"]}, is_strict=True)
-    for name, analysis in replayed.items():
+    for name, analysis in replayed(transcript, sim, is_strict=True).items():
         np.testing.assert_allclose(sim.values(analysis), values[name], err_msg=name)
 
 
-def write_transcript_over_a_set(path, joining):
-    def total(step):
-        parts = [getattr(step, name)() for name in frozenset(("min", "max", "sum", "mean", "std"))]
-        return sum(parts) if joining == "sum" else da.stack(parts).sum()
-
-    phi = transcripts.noted_arrays(square_grid((2,)))["phi"]
-    Path(path).write_bytes(pickle.dumps(transcripts.transcript_of({"x": phi.map(total)})))
-
-
-def print_replayed_names(path):
-    leg, transcript = square_grid((2,)), pickle.loads(Path(path).read_bytes())
-    try:
-        print(*transcripts.replay(transcript, leg, {"phi": leg["phi"]}, is_strict=True))
-    except ValueError as error:
-        print(error)
-
-
-@pytest.mark.parametrize("joining", ["sum", "stack"])
-@pytest.mark.parametrize(
-    "workers_seed",
-    ["1", pytest.param("2", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5758"))],
-)
-def test_nor_does_it_matter_to_a_sum_or_a_stack_over_a_set(tmp_path, joining, workers_seed):
-    def output_of(call, seed):
-        command = [sys.executable, "-c", f"import {__name__} as tests; tests.{call}"]
-        environment = os.environ | {"PYTHONHASHSEED": seed}
-        return subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[3], text=True)
-
-    path = str(tmp_path / "built")
-    output_of(f"write_transcript_over_a_set({path!r}, {joining!r})", "1")
-    assert output_of(f"print_replayed_names({path!r})", workers_seed) == "x\n"
-
-
-def test_a_partial_of_a_partial_means_the_same_whether_or_not_python_has_joined_them():
-    def clipped(step):
-        inner = partial(np.clip, a_min=0)
-        if "INSPECTED" in os.environ:
-            vars(inner)
-        return step.map_blocks(partial(inner, a_max=1), dtype=float)
-
-    def analysis(phi):
-        with mock.patch.dict(os.environ, INSPECTED="1"):
-            return phi.map(clipped)
-
-    sim, replayed = in_next_leg(analysis)
-    np.testing.assert_allclose(sim.values(replayed), PHI)
-
-
-def test_a_module_that_is_too_large_to_go_along_must_stay_as_it_is(tmp_path, monkeypatch, request):
-    (source := tmp_path / "large_model.py").write_text(
-        "def heat(step): return step.sum()  #" + "-" * MOST_TEXT_BYTES
-    )
-    monkeypatch.syspath_prepend(tmp_path)
-    tailrace.import_on_workers(model := importlib.import_module(source.stem))
-    request.addfinalizer(lambda: (IMPORTED_ON_WORKERS.remove(source.stem), sys.modules.pop(source.stem)))
-    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
-    transcript = transcripts.transcript_of({"x": arrays["phi"].apply(model.heat, shape=(), dtype=float)})
-    assert transcripts.replay(transcript, leg, arrays, is_strict=True)
-    source.write_text("def heat(step): return 2 * step.sum()")
-    with pytest.raises(ValueError, match="large_model, whose file has changed"):
-        transcripts.replay(transcript, leg, arrays, is_strict=True)
-
-
 @pytest.mark.parametrize("place", ["module", "class", "whole module", "base class", "function"])
-def test_a_value_that_a_map_loads_into_a_module_or_a_class_counts(tmp_path, monkeypatch, request, place):
+def test_a_value_that_a_map_loads_into_a_module_or_a_class_is_kept(tmp_path, monkeypatch, request, place):
     (tmp_path / "loaded.py").write_text(
         "gain = None\nclass Fit:\n    gain, names = None, {'a', 'b'}\n"
         "def load(path):\n    global gain\n    Fit.gain = unit.gain = gain = float(path.read_text())\n"
@@ -264,81 +275,63 @@ def test_a_value_that_a_map_loads_into_a_module_or_a_class_counts(tmp_path, monk
         loaded.load(path)
         return step.map_blocks(scale, dtype=float)
 
-    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
-    both = [transcripts.transcript_of({"x": arrays["phi"].map(calibrated)}) for _ in range(2)]
-    for transcript in both:  # The second call has loaded the value that was there already.
-        path.write_text("2")
-        replay = partial(transcripts.replay, transcript, leg, {"phi": leg["phi"]}, is_strict=True)
-        np.testing.assert_allclose(leg.values(replay()["x"]), 2 * PHI)
-        path.write_text("100")
-        with pytest.raises(ValueError, match="has built something else"):
-            replay()
+    parts = packed({"x": first_phi().map(calibrated)})
+    path.write_text("100")
+    loaded.load(path)
+    np.testing.assert_allclose((sim := square_grid((3,))).values(replayed(parts, sim)["x"]), 2 * PHI)
 
 
 def replayed_beside_another(analysis, meanwhile=tuple):
     """Returns the next leg and what builds the analysis there, once another of its job has gone on."""
-    phi = transcripts.noted_arrays(first_leg := square_grid((2,)))["phi"]
-    transcript, sim = transcripts.transcript_of({"x": analysis(phi), "other": 2 * phi}), square_grid((3, 2))
+    phi, sim = first_phi(), square_grid((3, 2))
+    parts = packed({"x": analysis(phi), "other": 2 * phi})
     meanwhile()
-    replay = partial(transcripts.replay, transcript, first_leg, {"phi": sim["phi"]})
-    np.testing.assert_allclose(sim.values(replay()["other"]), 2 * PHI)
-    return sim, lambda: replay(is_strict=True)["x"]
+    np.testing.assert_allclose(sim.values(replayed(parts, sim)["other"]), 2 * PHI)
+    return sim, lambda: replayed(parts, sim, is_strict=True)["x"]
 
 
-def test_an_operand_in_an_open_file_goes_on_and_a_function_that_holds_the_file_fails_alone(tmp_path):
+def test_an_operand_in_an_open_file_goes_on_and_so_does_a_function_that_has_read_the_file(tmp_path):
     with pytest.importorskip("h5py").File(tmp_path / "mesh.h5", "w") as file:
         file["volume"] = RADIUS
         sim, analysis = replayed_beside_another(lambda phi: phi.labelled(None) * file["volume"])
         np.testing.assert_allclose(sim.values(analysis()), PHI * RADIUS)
         _, analysis = replayed_beside_another(lambda phi: phi.map(lambda step: step * file["volume"][:]))
-    with pytest.raises(ValueError, match="file cannot be copied"):
+    np.testing.assert_allclose(sim.values(analysis()), PHI * RADIUS)
+
+
+def test_an_array_that_no_public_call_has_made_fails_alone():
+    _, analysis = replayed_beside_another(lambda phi: phi.derive(phi.step) + 1)
+    with pytest.raises(ValueError, match="other means than Tailrace's public functions"):
         analysis()
 
 
-def test_a_call_whose_copy_cannot_be_opened_fails_alone(monkeypatch):
-    monkeypatch.setattr(constants := pytest.importorskip("scipy.constants"), "m_e", 1.0)
-    _, analysis = replayed_beside_another(lambda phi: phi.map(lambda x: x * constants.m_e), monkeypatch.undo)
-    with pytest.raises(ValueError, match="m_e"):
-        analysis()
+def test_so_does_a_function_that_uses_the_step_of_another_call():
+    def leaking(phi):
+        steps = []
+        phi.map(lambda step: steps.append(step) or step)
+        return (2 * phi).map(lambda step: step + steps[0])
+
+    with pytest.raises(ValueError, match="pass that in as an argument"):
+        replayed_beside_another(leaking)[1]()
 
 
-def test_a_worker_may_have_a_release_of_dask_whose_functions_lie_on_other_lines(monkeypatch):
-    function = da.reductions.moment_chunk
-    upgrade = partial(monkeypatch.setattr, function, "__code__", function.__code__.replace(co_firstlineno=1))
+def test_a_worker_may_have_a_release_of_dask_that_builds_other_tasks(monkeypatch):
+    upgrade = partial(monkeypatch.setattr, da.Array, "std", lambda array: array.var())
     sim, analysis = replayed_beside_another(lambda phi: phi.map(lambda step: step.std()), upgrade)
     np.testing.assert_allclose(sim.values(analysis()), PHI.std(axis=(1, 2)))
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="bug 5634")
-def test_a_worker_may_have_a_release_of_dask_that_builds_other_tasks_for_the_same_values(monkeypatch):
-    arrays = transcripts.noted_arrays(leg := square_grid((2,)))
-    transcript = transcripts.transcript_of({"x": arrays["phi"].map(lambda step: step.std())})
-    monkeypatch.setattr(da.Array, "std", lambda array: array.var() ** 0.5)
-    replayed = transcripts.replay(transcript, leg, {"phi": leg["phi"]}, is_strict=True)
-    np.testing.assert_allclose(leg.values(replayed["x"]), PHI.std(axis=(1, 2)))
+def test_a_peek_of_a_later_leg_is_traced_as_the_job_was():
+    def scanned(phi):
+        return tailrace.scan(lambda total, step: (total + step,) * 2, da.zeros_like, phi)
 
-
-def test_a_submit_does_not_walk_all_entries_of_a_module_that_workers_import(monkeypatch):
-    module = SimpleNamespace(
-        plain={(n, 0): [n] for n in range(50_000)}, objects=[SimpleNamespace(n=n) for n in range(50_000)]
+    (leg := square_grid((3, 2))).id = "run+1"
+    as_job = transcripts.rebuilt({"x": scanned(first_phi())}, leg)["x"]
+    fresh = scanned(noting.noted_arrays(leg)["phi"])
+    assert borrow(leg.compile(fresh), 1, leg.compile(as_job)) is None
+    assert borrow(
+        leg.compile(transcripts.as_traced_in(square_grid((2,)), fresh, leg)), 1, leg.compile(as_job)
     )
-    monkeypatch.setitem(sys.modules, "many_lines", module)
-    made, digest = [], digests.digest
-    monkeypatch.setattr(digests, "digest", lambda *parts: made.append(None) or digest(*parts))
-    ImportInputs({"many_lines": Text("many_lines.py", b"")})
-    assert 0 < len(made) < 20_000
-
-
-def test_a_map_does_not_walk_all_entries_of_a_copied_module(tmp_path, monkeypatch, request):
-    (tmp_path / "lines.py").write_text("TABLE = {(n, 0): [n] for n in range(20_000)}")
-    monkeypatch.syspath_prepend(tmp_path)
-    lines = importlib.import_module("lines")
-    request.addfinalizer(partial(sys.modules.pop, "lines"))
-    made, digest = [], digests.digest
-    monkeypatch.setattr(digests, "digest", lambda *parts: made.append(None) or digest(*parts))
-    phi = transcripts.noted_arrays(square_grid((2,)))["phi"]
-    phi.map(lambda step: step.map_blocks(lambda block: block * len(lines.TABLE), dtype=float))
-    assert 0 < len(made) < 20_000
 
 
 def test_a_scans_outputs_may_have_plain_objects_as_keys():

@@ -45,7 +45,7 @@ def of_every_kind(arrays):
 @cache
 def compiled(recipe):
     order = Compile(CAMPAIGN, "job", RUN.id, 5.0, "", 1 << 30, 1)
-    return documents.pack(recipes.compile_recipe(recipes.pack(recipe), RUN, order))
+    return documents.pack(recipes.compile_recipe(recipes.pack(recipe), RUN, order).job)
 
 
 def places(value):

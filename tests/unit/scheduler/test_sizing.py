@@ -146,7 +146,7 @@ def compiled(run, cluster):
         recipes.pack(average),
         Compile(CAMPAIGN, "job", run.id, None, "", cluster.checkpoint_room(), 1),
     )
-    job = documents.pack(recipes.compile_recipe(recipe, run, order))
+    job = documents.pack(recipes.compile_recipe(recipe, run, order).job)
     return CompiledRecipe(Propose(CAMPAIGN, "job"), recipe, Compiled(CAMPAIGN, run.id), job)
 
 

@@ -6,7 +6,6 @@ Or it takes in the values of single blocks, which `block_values` finds.
 
 from collections.abc import Mapping, Set
 from contextlib import suppress
-from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,13 +19,10 @@ from tailrace.graph import Analysis
 from tailrace.graph.api.reactions import as_reaction
 from tailrace.graph.api.sources import sources
 from tailrace.graph.blockwise import scans
-from tailrace.graph.compile import resumable
 from tailrace.graph.compile.states import map_state
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays.decomposition import Decomposition
-from tailrace.protocol.restarts.block_digests import digest_of_blocks
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Signature
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
@@ -58,30 +54,12 @@ class ByBlock(NamedTuple):
         )
 
 
-def latest_in_run(order: Compile) -> dict[str, Signature]:
-    """By analysis: that of its latest state from an earlier leg of the same run."""
-    own = (state for state in order.earlier if legs.is_other_leg(state.run, order.run))
-    return {state.analysis: state.signature for state in sorted(own, key=attrgetter("state_version"))}
-
-
 def with_findings(order: Compile, found: Mapping[str, ByBlock]) -> Compile:
     """Notes in the order's states what has been found of their analyses."""
     earlier = [
         replace(x, signature=found.get(x.analysis, ByBlock()).added_to(x.signature)) for x in order.earlier
     ]
     return replace(order, earlier=earlier)
-
-
-def with_first_leg_judged(order: Compile, recognition: Recognition, first_leg: Run, leg: Run) -> Compile:
-    """An index may pick among the old blocks alone. Only a later leg's were judged when it began."""
-    if not recognition.present.definitions.may_show_blocks:
-        return order
-    blocks, analyses = digest_of_blocks(first_leg.layouts), recognition.present.analyses
-    names = {name for name, old in latest_in_run(order).items() if old.blocks == blocks and name in analyses}
-    if not names or blocks == digest_of_blocks(leg.layouts):
-        return order
-    found = by_block(names, recognition, first_leg)
-    return with_findings(order, {name: ByBlock(own.picked_scans, own.lags) for name, own in found.items()})
 
 
 def may_pick_blocks(names: Set[str], trace: Trace) -> set[str]:
@@ -119,9 +97,6 @@ def _by_traces(names: Set[str], here: Trace, undivided: Trace) -> dict[str, ByBl
         own, other = here.analyses[name], undivided.analyses[name]
         values = BlockValues.of_two_builds(own, calls, other, other_calls)
         found[name] = _judged(own, values, _have_same_shapes(own, other))
-        # A transcript has a stand-in for what it cannot build.
-        if _looks_back(own) and not _looks_back(other):
-            found[name] = found[name]._replace(lags=True)
     return found
 
 
@@ -133,10 +108,6 @@ def _judged(analysis: Analysis, values: BlockValues, has_same_shapes: bool) -> B
         picked_scans=is_picked,
         lags=values.uses_single_blocks_of(LOOKING_BACK, analysis) or values.has_picked_blocks(lagged),
     )
-
-
-def _looks_back(analysis: Analysis) -> bool:
-    return resumable.looks_back(as_reaction(analysis).expressions)
 
 
 def _scans_behind(analysis: Analysis) -> set[scans.Scan]:

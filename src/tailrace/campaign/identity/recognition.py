@@ -9,7 +9,6 @@ Equal inputs prove nothing about a recipe that draws random numbers. So that mar
 of the recipe have agreed.
 """
 
-import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, cached_property, partial
@@ -17,7 +16,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from tailrace import storage
+from tailrace.campaign.identity.changed_reads import changed_reads
 from tailrace.campaign.identity.definitions import Definition
 from tailrace.campaign.identity.digests import Digests, digest
 from tailrace.campaign.identity.earlier_releases import (
@@ -29,16 +28,10 @@ from tailrace.campaign.identity.earlier_releases import (
 from tailrace.campaign.identity.tracing import Trace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.executor import own_modules
-from tailrace.executor.reads.fingerprints import FROM_START
 from tailrace.graph.api.reactions import Reaction
-from tailrace.protocol.restarts import reads
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import AFTER_FORMAT_4, Named, Signature
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
-
-READ_PATIENCE_S = 20.0
-"""A file counts as unreadable once the disk has failed for this long. Its job waits meanwhile."""
 
 _Measure: TypeAlias = Callable[[Trace], str]
 """Gives one of the digests of one analysis."""
@@ -73,13 +66,11 @@ def _wiring(analysis: str, trace: Trace) -> str:
 class Recognition:
     """Traces a submitted recipe for one run, and its other copies only when they can tell something."""
 
-    def __init__(
-        self, submitted: Submitted, run: Run, order: Compile, alone: str = "", *, notes_calls: bool = False
-    ) -> None:
+    def __init__(self, submitted: Submitted, run: Run, order: Compile, alone: str = "") -> None:
         self.submitted, self._run, self._order = submitted, run, order
         self._tracer = Tracer(order, alone)
         self._in_earlier_way: Callable[..., list[Trace]] = cache(self._trace_in_earlier_way)
-        self.present = self._tracer.trace(submitted.present, run, notes_calls=notes_calls)
+        self.present = self._tracer.trace(submitted.present, run, notes_calls=True)
 
     def traced_for(self, run: Run) -> Trace:
         return self._tracer.trace(self.submitted.present, run)
@@ -112,9 +103,7 @@ class Recognition:
             **{part: name for part, (name, _) in named.items()},
             marks=tuple(dict.fromkeys(mark for _, marks in named.values() for mark in marks)),
             text=self.submitted.text,
-            changed_reads=storage.despite_disk_faults(
-                partial(self._changed_reads, earlier), "A file cannot be read", READ_PATIENCE_S
-            ),
+            changed_reads=changed_reads(analysis, self._order, self._tracer.fingerprints),
         )
 
     def for_rows(self, analysis: str, signature: Signature | None) -> Named:
@@ -171,29 +160,6 @@ class Recognition:
         names = sorted({name for name, _ in first - second})
         culprit = f"the variable {names[0]!r}" if names else "a value that leads to its state"
         return f"{culprit} differs each time the recipe is run"
-
-    def _changed_reads(self, earlier: Iterable[Signature]) -> bytes:
-        """What a job has read earlier in the same run is data, and a redistribution does not compare it."""
-        order = self._order
-        own = (state for state in order.earlier if order.goes_on and legs.is_same_run(state.run, order.run))
-        data = {subject for state in own for subject in reads.unpack(state.signature.reads)}
-        before = {
-            entry for old in earlier for entry in reads.unpack(old.reads).items() if entry[0] not in data
-        }
-        compared = [
-            (subject, fingerprint) for subject, fingerprint in before if reads.is_compared(fingerprint)
-        ]
-        now = {subject: self._present_fingerprint(subject) for subject, _ in compared}
-        changed = {subject: now[subject] for subject, old in compared if not reads.agrees(old, now[subject])}
-        return reads.pack(changed | {subject: old for subject, old in before if subject == reads.OVERFLOW})
-
-    def _present_fingerprint(self, subject: reads.Subject) -> str:
-        """If a path may mean either of two files and those differ, the result matches no earlier read."""
-        names, old_place = {subject.name}, subject.name.replace(FROM_START, "/")
-        if subject.kind == "file" and os.path.isfile(old_place):
-            names.add(old_place)
-        found, *others = {self._tracer.fingerprints.of(subject._replace(name=name)) for name in names}
-        return "ambiguous" if others else found
 
     @cached_property
     def _repeated(self) -> list[Trace]:

@@ -5,13 +5,13 @@ from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from typing import Any, NamedTuple
 
-from tailrace.campaign import transcripts
 from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.campaign.identity.inputs import Inputs
 from tailrace.campaign.identity.module_uses import ModuleUse
 from tailrace.campaign.identity.shadows import Shadows
+from tailrace.campaign.legs import noting
 from tailrace.campaign.recipe_modules import OpenRecipe
 from tailrace.campaign.submitted import RecipeCopy
 from tailrace.executor.copies.installed import library_options
@@ -97,9 +97,7 @@ class Tracer:
             recipe = OpenRecipe(copy.pickled)
             options = stack.enter_context(library_options.undone())
             given = copy.inputs or _captured(recipe, copy.texts, digests)
-            with observed_by(
-                transcripts.noting_beside(definitions, arrays, run) if notes_calls else definitions
-            ):
+            with observed_by(noting.noting_beside(definitions, arrays) if notes_calls else definitions):
                 if self._alone:
                     with kept_blocks.keeping(kept_blocks.NONE), observed_by(None):
                         own = run_sources(run.id, run.layouts, fixed_axes)

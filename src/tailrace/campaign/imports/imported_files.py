@@ -1,8 +1,7 @@
 """The analyst's modules that workers import for a transcript's calls, as they were when the job began.
 
 Each leg has new executors, which would import whatever the files hold by then. So the texts go with the
-transcript. Of compiled modules and of very large texts only a digest goes, by which a change is noticed.
-The files that an import reads stay on the disk, and `import_inputs` notices a change of those.
+transcript. Of compiled modules only a digest goes, by which a change is noticed.
 """
 
 import hashlib
@@ -12,11 +11,8 @@ from importlib.machinery import EXTENSION_SUFFIXES
 from os.path import realpath
 
 from tailrace.campaign.identity import sources
-from tailrace.campaign.imports import import_inputs
 from tailrace.executor import own_modules
 from tailrace.executor.copies.ownership import is_library
-
-MOST_TEXT_BYTES = 1 << 20
 
 
 class ImportedFiles:
@@ -31,16 +27,12 @@ class ImportedFiles:
             self._behind[name] = sorted(found)
             self._texts |= texts
             files |= found
-        if sum(len(text.source) for text in self._texts.values()) > MOST_TEXT_BYTES:
-            self._texts = {}
         self._digests = {
             name: (file, _digest(file)) for name, file in files.items() if name not in self._texts
         }
-        self._inputs = import_inputs.ImportInputs(self._texts)
 
     def install(self) -> None:
         """Makes this process import the texts in place of their files."""
-        import_inputs.observe_imports()
         if texts := {name: text for name, text in self._texts.items() if _comes_from(name, text.file)}:
             own_modules.install(texts)
 
@@ -55,8 +47,6 @@ class ImportedFiles:
         for name, behind in self._behind.items():
             if modules := changed.intersection(behind):
                 causes[name] = f"the module {max(modules)}, whose file has changed"
-            elif file := self._inputs.changed_file(name, behind):
-                causes[name] = f"the module {name}, whose import reads {file}, which has changed"
         return causes
 
 

@@ -13,9 +13,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tailrace.campaign import earlier_lags, excerpts, rechunk
+from tailrace.campaign.recipes import Build
 from tailrace.graph.compile.traffic import bytes_read
 from tailrace.protocol.arrays.declaration import Layout
-from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, StateMap
+from tailrace.protocol.control.jobs import AnalysisSpec, StateMap
 from tailrace.protocol.restarts import changes, kept_blocks, kept_elements
 from tailrace.protocol.restarts.kept_blocks import KeptBlocks, Spans
 from tailrace.protocol.state.snapshots import UNKNOWN_CHUNKS, Signature
@@ -35,39 +36,44 @@ class _Misses(NamedTuple):
 
 
 def keep_where_needed(
-    job: JobSpec,
+    build: Build,
     earlier: Mapping[str, Sequence[OldState]],
     layouts: Mapping[str, Layout],
-    compile_again: Callable[[str], JobSpec],
-) -> JobSpec:
+    compile_again: Callable[[str], Build],
+) -> Build:
     """`earlier` has the states that each analysis may go on from. The scheduler chooses among them later.
 
     `compile_again` compiles the named analysis alone, or all of them if the name is empty.
     """
-    compiled: dict[tuple[str, str], list[AnalysisSpec]] = {}
+    compiled: dict[tuple[str, str], Build | None] = {}
+    analyses = dict(build.analyses)
 
-    def compiled_on(blocks: KeptBlocks, alone: str = "") -> list[AnalysisSpec]:
+    def compiled_on(blocks: KeptBlocks, alone: str = "") -> Build | None:
         if (key := (repr(blocks), alone)) not in compiled:
-            compiled[key] = []
+            compiled[key] = None
             # If even the analysis alone raises on its old blocks, the scheduler says what its state lacks.
             with suppress(Exception), kept_blocks.keeping(blocks):
-                compiled[key] = compile_again(alone).analyses
+                compiled[key] = compile_again(alone)
         return compiled[key]
 
     def best_fitting(own: AnalysisSpec) -> AnalysisSpec:
         best, states = own, earlier.get(own.name, ())
         fewest = _misses(states, own.states)
         for blocks in _blocks_to_try(states, layouts) if any(fewest) else ():
-            others = compiled_on(blocks) or compiled_on(blocks, own.name)
-            for other in (spec for spec in others if spec.name == own.name):
+            if (others := compiled_on(blocks) or compiled_on(blocks, own.name)) is None:
+                continue
+            for other in (spec for spec in others.job.analyses if spec.name == own.name):
                 if (misses := _misses(states, (other := _in_place_of(own, other)).states)) < fewest:
-                    best, fewest = other, misses
+                    best, fewest, analyses[own.name] = other, misses, others.analyses[own.name]
             if not any(fewest):
                 break
         return best
 
-    chosen = [*map(best_fitting, job.analyses)]
-    return replace(job, analyses=chosen, read_bytes=bytes_read(chosen, layouts)) if compiled else job
+    chosen = [*map(best_fitting, build.job.analyses)]
+    if not compiled:
+        return build
+    job = replace(build.job, analyses=chosen, read_bytes=bytes_read(chosen, layouts))
+    return build._replace(job=job, analyses=analyses)
 
 
 def _in_place_of(own: AnalysisSpec, other: AnalysisSpec) -> AnalysisSpec:

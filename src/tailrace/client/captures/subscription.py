@@ -62,7 +62,7 @@ class Subscription:
     def __init__(
         self, directory: Directory, request: m.Submit, name: str, analysis: "Streaming", number: int
     ) -> None:
-        from tailrace.campaign.transcripts import compile_dict
+        from tailrace.campaign.legs.transcripts import compile_dict
         from tailrace.client.captures.agreement import digest_of
 
         self.directory, self.number, self.share = directory, number, analysis.shares[number]
@@ -76,7 +76,7 @@ class Subscription:
         self.plan = compiled.shards
         """That of the job which it reads."""
         readers = len(analysis.shares)
-        digest = digest_of(replace(spec, transcript=b""), request.priority) if readers > 1 else ""
+        digest = digest_of(spec, request.priority) if readers > 1 else ""
         seat = m.Seat(name, spec.run, number, readers, digest)
         self._request, self._spec = replace(request, seat=seat), spec
         self.name, self.first_leg, self.has_left, self._pid = name, spec.run, False, os.getpid()
@@ -144,8 +144,8 @@ class Subscription:
         ended = self.finished and self.finished.pipelines[0].ended
         if self.finished and ended and self.finished.aborted == endings.left_behind(ended.end):
             raise JobRefused(
-                f"the ranks have redistributed their blocks, and stream {self.name!r} cannot be built again "
-                "for the new ones: get its arrays again with client.array(), and open another"
+                f"the ranks redistributed their blocks while stream {self.name!r} was still on its way to "
+                "the workers: open it again"
             )
         return None
 

@@ -85,6 +85,10 @@ class Copy:
         """Copies with the same one are equal. Equal copies may have different ones."""
         return repr([number_for(self.data), *(table.number for table, _ in self.tables)])
 
+    def without_originals(self) -> dict[str, Any]:
+        """Its attributes, less the analyst's own objects that it was taken from."""
+        return vars(self) | {"classes": [], "_functions": [], "_undefined": set()}
+
     def open(self) -> Opened:
         return Opened(self.data, self.tables)
 

@@ -1,6 +1,7 @@
 """The scan behind `apply(state=)`, whose state is one Python object beside the coordinator."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from operator import itemgetter
 from typing import Any
 
@@ -57,3 +58,4 @@ class AppliedScan(Scanned):
         state.update = lambda graph, _, __: part(0, state.view().nbytes, graph)
         scan = Scan(arguments, [state], keys=[""])
         super().__init__(scan, ticks, like, lambda graph, _, __: part(1, self.view().nbytes, graph))
+        self.construction = partial(AppliedScan, function, initial, arguments, shape, dtype)

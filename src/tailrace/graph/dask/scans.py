@@ -1,8 +1,8 @@
 """Traces the function of an analyst's scan, until its state has settled on a shape and a type."""
 
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
 from itertools import accumulate, product
 from operator import itemgetter
 from typing import Any
@@ -17,11 +17,10 @@ from tailrace.executor.program import ABSENT, ALWAYS, APPLY, INPUT, LITERAL, REC
 from tailrace.executor.templates import Varying
 from tailrace.graph.blockwise.scans import Scan, Scanned, State, keys_of
 from tailrace.graph.dask.chunks import map_chunks
-from tailrace.graph.dask.tracing import LAZY, Trace, holes_by_keys, is_sized, lazy_leaves, stand_in, tracing
+from tailrace.graph.dask.tracing import LAZY, Trace, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.dask.workspaces import noting_chunks
-from tailrace.graph.ir.expressions import Expression, Field
+from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.history import Ticks
-from tailrace.graph.ir.warmup import Warmup
 from tailrace.graph.templates.groups import Tasks
 from tailrace.graph.templates.regions import Regions, cells
 from tailrace.graph.templates.tasks import Graph, Initials
@@ -30,23 +29,13 @@ from tailrace.protocol.restarts import kept_blocks
 
 SPARE_TRACES = 3
 """A scan may be traced this often, and once more for each array, since a delay line widens one at a time."""
-_SEE_INITIAL: ContextVar[Callable[[Any], None] | None] = ContextVar("see_initial", default=None)
-
-
-@contextmanager
-def initials_shown_to(see: Callable[[Any], None]) -> Iterator[None]:
-    """Gives it each initial state that a function returns meanwhile, before the scan uses that."""
-    token = _SEE_INITIAL.set(see)
-    try:
-        yield
-    finally:
-        _SEE_INITIAL.reset(token)
 
 
 class _TracedState(State):
-    def __init__(self, initials: Trace, number: int, warmup: Warmup[Field]) -> None:
-        super().__init__(initials.chunking(number), warmup)
+    def __init__(self, initials: Trace, number: int, arguments: Sequence[Expression]) -> None:
+        super().__init__(initials.chunkings[number], Ticks(arguments).warmup)
         self.trace, self._number = initials, number
+        self.construction = partial(_TracedState, initials, number, arguments)
 
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         recalls = super().build(graph, regions, lag)
@@ -83,42 +72,63 @@ def _opposite(value: Any) -> Any:
     return None if value is ABSENT else ABSENT
 
 
+class _TracedScan:
+    """Joins a scan's states and the trace of its function, which has their updates and then the outputs."""
+
+    def __init__(
+        self,
+        arguments: Sequence[Expression],
+        states: Sequence[_TracedState],
+        trace: Trace,
+        follows_clock: bool,
+        keys: Sequence[str],
+    ) -> None:
+        self._given = arguments, states, trace, follows_clock, keys
+        for number, state in enumerate(states):
+            state.update, state.turnover = trace.making(number), trace.turnover(number)
+        scan, ticks = Scan(arguments, states, follows_clock=follows_clock, keys=keys), Ticks(arguments)
+        self.outputs = [
+            Scanned(scan, ticks, trace.chunkings[number], trace.making(number), trace)
+            for number in range(len(states), len(trace.chunkings))
+        ]
+        for number, output in enumerate(self.outputs):
+            output.construction = partial(self.output, number)
+
+    def output(self, number: int) -> Scanned:
+        return self.outputs[number]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _TracedScan, self._given
+
+
 def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     """Traces a scan's function, and returns its outputs as expressions."""
     _, arguments = nested.split(value, Expression)
-    ticks = Ticks(arguments)
     with tracing(arguments), noting_chunks() as chunks:
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(_recut(stand_in(value)))
-            if see := _SEE_INITIAL.get():
-                see(initial)
-        start, states, updates, output = _settle(f, initial, value, ticks.warmup)
+        start, states, updates, output = _settle(f, initial, value)
         skeleton, outputs = lazy_leaves(output, "scan")
-        parts, exact = [*updates, *outputs], _unsigned_parts(f, initial, value, ticks.warmup)
+        parts, exact = [*updates, *outputs], _unsigned_parts(f, initial, value)
         for number, (key, part) in enumerate(zip(_part_keys(start, outputs), parts, strict=True)):
             if key in exact and is_sized(part) and part.dtype == np.float64:
                 parts[number] = part.map_blocks(guards.exact_integers, dtype=part.dtype)
-    trace = Trace(parts, chunks, [*range(len(updates)), *(len(updates) + n for n in holes_by_keys(skeleton))])
-    for number, state in enumerate(states):
-        state.update, state.turnover = trace.making(number), trace.turnover(number)
-    numbers = range(len(updates), len(trace.collections))
-    scan = Scan(arguments, states, follows_clock=clocks.is_following(f), keys=[*keys_of(start)])
-    fields = (Scanned(scan, ticks, trace.chunking(n), trace.making(n), trace) for n in numbers)
-    return nested.fill(skeleton, *(field.view() for field in fields))
+    scan = _TracedScan(arguments, states, Trace(parts, chunks), clocks.is_following(f), [*keys_of(start)])
+    return nested.fill(skeleton, *(field.view() for field in scan.outputs))
 
 
 def _settle(
-    f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup[Field]
+    f: Callable[[Any, Any], Any], initial: Any, value: Any
 ) -> tuple[Any, list[_TracedState], list[Any], Any]:
     """Calls a scan's function again while its state widens, as it does from `0` to an array of floats.
 
     Returns the widened initial value, its arrays as states, their new values, and the function's output.
     """
-    start = nested.apply(_lazy, initial)
+    start, arguments = nested.apply(_lazy, initial), nested.split(value, Expression)[1]
     for _ in range(SPARE_TRACES + len(nested.split(start, LAZY)[1])):
         skeleton, firsts = nested.split(start := _recut(start), LAZY)
         initials = Trace(firsts)
-        states = [_TracedState(initials, number, warmup) for number in range(len(firsts))]
+        states = [_TracedState(initials, number, arguments) for number in range(len(firsts))]
         before = nested.fill(skeleton, *(state.view() for state in states))
         returned = f(stand_in(before), _recut(stand_in(value)))
         if not isinstance(returned, tuple) or len(returned) != 2:
@@ -130,9 +140,7 @@ def _settle(
     raise ValueError("the state of a scan must keep its shape and type, but changes on every step")
 
 
-def _unsigned_parts(
-    f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup[Field]
-) -> set[str]:
+def _unsigned_parts(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> set[str]:
     """The keys of the parts of a state and an output that would be uint64, if the initial plain ints were.
 
     A plain int counts as int64, so that differences do not wrap. On meeting uint64 it becomes float64.
@@ -141,7 +149,7 @@ def _unsigned_parts(
     if has_ints and any(not x.opaque and x.dtype == np.uint64 for x in nested.split(value, Expression)[1]):
         with suppress(Exception):  # The analyst's function need not work on a state that it never gets.
             unsigned = nested.apply(lambda leaf: np.uint64(leaf) if type(leaf) is int else leaf, initial)
-            start, _, updates, output = _settle(f, unsigned, value, warmup)
+            start, _, updates, output = _settle(f, unsigned, value)
             _, outputs = lazy_leaves(output, "scan")
             parts = zip(_part_keys(start, outputs), [*updates, *outputs], strict=True)
             return {key for key, part in parts if is_sized(part) and part.dtype == np.uint64}

@@ -153,6 +153,8 @@ class Field(ABC):
     """Whether it is the twin whose elements are the original's, except where those are out of range."""
     saved_as: "Field | None" = None
     """The field that saved states know it as, if it is only a quicker way to compute that one."""
+    construction: Callable[[], "Field"] | None = None
+    """If it runs an analyst's code: the call that makes it anew, which goes into the job's transcript."""
     origin: Origin | None = None
     places: Places | None = None
     """The indices of its elements in the simulation's array, or None if no axis has any."""

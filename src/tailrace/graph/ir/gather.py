@@ -1,6 +1,7 @@
 """Fields that a NumPy function computes from whole steps, or from every chunk of one."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -39,6 +40,7 @@ class Applied(Passing):
         super().__init__(arguments)
         self._function, self.repeats, self.concurrent = function, False, concurrent
         self.edges, self.dtype = tuple((0, length) for length in shape), dtype
+        self.construction = partial(Applied, function, arguments, shape, dtype, concurrent)
 
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         home = COORDINATOR if self.concurrent > 1 else NOWHERE

@@ -15,7 +15,7 @@ from tailrace.graph.ir.halo_kernel import HaloKernel
 from tailrace.graph.templates.groups import Groups, Tasks, side_by_side
 from tailrace.graph.templates.homes import NOWHERE
 from tailrace.graph.templates.joining import join
-from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.regions import Edges, Regions
 from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays.integers import Integers
 
@@ -72,15 +72,27 @@ def compute(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
 
 def compute_contiguous(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
     """The same, for code whose rounding may depend on its arguments' layout in memory."""
+    return graph.once(
+        (x, lag, "contiguous"), regions, lambda wanted: _contiguous(graph, compute(graph, x, wanted, lag))
+    )
 
-    def make(wanted: Regions) -> Tasks:
-        tasks = compute(graph, x, wanted, lag)
-        if (is_piece := graph.homes.kinds[tasks] == PIECE).any():
-            pieces = tasks[is_piece]
-            tasks[is_piece] = graph.add(CALL, (reducers.contiguous,), [pieces], graph.homes.nbytes[pieces])
-        return tasks
 
-    return graph.once((x, lag, "contiguous"), regions, make)
+def contiguous_on_grid(graph: Graph, x: Expression, edges: Edges, cells: Regions, lag: int) -> Tasks:
+    """The same for cells of any grid. Those that span several ranks' pieces are joined on each in turn."""
+    if edges == x.edges:
+        return compute_contiguous(graph, x, cells, lag)
+
+    def joined(wanted: Regions) -> Tasks:
+        return _contiguous(graph, gather(graph, x, wanted, lag, turns=sum(wanted.positions(edges))))
+
+    return graph.once((x, lag, "contiguous"), cells, joined)
+
+
+def _contiguous(graph: Graph, tasks: Tasks) -> Tasks:
+    if (is_piece := graph.homes.kinds[tasks] == PIECE).any():
+        pieces = tasks[is_piece]
+        tasks[is_piece] = graph.add(CALL, (reducers.contiguous,), [pieces], graph.homes.nbytes[pieces])
+    return tasks
 
 
 def gather(

@@ -38,7 +38,7 @@ def left_behind(step: int) -> str:
     """The reason of a job that ends at a redistribution, although its run goes on."""
     return (
         f"the ranks redistributed their blocks before step {step}, "
-        "and this job cannot be compiled again for the new ones: submit it as a recipe"
+        "while this job was still on its way to the workers: submit it again"
     )
 
 

@@ -383,6 +383,8 @@ class AnalysisSpec(Struct, frozen=True):
     piece_lags: tuple[int, ...] = ()
     time_lags: tuple[int, ...] = ()
     """The lags at which it reads pieces and timestamps. A carried lag leases a step, but reads neither."""
+    transcript_bytes: int = 0
+    """In a job's first analysis: what two workers keep of a large transcript, beside the program's tables."""
 
     @property
     def executors(self) -> int:
@@ -407,7 +409,11 @@ class JobSpec(Struct, frozen=True):
     marks: dict[str, tuple[str, ...]] = {}
     """For a recorded recipe, by analysis: as `Signature.marks`, for its `definition`."""
     transcript: bytes = b""
-    """What later legs are built from: a dict's transcript, or a recipe's `FirstBuild` in this run."""
+    """What the later legs of its run are built from. Only the job of the first leg has it."""
+    transcript_tables: dict[int, bytes] = {}
+    """The large arrays that the transcript names. `fragments.split` takes them out of the document."""
+    transcript_fragments: tuple[int, ...] = ()
+    """For a large transcript: the fragments of the first analysis that hold it, and then its tables."""
 
     def by_name(self) -> dict[str, AnalysisSpec]:
         """Each analysis' pipeline, with the analysis' own name and labels."""

@@ -358,6 +358,23 @@ def recipe_document(campaign_id: int) -> str:
     return f"{campaign_id}-recipe"
 
 
+class KeptTranscript(Struct, frozen=True):
+    """Where the cluster has the transcript from which a job's later legs are compiled."""
+
+    leg: str
+    """The leg in which the analyst's code was traced."""
+    job: int
+    """The job of that leg."""
+    fragments: tuple[int, ...]
+    """As `JobSpec.transcript_fragments`. Without any, it is a document."""
+    size_bytes: int
+    """Of those fragments, as `AnalysisSpec.transcript_bytes`."""
+
+    @property
+    def document(self) -> str:
+        return "" if self.fragments else f"{self.job}-transcript"
+
+
 class Campaign(Struct, frozen=True):
     """A submitted recipe, which gives a job for each run."""
 
@@ -400,14 +417,13 @@ class Campaign(Struct, frozen=True):
     """The ids of the states in its history that are in that directory too."""
     is_dict: bool = False
     """Whether it is the transcript of the job with the same id, and so finishes with that job's run."""
-    first_leg: str = ""
-    """The leg of its latest run for whose blocks it was built first."""
-    first_build: str = ""
-    """For a recipe: the document that says what it built then. See `campaign/first_builds.py`."""
+    transcript: KeptTranscript | None = None
+    """That of its latest run."""
 
     @property
     def document(self) -> str:
-        return recipe_document(self.id)
+        """That of its recipe. A dict has none."""
+        return "" if self.is_dict else recipe_document(self.id)
 
     @property
     def is_active(self) -> bool:
@@ -565,9 +581,14 @@ class Placement(Struct, frozen=True):
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
-        for campaign in (campaign for campaign in self.campaigns if campaign.is_living):
-            named.update([campaign.document, campaign.first_leg, campaign.first_build])
+        named.update(campaign.document for campaign in self.campaigns if campaign.is_living)
+        named.update(name for kept in self.transcripts() for name in (kept.leg, kept.document))
         return named - {""}
+
+    def transcripts(self) -> list[KeptTranscript]:
+        """Those that a later leg of the present run may be compiled from."""
+        living = (campaign.transcript for campaign in self.campaigns if campaign.is_living)
+        return [kept for kept in living if kept and legs.is_same_run(kept.leg, self.run)]
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""

@@ -8,6 +8,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
+from tailrace.protocol.control.placement import KeptTranscript
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.state_machine import Message
 
@@ -121,9 +122,8 @@ class Compile(Message):
     """The campaign's runs, of which `earlier` has the states."""
     goes_on: bool = False
     """As `Campaign.goes_on_in`."""
-    first_leg: str = ""
-    first_build: str = ""
-    """These two are as in `Campaign`. They are empty if this is a recipe's first build in the run."""
+    transcript: KeptTranscript | None = None
+    """What it is compiled from in a later leg. Without one, the recipe is traced."""
 
 
 class Fragment(Message):
@@ -183,6 +183,8 @@ class AskState(Message):
     """The helper process's link on that worker."""
     part: int = 0
     """0 for the state's packed part, and from 1 on for its blobs."""
+    is_transcript: bool = False
+    """Whether it asks for a fragment of a transcript instead, whose number is `state_version`."""
 
 
 class GiveState(Message):

@@ -109,7 +109,7 @@ class Campaigns:
         if (old or self._registry.running(request.name)) and not request.replace:
             return NAME_TAKEN
         others = [c for c in self._table.campaigns.values() if c.is_active and c is not old]
-        kept_bytes = sum(len(registry.documents[other.document]) for other in others)
+        kept_bytes = sum(len(registry.documents[other.document]) for other in others if other.document)
         if refusal := validation.why_recipe_too_large(len(recipe), kept_bytes, placement.members):
             return refusal
         new = Campaign(
@@ -508,9 +508,7 @@ class Campaigns:
             holders = tuple(pipeline.id for pipeline in pipelines)
             self._table.put(replace(job, pipelines=pipelines, state_holders=holders, due_from=due_from))
             kept = kept + restart_points(pasts, run.id, first_step)
-            if first_build := registry.specs[job_id].transcript:
-                campaign = replace(campaign, first_leg=run.id, first_build=f"{job_id}-build")
-                registry.documents[campaign.first_build] = first_build
+            campaign = replace(campaign, transcript=registry.keep_transcript(job_id) or campaign.transcript)
         refused_at_bytes = _memory_bytes(placement) if error and not isinstance(spec, str) else 0
         attempt = Attempt(run.id, job_id, error, offer.worker, refused_at_bytes)
         attempts = [*(earlier for earlier in campaign.attempts if earlier.run != run.id), attempt]

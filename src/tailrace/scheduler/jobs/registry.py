@@ -11,6 +11,7 @@ from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
     Ended,
     JobEntry,
+    KeptTranscript,
     Member,
     Placement,
     Watermark,
@@ -199,6 +200,16 @@ class JobRegistry:
         """Forgets a job that has not started, or is over."""
         self.table.remove(job_id)
         self.specs.pop(job_id, None)
+
+    def keep_transcript(self, job_id: int) -> KeptTranscript | None:
+        """Keeps the transcript of a job of the present leg, if it has one, once a campaign names it."""
+        spec = self.specs[job_id]
+        if not (spec.transcript or spec.transcript_fragments):
+            return None
+        kept = KeptTranscript(spec.run, job_id, spec.transcript_fragments, spec.analyses[0].transcript_bytes)
+        if kept.document:
+            self.documents[kept.document] = spec.transcript
+        return kept
 
     def leave_behind(self, job: JobEntry, reason: str) -> None:
         """Ends a job with the present leg, although it asks for later steps."""
@@ -403,9 +414,11 @@ class JobRegistry:
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 
     def _forget_old_jobs(self) -> None:
-        listed = Placement(jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
+        run, campaigns = self.run.id if self.run else "", [*self.table.campaigns.values()]
+        listed = Placement(run=run, jobs=self.unfinished(), campaigns=campaigns)
         with_states = {snapshot.job for snapshot in listed.snapshots()}
-        for job_id in self.table.surplus_jobs(RETAINED_JOBS) - with_states:
+        with_transcripts = {kept.job for kept in listed.transcripts() if kept.fragments}
+        for job_id in self.table.surplus_jobs(RETAINED_JOBS) - with_states - with_transcripts:
             if not self.jobs[job_id].state_holders:
                 self.table.remove(job_id)
 

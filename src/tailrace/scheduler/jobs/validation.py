@@ -46,6 +46,9 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
         return "its document lists other analyses than it has."
     if not 0 < len(names) <= MAX_ANALYSES:
         return f"it has {len(names):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
+    count = manifest.count if (manifest := spec.analyses[0].manifest) else 0
+    if spec.transcript_tables or not all(0 <= number < count for number in spec.transcript_fragments):
+        return "its document lacks a part of its transcript."
     if not 0 <= spec.read_bytes < MAX_FIGURE or not _all_fit(spec.analyses, run):
         return "its document does not fit the run's arrays."
     return spec
@@ -99,6 +102,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     figures += [analysis.snapshots, analysis.concurrent - 1, documents.MOST_CONCURRENT - analysis.concurrent]
     partitions = list(analysis.loan.partitions if analysis.loan else ())
     values = analysis.scratch_bytes, analysis.sent_bytes, analysis.received_bytes, analysis.restored_bytes
+    figures.append(analysis.transcript_bytes)
     figures += [analysis.working_bytes, *(lag - 1 for lag in (*analysis.piece_lags, *analysis.time_lags))]
     for table in analysis.partitions, analysis.state_bytes, analysis.renewed_bytes, *values:
         own, amounts = table.columns()

@@ -253,6 +253,7 @@ class Reservations:
         if spec.manifest:  # The coordinators hold the whole of a program that is too large for its document.
             stored += self.loads.at_coordinators(round(spec.manifest.nbytes, -6))
             stored += self.loads.everywhere(spec.manifest.table_bytes)
+        stored += self.loads.at_coordinators(round(spec.transcript_bytes, -6))
         return stored + document_bytes(spec)
 
     def _in_executor(self, spec: AnalysisSpec) -> Load:

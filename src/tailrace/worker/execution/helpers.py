@@ -191,7 +191,7 @@ class HelperManager:
                 self._machine.send(link, m.Fetched(name), self._documents.get(name, b""))
             case cm.AskState() as ask, _Saving(states=states):
                 self._machine.send(link, cm.GiveState(link), states[_key(ask)][ask.part])
-            case cm.AskState() as ask, _Resuming() if not self._view.is_sealed:
+            case cm.AskState() as ask, _Resuming() | _Compiling() if not self._view.is_sealed:
                 held_here = self._replicas.get(key := _key(ask)) or key.pipeline not in self._view.pipelines
                 holder = self._view.me if held_here else self._view.holders(key)[0]
                 self._tell(holder, replace(ask, asker=self._view.me, helper=link), b"")
@@ -217,8 +217,12 @@ class HelperManager:
         if isinstance(message, cm.AskState):
             item = self._replicas.get(_key(message))
             self._tell(message.asker, cm.GiveState(message.helper), item.parts[message.part] if item else b"")
-        elif self.owns(message.helper):
+        elif self.owns(message.helper) and (payload or not self._may_yet_get_transcript(message.helper)):
             self._machine.send(message.helper, message, payload)
+
+    def _may_yet_get_transcript(self, link: Link) -> bool:
+        """A silent worker may have the fragment. Whatever ends that wait also starts the helper again."""
+        return isinstance(self._find(link), _Compiling) and not self._view.complete_in
 
     def closed(self, link: Link) -> None:
         self._askers.pop(link, None)
@@ -339,10 +343,10 @@ class HelperManager:
             return
         if self._recipes_of is not placement:  # That goes through all workers, so it is done once.
             self._recipes_of, self._own_recipes = placement, compilers.duties(self._view)
-            keys = ((duty.campaign.document, placement.run) for duty in self._own_recipes)
+            keys = ((duty.campaign.id, placement.run) for duty in self._own_recipes)
             self._awaited_since = {key: self._awaited_since.get(key, self._machine.ticks) for key in keys}
         for campaign, room_bytes, delay_ticks in self._own_recipes:
-            if self._machine.ticks < self._awaited_since[campaign.document, placement.run] + delay_ticks:
+            if self._machine.ticks < self._awaited_since[campaign.id, placement.run] + delay_ticks:
                 continue
             details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
             jobs = [job for job in placement.jobs if job.name == campaign.name and job.state_holders]
@@ -360,8 +364,11 @@ class HelperManager:
                 goes_on=campaign.goes_on_in(placement.run),
             )
             if order.goes_on or order.is_dict:
-                order = replace(order, first_leg=campaign.first_leg, first_build=campaign.first_build)
-            yield (campaign.document, placement.run), order
+                order = replace(order, transcript=campaign.transcript)
+            if not (order.transcript and order.transcript.fragments):
+                yield (campaign.id, placement.run), order
+            elif run_state.complete or run_state.awaits_workers:  # As in `_resumptions`.
+                yield (campaign.id, placement.run, placement.epoch, run_state.complete), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:
         """Yields an order for each pipeline that has to resume from an earlier state.
@@ -418,12 +425,13 @@ class HelperManager:
 
 def _most_tries(order: cm.Order, death: m.Died) -> int:
     """A running job ends, with its states, if it cannot be compiled for the run's next leg."""
-    has_state = isinstance(order, cm.Resume) or (isinstance(order, cm.Compile) and bool(order.first_leg))
+    has_state = isinstance(order, cm.Resume) or (isinstance(order, cm.Compile) and bool(order.transcript))
     return TRIES_FOR_A_STATE if has_state and not death.final else TRIES
 
 
 def _key(ask: cm.AskState) -> m.Key:
-    return m.Key(m.Kind.STATE, ask.state_version, ask.partition, ask.pipeline)
+    kind = m.Kind.PROGRAM if ask.is_transcript else m.Kind.STATE
+    return m.Key(kind, ask.state_version, ask.partition, ask.pipeline)
 
 
 def _live_states(job: JobEntry, run_state: RunState) -> Iterator[Snapshot]:

@@ -61,7 +61,8 @@ class Programs:
         if key in self._asked and analysis:
             self._fetched[key] = payload
         self._asked.discard(key)
-        return analysis is None or self._view.me not in analysis.pipeline.coordinators
+        is_kept = analysis or self._view.is_of_transcript(key)
+        return not (is_kept and self._view.me in self._view.holders(key))
 
     def lacking(self, keys: list[m.Key]) -> None:
         """The coordinator has yet to get these, so they are asked for again later."""

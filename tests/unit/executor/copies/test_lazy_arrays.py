@@ -2,7 +2,6 @@
 
 import operator
 import pickle
-from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 
 import dask.array as da
@@ -13,8 +12,8 @@ import xarray as xr
 import zarr
 from msgspec.structs import replace
 
-from tailrace.campaign import transcripts
 from tailrace.campaign.identity.digests import Digests
+from tailrace.campaign.legs import noting, transcripts
 from tailrace.executor.copies.taking import Copy
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
@@ -64,11 +63,10 @@ def test_an_operand_from_an_opened_file_keeps_its_values_in_a_transcript(open_fi
     write(tmp_path, 1.0)
     sim = Simulation({"x": np.ones((1, 8))})
     run = SimpleNamespace(id="run", layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
-    weighted = use(transcripts.noted_arrays(run)["x"], open_file(tmp_path)["w"])
+    weighted = use(noting.noted_arrays(run)["x"], open_file(tmp_path)["w"])
     assert np.sum(sim.values(transcripts.rebuilt({"it": weighted}, run)["it"])) == 8
     write(tmp_path, 100.0)
-    with nullcontext() if use is operator.mul else suppress(ValueError):
-        assert np.sum(sim.values(transcripts.rebuilt({"it": weighted}, run)["it"])) == 8
+    assert np.sum(sim.values(transcripts.rebuilt({"it": weighted}, run)["it"])) == 8
     assert np.sum(sim.values(weighted)) == 8
 
 
@@ -123,7 +121,7 @@ def test_many_small_operands_from_a_file_leave_a_job_its_transcript(tmp_path):
     xr.Dataset({"w": (("mode", "x"), values)}).to_zarr(tmp_path, consolidated=False)
     sim = Simulation({"x": np.ones((1, 8000))})
     run = SimpleNamespace(id="run", layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
-    x, patterns = transcripts.noted_arrays(run)["x"], opened(tmp_path, chunks=None)["w"]
+    x, patterns = noting.noted_arrays(run)["x"], opened(tmp_path, chunks=None)["w"]
     rebuilt = transcripts.rebuilt({str(mode): x * patterns[mode] for mode in range(20)}, run)
     np.testing.assert_array_equal(sim.values(rebuilt["19"]), values[19:])
 

@@ -3,15 +3,11 @@
 The recipe is the job's transcript, and has the job's id. Until then the job is like any other.
 """
 
-from collections.abc import Callable
-from functools import cache, partial
-
 from msgspec.structs import replace
 
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import AnalysisSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline
-from tailrace.protocol.restarts.block_digests import digest_of_blocks
 from tailrace.protocol.restarts.dicts import signature_of
 from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.state.snapshots import History, RestoreSource
@@ -22,7 +18,6 @@ from tailrace.scheduler.jobs.replacements import has_been_cut_short, undo
 def hand_over(registry: JobRegistry) -> None:
     """At the end of a leg, decides how each dict and stream goes on, whether or not it has started."""
     end = registry.admission.run_state.schedule.reached
-    blocks = cache(partial(digest_of_blocks, registry.run.layouts if registry.run else {}))
     for job in registry.own_jobs():
         if job.campaign or job.is_peek or job.id not in registry.specs or not job.asks_from(end):
             continue
@@ -31,18 +26,18 @@ def hand_over(registry: JobRegistry) -> None:
         if any(map(registry.has_started, replacements)) or has_been_cut_short(registry, job):
             continue
         recipe = registry.table.active_campaign(job.name)
-        if registry.specs[job.id].transcript:
-            _make_recipe(registry, job, blocks, is_being_replaced=bool(replacements or recipe))
+        # Only a job that has started is known to have all of its fragments on two workers.
+        spec = registry.specs[job.id]
+        if spec.transcript or (spec.transcript_fragments and registry.has_started(job)):
+            _make_recipe(registry, job, is_being_replaced=bool(replacements or recipe))
             if recipe and any(attempt.run == job.run and attempt.error for attempt in recipe.attempts):
                 undo(registry, job.name, recipe.id)
         else:
             registry.leave_behind(job, endings.left_behind(end))
 
 
-def _make_recipe(
-    registry: JobRegistry, job: JobEntry, blocks: Callable[[], str], is_being_replaced: bool
-) -> None:
-    """One that is being replaced returns if its replacement is refused. `blocks` gives their digest."""
+def _make_recipe(registry: JobRegistry, job: JobEntry, is_being_replaced: bool) -> None:
+    """One that is being replaced returns if its replacement is refused."""
     run, spec = registry.run, registry.specs[job.id]
     assert run
     segment = lineage.new_segment(run.id, run.first_step, run.layouts, run.launch, run.simulation)
@@ -60,11 +55,10 @@ def _make_recipe(
         history=History([replace(segment, unserved=False)]),
         first_run=run.id,
         is_dict=True,
-        first_leg=run.id,
+        transcript=registry.keep_transcript(job.id),
     )
     registry.table.put_campaign(campaign)
-    registry.documents[campaign.document] = spec.transcript
-    pipelines = list(map(partial(_with_past, blocks), job.pipelines, spec.analyses))
+    pipelines = list(map(_with_past, job.pipelines, spec.analyses))
     holders = tuple(pipeline.id for pipeline in pipelines)
     registry.table.put(replace(job, campaign=job.id, pipelines=pipelines, state_holders=holders))
 
@@ -86,8 +80,8 @@ def finish_recipes(registry: JobRegistry, leg: str) -> None:
             registry.table.retire_campaign(campaign.name, "finished")
 
 
-def _with_past(blocks: Callable[[], str], pipeline: Pipeline, analysis: AnalysisSpec) -> Pipeline:
+def _with_past(pipeline: Pipeline, analysis: AnalysisSpec) -> Pipeline:
     if not (analysis.states.slots or analysis.states.history):
         return pipeline
-    signature = replace(signature_of(analysis.states), blocks=blocks())
+    signature = signature_of(analysis.states)
     return replace(pipeline, past=RestoreSource(signature, pipeline.id, checkpoints=1, note=""))
