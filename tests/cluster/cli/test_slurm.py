@@ -312,3 +312,31 @@ def test_the_member_that_has_an_arrays_own_id_ends_no_other(slurm, folder):
     (folder / "last-has-ended").touch()
     eventually(lambda: not slurm.run("squeue", "--noheader"), "the first member's end")
     assert list(slurm.jobs().values()) == ["COMPLETED"] * 2
+
+
+SAYS_LAUNCH = """#!/usr/bin/env python
+import os
+from tailrace.bridge.launch import find_launch
+from tailrace.bridge.names import Names
+launch_id, place = find_launch(Names("", "", ""), 0, 2, None)
+os.write(1, f"{place.is_ambiguous} {launch_id}\\n".encode())
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "nested",
+    [
+        "mpiexec -n 2 sh -c 'srun --overlap --mpi=none --nodes=2 --ntasks=2 ./say.py'",
+        "srun --overlap --mpi=none --ntasks=2 mpiexec -launcher fork -hosts 127.0.0.1 -n 2 ./say.py",
+        "for _ in 1 2; do mpiexec -n 2 ./say.py; done",
+    ],
+    ids=["srun within mpiexec", "mpiexec within srun", "mpiexec by srun"],
+)
+def test_two_launches_within_another_launcher_each_have_one_id(slurm, tmp_path, nested):
+    (tmp_path / "say.py").write_text(SAYS_LAUNCH)
+    (tmp_path / "say.py").chmod(0o755)
+    slurm.run("sbatch", "--nodes=2", "--ntasks=2", "--output=ids", f"--wrap={nested}", cwd=tmp_path)
+    slurm.wait_for("COMPLETED")
+    said = sorted((tmp_path / "ids").read_text().splitlines())
+    assert said[0] == said[1] != said[2] == said[3] and all(line.startswith("False") for line in said), said
