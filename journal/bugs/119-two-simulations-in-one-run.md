@@ -1,6 +1,8 @@
 # 119: Two simulations are spliced into one run
 
-State: partly fixed. Harm: wrong. Found by the clients' tester. What remains is bug 4508.
+State: fixed. Harm: wrong. Found by the clients' tester.
+
+[Ranks belong together by a launch id](../launch-ids.md) ends what remained, and supersedes the rules below. The table of launchers still shows what each was tried with.
 
 [4508](4508-ensemble-members-are-spliced.md) has since narrowed the limit below: unnamed ranks are refused once a number comes twice.
 

@@ -1,6 +1,8 @@
 # 4508: Ensemble members are spliced
 
-State: partly fixed. Harm: wrong. Found by the tester `leads`, a model. What is left cannot be detected: see the last section.
+State: fixed. Harm: wrong. Found by the tester `leads`, a model.
+
+[Ranks belong together by a launch id](../launch-ids.md) supersedes the fix below, which is deleted. Separate processes that nothing names form no run. Ranks within one process, or with the same stated id, are taken at their word.
 
 ## How it showed
 

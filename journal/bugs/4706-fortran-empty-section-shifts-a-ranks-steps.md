@@ -2,6 +2,8 @@
 
 State: fixed. Harm: wrong. Found by the tester `clients`, a model.
 
+[A put states its step](../stated-steps.md) supersedes what this entry says of times.
+
 ## How it showed
 
 Fortran: an empty section of particles whose bounds differ by more than one, such as `x(2:n)` with n = 0, is refused ("needs a layout with one axis") and uses no step. A solver that passes no `stat`, as in the manual, is then one step behind on that rank for good: steps 1 to 3 are `ok` but mix two time steps (2, 3, 4 for 1, 2, 3), and the last is `lost`. gfortran 12 gives such a section a negative extent, which is passed on unclamped. 0.6.0 has no particles. The tester `outside` found it too.

@@ -1,6 +1,8 @@
 # 5148: A rank that goes on after a refused put still mixes steps if no time is given
 
-State: partly fixed. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
+
+[A put states its step](../stated-steps.md) ends what remained, and supersedes the fix below.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: stops. Found by the tester `connectors`, a model.
 
+[A put states its step](../stated-steps.md) supersedes what this entry says of times.
+
 ## How it showed
 
 Rank 1's put of step 1 is refused, and it goes on with the next time, as api.md allows. All ranks redistribute before step 2. `wait_for_analysis` then raises on both: "the ranks disagree on the step before which they call redistribute". No later step has a result. 4706 leaves this. It showed in every run, and the control passes.

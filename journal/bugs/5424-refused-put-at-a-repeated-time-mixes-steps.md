@@ -2,6 +2,8 @@
 
 State: fixed. Harm: wrong. Found by the tester `steps`, a model.
 
+The code and the test below are deleted, since times no longer number the steps: see [A put states its step](../stated-steps.md).
+
 ## How it showed
 
 Two ranks put steps at the times 0, 1, 2, 2, 3, 4, 5. Rank 1's first put at time 2 is refused, and it goes on. Every later result is `ok`, and joins two different steps: `[2, 3]`, `[3, 4]`, `[4, 5]`, `[5, 6]`. The run ends `closed`.

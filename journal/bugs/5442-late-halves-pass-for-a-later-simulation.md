@@ -2,6 +2,8 @@
 
 State: fixed. Harm: wrong. Found by the tester `cluster`, a model.
 
+The code and the test below are deleted, since no rank's age or claim is weighed any more: see [Ranks belong together by a launch id](../launch-ids.md).
+
 ## How it showed
 
 Two unnamed simulations of two ranks were started before the workers, and all four made their bridges. One rank of each was paused while the workers started, and for 6 s more. The other two formed a run. After all four had joined, it stayed `running`, and 17 and 19 further `ok` results were [1, 2], in 2 of 2 runs (S11). simulations.md and 4508's entry say that such a run is aborted, since the late processes are older than its first step. In the control the same processes make their bridges late instead, and the run is aborted.

@@ -16,7 +16,7 @@ A rank forgets its earlier cohort once it hears that its run was aborted, or has
 
 ## Test
 
-`test_a_rank_that_outlives_a_run_without_a_job_joins_no_rank_of_the_restart` in `tests/simulated/recovery/test_splices.py`.
+`test_a_rank_that_outlives_a_run_without_a_job_joins_no_rank_of_the_restart` in `tests/simulated/recovery/test_launch_ids.py`.
 
 ## Limit
 

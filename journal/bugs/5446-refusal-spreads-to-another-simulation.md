@@ -2,6 +2,8 @@
 
 State: fixed. Harm: stops. Found by the tester `cluster`, a model.
 
+The code and the test below are deleted, since no rank's age or claim is weighed any more: see [Ranks belong together by a launch id](../launch-ids.md).
+
 ## How it showed
 
 Rank 0 of 2 was started twice by mistake. A serial simulation (`rank=0, size=1`) started while those two lived, and they were killed 3 s later. It was then alone, yet 0 of its 40 steps were accepted, with "two processes have claimed one rank's number", in 3 of 3 runs (S11). A simulation of one rank cannot be spliced. The control with one stray rank passes. So does the case on b4ebbfcf.

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: stops. Found by the tester `launches`, a model.
 
+The code and the test below are deleted, since no rank's age or claim is weighed any more: see [Ranks belong together by a launch id](../launch-ids.md).
+
 ## How it showed
 
 A simulation of two unnamed ranks has put over 20 steps. A second starts then, with a clock that is 30 s behind. The first is aborted with "two processes have claimed one rank's number" (S11, and simulations.md: "A process that was started only after the run's first step just waits for its turn"). It showed in 2 of 2 runs: one under libfaketime, and one in which the ranks' own program shifts `time.time`, as the case does. The control has right clocks, and passes. So does the case on b4ebbfcf. The entry of 5442 names this cost, but the manual asks for no common clock.

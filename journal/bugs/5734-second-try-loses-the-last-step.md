@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `functions`, a model.
 
+The code and the test below are deleted, since times no longer number the steps: see [A put states its step](../stated-steps.md).
+
 ## How it showed
 
 Every step has its own rising time. Rank 1 corrects a refused put of step 1, puts step 2, and closes. Rank 0 puts step 2 only 40 s later, as after writing its last output. Rank 1's `close` gives up after 30 s, and step 2 is `lost` on a healthy cluster, in a run that ends `closed`.

@@ -51,8 +51,8 @@ FIRST_CATCH_UP_S = 0.005
 STEERING_CATCH_UP_S = 0.009
 """These two replace it in the first put, and in `steering`."""
 FAILURE_CHARACTERS = 200
-MOST_GIVEN_UP = 1000
-"""A put may leave out this many steps before its own. Each costs it some microseconds."""
+MOST_GIVEN_UP = 100
+"""A put may give up this many steps before its own, which takes it about a millisecond."""
 
 
 class Communicator(Protocol):
@@ -378,7 +378,7 @@ class Bridge:
             raise TypeError(f"step must be an integer, not {step!r}")
         if not position <= index(step) <= position + MOST_GIVEN_UP:
             raise ValueError(
-                f"the next step is {position}, so step must be that or up to {MOST_GIVEN_UP:,} more, not "
+                f"the next step is {position}, so step must be that or up to {MOST_GIVEN_UP} more, not "
                 f"{step}: it counts the puts, from first_step={self._machine.join.first_step}"
             )
         for passed in range(position, step):

@@ -77,7 +77,7 @@ def test_only_the_put_after_a_refused_one_must_state_its_step(refused):
 
 
 @pytest.mark.parametrize(
-    ("step", "error"), [(0, ValueError), (1002, ValueError), (1.0, TypeError), (True, TypeError)]
+    ("step", "error"), [(0, ValueError), (102, ValueError), (1.0, TypeError), (True, TypeError)]
 )
 def test_a_step_that_is_past_or_far_ahead_or_no_integer_is_refused_and_uses_up_none(step, error, refused):
     with pytest.raises(error, match="step must be"):

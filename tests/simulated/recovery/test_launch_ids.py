@@ -56,6 +56,16 @@ def test_separate_processes_without_an_id_form_no_run_and_are_told_what_to_write
         story.join(node, launch_id=node.name, place=Place(is_lone_process=True))
         assert "export TAILRACE_LAUNCH=" in node.machine.waiting.reason
     assert not story.world.run(60, lambda: story.run)
+    assert "export TAILRACE_LAUNCH=" in story.cluster.scheduler.machine.waiting_for
+    assert all("export TAILRACE_LAUNCH=" in node.machine.waiting.reason for node in story.first.nodes)
+
+
+def test_the_ranks_of_one_process_may_come_long_apart():
+    story = ByHand()
+    for node in story.first.nodes:
+        story.world.run(30)
+        story.join(node, launch_id="one process", place=Place(is_lone_process=True))
+    assert story.run.instances == ["first0", "first1"]
 
 
 @pytest.mark.parametrize("is_given_up", [False, True])

@@ -21,10 +21,10 @@ _MUST_AGREE = {
 """Attributes of a `Join`, each with the words for it."""
 Listings: TypeAlias = dict[tuple[str, str, int | None], Join]
 """By simulation, launch id and first process: a join that lists the processes of that communicator."""
-SEPARATE_PROCESSES = (
-    "the other ranks to join from the same process, since no launcher has started them all and they have no "
-    f"name: if they are separate processes, run `export {LAUNCH_VARIABLE}=$(uuidgen)` once before you start "
-    "them, or give them all the same `launch=`"
+SEPARATE_PROCESSES = Wait(
+    "the other ranks to join from the same process, since no known launcher has started them all and they "
+    f"have no name: if they are separate processes, run `export {LAUNCH_VARIABLE}=$(uuidgen)` before each "
+    "start of the simulation, or give all its ranks the same `launch=`"
 )
 
 
@@ -111,7 +111,7 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     if max(roll.ranks) >= size:
         return Wait(f"rank {max(roll.ranks)} is not one of {size} ranks", fatal=True)
     if len(roll.ranks) < size and joins[0].place.is_lone_process and not joins[0].cohort:
-        return Wait(SEPARATE_PROCESSES)
+        return SEPARATE_PROCESSES
     if len(roll.ranks) < size:
         action = (
             "join" if joins[0].leg_end is None else "call redistribute, and hand over the steps before it"

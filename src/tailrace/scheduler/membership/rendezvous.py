@@ -117,6 +117,9 @@ class Rendezvous:
         self._machine = machine
         self._lobbies: dict[Link, _Lobby] = {}
         self._cohorts: dict[Origin, _Cohort] = {}
+        self._awake: dict[Origin, _Cohort] = {}
+        """The cohorts that `form_run` looks at. Thousands of ranks may each be a lone process, so those
+        that have been told why they wait are left out until the next news or reminder."""
         self._has_news = False
         """Whether the lobbies have changed since their ranks were sorted into cohorts."""
         self._instances: set[str] | None = None
@@ -192,8 +195,10 @@ class Rendezvous:
     def watch(self) -> None:
         """Brings the cohorts up to date. Call it on each tick, before `form_run`."""
         self._watch_lobbies()
-        if self._has_news:
+        if is_changed := self._has_news:
             self._sort_into_cohorts()
+        if is_changed or self._machine.ticks % TIMEOUTS.reminder == 0:
+            self._awake = self._cohorts.copy()
 
     def form_run(
         self, run_id: str, obstacle: str, next_leg: Callable[[list[m.Join], Run | m.Wait], Run | m.Wait]
@@ -202,9 +207,10 @@ class Rendezvous:
 
         `next_leg` has the last word on a cohort whose ranks have redistributed.
         """
-        self.state = m.Wait("a simulation")
+        has_lone_process = len(self._awake) < len(self._cohorts)
+        self.state = cohorts.SEPARATE_PROCESSES if has_lone_process else m.Wait("a simulation")
         # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
-        for origin, cohort in sorted(self._cohorts.items(), key=lambda item: item[0].run, reverse=True):
+        for origin, cohort in sorted(self._awake.items(), key=lambda item: item[0].run, reverse=True):
             cohort.watch_turn(obstacle, self._machine.ticks)
             verdict, unconfirmed = cohort.verdict, cohort.unconfirmed()
             if verdict and not unconfirmed and cohort.joins[0].leg_end is not None:
@@ -214,9 +220,10 @@ class Rendezvous:
             for lobby in unconfirmed:
                 if lobby.owes_answer_since is None:
                     self._send(lobby, [])
-            if isinstance(verdict, m.Wait) and not unconfirmed:
-                is_explained = verdict.fatal or verdict.reason == cohorts.SEPARATE_PROCESSES
-                has_hint = not is_explained and any(other[1:] != origin[1:] for other in self._cohorts)
+            if verdict is cohorts.SEPARATE_PROCESSES:
+                self._tell(self._awake.pop(origin), cohorts.SEPARATE_PROCESSES)
+            elif isinstance(verdict, m.Wait) and not unconfirmed:
+                has_hint = not verdict.fatal and any(other[1:] != origin[1:] for other in self._cohorts)
                 self._tell(cohort, m.Wait(f"{verdict.reason} {_OTHER_LAUNCH}") if has_hint else verdict)
             elif isinstance(verdict, Run) and not (obstacle or unconfirmed):
                 return replace(verdict, id=run_id)
