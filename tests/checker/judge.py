@@ -126,9 +126,10 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
     others = [reading for reading in lasting if reading.analysis != "alert"]
     alert_alone = used - {got.step for reading in others for got in reading.results if got.status in USED}
     found = [*_one_verdict(steps), *_given(steps, record.readings)]
+    beyond_saving = _lost_with_a_dead_rank(record)
     for log in record.ranks:
         found += _receipts(log, record.put_timeout_s, excuses)
-        found += _summary(log, excuses)
+        found += _summary(log, beyond_saving, excuses)
         found += _sizes(log, used, alert_alone)
     for reading in record.readings:
         model = models.get(reading.analysis)
@@ -217,7 +218,16 @@ def _receipts(log: RankLog, timeout_s: float, excuses: Excuses) -> Iterator[Viol
             yield Violation(promise, put.step, f"rank {log.rank} was told {put.returned}, then {put.final}")
 
 
-def _summary(log: RankLog, excuses: Excuses) -> Iterator[Violation]:
+def _lost_with_a_dead_rank(record: Record) -> set[int]:
+    """The steps that no analysis could use, and that a rank which never closed had not had accepted."""
+    statuses = [(got.step, got.status) for reading in record.readings for got in reading.results]
+    lost = {step for step, status in statuses if status == "lost"}
+    lost -= {step for step, status in statuses if status in USED}
+    dead = (log for log in record.ranks if not log.closed)
+    return set().union(*(lost - {put.step for put in log.puts if put.final == "accepted"} for log in dead))
+
+
+def _summary(log: RankLog, beyond_saving: set[int], excuses: Excuses) -> Iterator[Violation]:
     if not (closed := log.closed):
         return
     told = Counter(put.final for put in log.puts)
@@ -226,8 +236,8 @@ def _summary(log: RankLog, excuses: Excuses) -> Iterator[Violation]:
     for put in log.puts if told["pending"] else ():
         if put.final == "pending" and put.step not in closed.undelivered:
             yield Violation("saved", put.step, f"rank {log.rank} closed without naming this pending step")
-    if closed.undelivered and not excuses.undelivered:
-        yield Violation("saved", closed.undelivered[0], f"rank {log.rank} left {closed.undelivered} behind")
+    if (left := sorted(set(closed.undelivered) - beyond_saving)) and not excuses.undelivered:
+        yield Violation("saved", left[0], f"rank {log.rank} left {left} behind")
     if excuses.overran(closed.took_s, closed.queued_s, closed.timeout_s + 0.1):
         yield Violation("bounded", None, f"rank {log.rank} overran in close: {closed}")
 

@@ -454,6 +454,25 @@ def test_a_step_without_a_value_may_not_claim_another_first_step():
     assert broken(record) == {"continuous"}
 
 
+@pytest.mark.parametrize(
+    ("lost", "has_died", "told", "is_excused"),
+    [
+        (10, True, "pending", True),
+        (None, True, "pending", False),
+        (10, False, "pending", False),
+        (10, True, "accepted", False),
+    ],
+)
+def test_only_a_step_that_was_lost_with_a_dead_rank_may_be_left_behind(lost, has_died, told, is_excused):
+    record = record_of(lost=lost)
+    step_left_pending([10])(record)
+    other = record.ranks[3]
+    other.puts[10] = replace(other.puts[10], returned="pending", final=told)
+    other.closed = None if has_died else record.ranks[2].closed
+    objections = [violation.what for violation in judge(record, {})]
+    assert ("rank 2 left [10] behind" not in objections) == is_excused
+
+
 CHAIN_STEPS = [(0, step) for step in range(6)]
 
 

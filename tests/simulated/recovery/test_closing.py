@@ -6,6 +6,8 @@ from tailrace.bridge.state_machine import COMMIT_WAIT_FACTOR
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import TileCopy
+from tests.checker.judge import judge
+from tests.checker.records import Record
 from tests.simulated.story import SIZE, Story
 
 PERIOD_S, TRANSFER_S = 2.0, 1.0
@@ -129,3 +131,19 @@ def test_no_commit_waits_behind_the_second_copies_of_tiles(monkeypatch, bulk_byt
     assert {got.status for got in story.results[before:]} == {"ok"}
     assert story.results[-1].step >= story.simulation.position - 2
     assert story.finish() == []
+
+
+def test_a_step_that_a_dead_rank_never_delivered_may_stay_pending_on_a_rank_with_a_stalled_link():
+    story = Story(workers=3)
+    world, simulation = story.world, story.simulation
+    stalled, step = simulation.nodes[1], simulation.position
+    assert world.run(1, lambda: all(len(receipts) > step for receipts in simulation.receipts))
+    assert world.run(1, lambda: story.results[-1].step == step)
+    world.hold(stalled.ends[stalled.machine.session.links.bulk].other)
+    world.kill(simulation.nodes[-1])
+    simulation.last_step = simulation.position + 2
+    assert world.run(30, lambda: all(simulation.closed[:-1]) and story.reader.done)
+    left = simulation.closed[1].undelivered
+    assert left and all(simulation.receipts[0][step][0].status == "accepted" for step in left)
+    assert {got.status for got in story.results if got.step in left} == {"lost"}
+    assert judge(Record(simulation.logs(), [story.reader.reading]), {}) == []
