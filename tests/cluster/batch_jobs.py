@@ -26,9 +26,9 @@ SAMPLE_RUNS = [(range(2), 0), (range(2, 6), 1000), (range(2, 4), 0)]
 """The steps and the base of each run. The second blows up, and the third goes back to before that."""
 
 
-def bridge_at(address, first_step):
+def bridge_at(address, first_step, **names):
     arrays = {"u": tailrace.Block((2,), (0,), (2,), "float64")}
-    return tailrace.Bridge(address, rank=0, size=1, arrays=arrays, first_step=first_step)
+    return tailrace.Bridge(address, rank=0, size=1, arrays=arrays, first_step=first_step, **names)
 
 
 def put(bridge, steps, base=0, time=float):
@@ -38,9 +38,11 @@ def put(bridge, steps, base=0, time=float):
         assert bridge.put(values, time=time(step), checkpoint=checkpoint).wait(60) == "accepted"
 
 
-def simulate(address, steps, **options):
-    with bridge_at(address, steps[0]) as bridge:
+def simulate(address, steps, follows=None, **options):
+    """Returns the id of its bridge."""
+    with bridge_at(address, steps[0], follows=follows) as bridge:
         put(bridge, steps, **options)
+    return bridge.id
 
 
 if __name__ == "__main__":

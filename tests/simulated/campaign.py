@@ -29,6 +29,7 @@ from tailrace.protocol.arrays import assembly
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Machine
 from tailrace.protocol.wire import campaign_messages, documents, fragments
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.messages.joining import ID_CHARACTERS
 from tests.simulated.scenario import Cluster, Faults
 from tests.simulated.users import Analyst, Reader, Submitter
 from tests.simulated.world import World
@@ -210,8 +211,14 @@ class SimulatedDirectory:
 class Run:
     """Ranks that put each step together, and mark every fourth as a checkpoint."""
 
-    def __init__(self, world, name, first_step, period_s, clock=0, edges=None, slots=8, dtype="int64"):
-        """The simulation's time is `clock` more than the step's number. Blocks are drawn if not given."""
+    def __init__(
+        self, world, name, first_step, period_s, clock=0, edges=None, slots=8, dtype="int64", **join
+    ):
+        """The simulation's time is `clock` more than the step's number. Blocks are drawn if not given.
+
+        `join` may have its `simulation` and what it `follows`, which is another run's `id`.
+        """
+        self.id, self.first_step = f"0-{name}"[:ID_CHARACTERS], first_step
         self.clock, self._places = clock, PLACES.astype(dtype)
         self.world, self.period_s, self.position, self.stop = world, period_s, first_step, None
         self.weights, self.checkpoints, self.nodes, self.receipts = {}, [], [], {}
@@ -221,10 +228,19 @@ class Run:
             blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), dtype)}
             size, buffer_bytes = len(self._edges) - 1, slots * 8 * LENGTH
             # A bridge keeps only the beginning of its instance from run to run, so that has to differ.
-            join = m.Join(
-                f"{rank}-{name}", "", rank, size, assembly.pack(blocks), buffer_bytes, 0.2, "sim", first_step
+            request = m.Join(
+                f"{rank}-{name}",
+                "",
+                rank,
+                size,
+                assembly.pack(blocks),
+                buffer_bytes,
+                0.2,
+                "sim",
+                first_step,
+                **join,
             )
-            self.nodes.append(world.start(f"{name}-{rank}", Rank(join, blocks)))
+            self.nodes.append(world.start(f"{name}-{rank}", Rank(request, blocks)))
 
     def is_admitted(self):
         return all(node.machine.admitted for node in self.nodes)
@@ -298,12 +314,19 @@ class Campaign:
 
     def _play(self):
         self.propose()
-        first_step, checkpoints = 0, []
+        first_step, checkpoints, ancestry, runs = 0, [], [], []
         for number in range(4):
             if first_step > 30 and self.rng.random() < 0.3:  # A run that has forgotten its first step.
                 forgotten = first_step * self.has_long_mistakes
-                self._run(f"mistake{number}", 0, {name: {} for name in NAMES}, False, forgotten)
-            run, killed = self._run(f"run{number}", first_step, self.counted, disturbed=True)
+                runs.append(
+                    self._run(f"mistake{number}", 0, {name: {} for name in NAMES}, False, forgotten)[0]
+                )
+            # A restart names its parent only if another run has come that far, or the end may be unheard of.
+            ancestry = [run for run in ancestry if run.first_step < first_step]
+            possible = [run for run in runs if run.first_step < first_step <= run.position]
+            follows = ancestry[-1].id if len(possible) > 1 or first_step - 1 in self.unheard else ""
+            run, killed = self._run(f"run{number}", first_step, self.counted, disturbed=True, follows=follows)
+            ancestry, runs = [*ancestry, run], [*runs, run]
             checkpoints = sorted({*checkpoints, *run.checkpoints})[-2:]
             first_step = self.rng.choice(checkpoints + [run.position] * (not killed))
             if self.saved and self.rng.random() < 0.4:
@@ -316,9 +339,9 @@ class Campaign:
         versions = {(key.pipeline, key.step) for key in states if key.kind is m.Kind.STATE}
         assert len(versions) <= 6 * len(NAMES), f"{len(versions)} states stay in memory"
 
-    def _run(self, name, first_step, counted, disturbed, forgotten=0):
+    def _run(self, name, first_step, counted, disturbed, forgotten=0, follows=""):
         world, rng = self.world, self.rng
-        run = Run(world, name, first_step, rng.choice([0.1, 0.4]), clock=forgotten)
+        run = Run(world, name, first_step, rng.choice([0.1, 0.4]), clock=forgotten, follows=follows)
         self.note(world.now, f"{name} begins at {first_step} with {len(run.nodes)} ranks")
         world.run(rng.uniform(0, 1))
         self._maybe_fault(run)

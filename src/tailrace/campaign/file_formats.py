@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import asdict, replace
 
 from tailrace.campaign.partial.older_formats import with_kept_elements
@@ -33,12 +33,12 @@ from tailrace.protocol.state.snapshots import (
 
 S = TypeVar("S", bound=Struct)
 
-FORMAT = 6
+FORMAT = 7
 _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
 """The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
-_MOMENTS = ("times", "landmarks", "extras")
+_MOMENTS = ("times", "extras")
 """The fields of a run's clock that list steps with their times."""
 
 
@@ -63,10 +63,13 @@ class _Run(Struct):
     unserved: bool = False
     launch: str = ""
     simulation: str = ""
-    grid: tuple[int, ...] = ()
+    stated_parent: str = ""
+    has_ended: bool = False
+    """Up to format 6, no run is known to have ended, except as `is_dismissed` shows."""
+    is_forgotten: bool = False
     is_orphan: bool = False
-    is_dismissed: bool = False
-    landmarks: tuple[tuple[int, float], ...] = ()
+    is_dismissed: bool | UnsetType = UNSET
+    """Format 6 sets this for a run that was closed without a step, and for some others."""
     extras: tuple[tuple[int, float], ...] = ()
     beat: tuple[int, int] | None = None
 
@@ -176,7 +179,12 @@ def _fields_of(stored: Struct, *left_out: str) -> dict[str, Any]:
 def encode_history(history: History) -> bytes:
     """Folders are stored by their names alone, so that the directory can be moved."""
     runs = [
-        _stored(_Run, run, **{name: getattr(run.clock, name) for name in ("checkpoints", "beat", *_MOMENTS)})
+        _stored(
+            _Run,
+            run,
+            is_dismissed=UNSET,
+            **{name: getattr(run.clock, name) for name in ("checkpoints", "beat", *_MOMENTS)},
+        )
         for run in history.segments
     ]
     states = [
@@ -198,7 +206,11 @@ def encode_history(history: History) -> bytes:
 def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
     manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
-        Segment(**_fields_of(run, "checkpoints", "beat", *_MOMENTS), clock=_clock(run))
+        Segment(
+            **_fields_of(run, "has_ended", "is_dismissed", "checkpoints", "beat", *_MOMENTS),
+            clock=_clock(run),
+            has_ended=run.has_ended or (run.is_dismissed is True and run.end == run.first_step),
+        )
         for run in manifest.history.segments
     ]
     listed = [state for state in manifest.history.snapshots if state.stray != state.state_version]

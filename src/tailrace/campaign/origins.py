@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping, Sequence
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.restarts import adoption, repeats
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import History, Signature, Snapshot
+from tailrace.protocol.state.snapshots import History, Signature, Snapshot, usable
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
 
@@ -18,8 +18,8 @@ def history_with(run: Run, order: Compile) -> History:
     """The campaign's history with this run as its latest."""
     earlier = History(order.runs, order.earlier)
     # Ranks that have outlived a cluster are past all states so far.
-    first_step = FOREVER if run.is_sequel else repeats.first_new_step(run, earlier)
-    segment = lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation)
+    is_past = run.is_sequel and not lineage.lacks_restart(earlier.segments, run.launch, run.first_step)
+    segment = lineage.new_segment(run, FOREVER if is_past else repeats.first_new_step(run, earlier))
     return lineage.with_run(earlier, segment)
 
 
@@ -40,15 +40,11 @@ def adopted(order: Compile, job: JobSpec, history: History, named: Sequence[Snap
 def possible(
     history: History, analysis: str, adopted: Mapping[str, Snapshot], fits: Callable[[Signature], bool]
 ) -> list[Snapshot]:
-    """The analysis' origin for each parent that the latest run may have, the likeliest first.
+    """The analysis' origin, and then the state that it may adopt in its place.
 
     The states of one pipeline all have the same form, so one of them stands for all.
     """
-    found = [
-        state
-        for usable in lineage.usable_by_outcome(history, analysis)
-        for state in [state for state in usable if fits(state.signature)][-1:]
-    ]
+    found = [state for state in usable(history, analysis) if fits(state.signature)][-1:]
     if (named := adopted.get(analysis)) and fits(named.signature):
         # A state from after the run's first step is adopted only by a recipe that joins the run later.
         found = [named] if named.state_version < history.segments[-1].first_step else [*found, named]

@@ -7,7 +7,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from tailrace.protocol.state import parents, side_states, snapshots
+from tailrace.protocol.state import lineage, parents, side_states, snapshots
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 DEFAULT_CHECKPOINTS = 100
@@ -22,7 +22,7 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
 
     A run that follows no other may have a wrong first step, so the states from before it neither count nor
     go. Nor do the `side_states`. Of the states that were rolled back, only those of `lines` go, and none goes
-    until the times of the run that rolled back are known.
+    until the run that rolled back has added a step to a state.
     The last states of an analysis that was changed or removed neither count nor go.
     """
     states = _with_shared_checkpoints(history.snapshots)
@@ -37,11 +37,13 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     def survives(state: Snapshot) -> bool:
         return state.state_version < stops.get(state.run, 0)
 
-    for latest in history.segments[-1:]:
-        if latest.awaits_time:  # It is not yet known which states it supersedes.
-            return history.snapshots
-        if not latest.clock.times and all(state.run != latest.run for state in states):
-            protected.update(state for state in states if state.run in stops and not survives(state))
+    if any(latest.awaits_time for latest in history.segments[-1:]):
+        return history.snapshots  # It is not yet known which states it supersedes.
+    at_work = next((run for run in reversed(history.segments) if lineage.has_added_steps(history, run)), None)
+    before = snapshots.surviving_in(history.segments, at_work.run if at_work else "")
+    protected.update(
+        s for s in states if s.run in stops and stops[s.run] <= s.state_version < before.get(s.run, 0)
+    )
     fixed = _latest(filter(survives, states))
     protected.update(state for state in fixed if state.line not in lines)
     places: dict[_Place, list[Snapshot]] = defaultdict(list)

@@ -404,6 +404,27 @@ def cancel(address: str, job: str, timeout: float) -> None:
         cancel(client, job)
 
 
+@app.command(
+    epilog=f"PLACE is a directory that was given to --keep, or else an address and a job's name. {ADDRESS}"
+)
+@click.argument("place", nargs=-1, required=True)
+@click.argument("run")
+@options.timeout(default=60)
+def forget(place: tuple[str, ...], run: str, timeout: float) -> None:
+    """Say that nobody will restart from RUN. Nothing on disk is deleted."""
+    log_as("forget")
+    from tailrace.cli.submit import forget_in_directory, forget_on_cluster
+
+    if len(place) == 2:
+        with _connect(place[0], timeout) as client:
+            forget_on_cluster(client, place[1], run)
+    elif len(place) == 1 and Path(place[0]).expanduser().is_dir():
+        forget_in_directory(Path(place[0]).expanduser(), run)
+    else:
+        raise click.UsageError("write `tailrace forget DIRECTORY RUN`, or `tailrace forget ADDRESS JOB RUN`")
+    note(f"Run {run} is forgotten. A restart goes on from it only by `follows` or --adopt.")
+
+
 @app.command(epilog=ADDRESS)
 @click.argument("address")
 @options.timeout(default=60)

@@ -12,7 +12,7 @@ from tailrace.campaign import files
 from tailrace.campaign.loading import texts
 from tailrace.cli.recipe_file import RecipeFile, check_guarded
 from tailrace.cli.text import note, say, say_if_possible
-from tailrace.client import Client, saving
+from tailrace.client import Client, forgetting, saving
 from tailrace.client.client import wait_for_run
 from tailrace.client.recipes.job import RecipeJob, state_names
 from tailrace.dashboard.views.figures import latest_jobs
@@ -205,9 +205,7 @@ def note_run(client: Client, directory: Path, timeout_s: float) -> None:
         return
     with saving.take_directory(states) as lock:
         history = files.await_history(states)
-        segments = lineage.merged_segments(
-            history, [lineage.new_segment(run.id, run.first_step, run.layouts, run.launch, run.simulation)]
-        )
+        segments = lineage.merged_segments(history, [lineage.new_segment(run, run.first_step)])
         files.write_history(lock, History(segments, history.snapshots))
 
 
@@ -290,6 +288,21 @@ def cancel(client: Client, name: str) -> None:
     else:
         job.cancel()
         note(f"Job {name!r} is cancelled. Its results stay readable.")
+
+
+def forget_on_cluster(client: Client, name: str, run: str) -> None:
+    try:
+        client.job(name).forget(run)
+    except TypeError as error:
+        raise ValueError(str(error)) from None
+
+
+def forget_in_directory(directory: Path, run: str) -> None:
+    """The directory is a recorder's, or one that `job.save` has written."""
+    states = directory if storage.exists(directory / files.MANIFEST) else directory / STATES
+    if not files.has_history(states):
+        raise FileNotFoundError(f"{directory} has no saved runs: name a directory that was given to --keep")
+    forgetting.in_directory(states, run)
 
 
 def _state(client: Client, name: str) -> str:

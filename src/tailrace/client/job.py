@@ -100,6 +100,17 @@ class Job(ABC):
         Beyond `keep_bytes`, or by default 100 checkpoints or 50 GB, the older ones there are thinned out.
         """
 
+    def forget(self, run: str) -> None:
+        """Says that nobody will restart from a run of a recipe, given its id or its `Bridge.id`.
+
+        Restarts then no longer take it for a candidate, and its states leave memory, except those that
+        other runs have gone on from. Nothing on disk is deleted.
+        """
+        raise TypeError(
+            f"job {self.name!r} serves only one run, so it has none to forget: "
+            "call this on the job that `submit` returns for a recipe"
+        )
+
     def schema(self, analysis: str) -> ResultSchema:
         """What the dashboard needs to draw the analysis' values. A recording keeps it too."""
         spec = self.spec.by_name()[self._known(analysis)]

@@ -125,7 +125,7 @@ async def _try_to_save(
     before = await _on_disk(files.read_history, path)
     await directory.describe()
     listed = (entry for entry in directory.placement.campaigns if entry.id == campaign)
-    source, saved_run = next(((entry.saved, entry.saved_run) for entry in listed), ("", ""))
+    source = next((entry.saved for entry in listed), "")
     unread: list[OSError] = []
     elsewhere, damage = await _on_disk(_earlier_save, source, path, unread)
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
@@ -149,7 +149,7 @@ async def _try_to_save(
     saved = History(
         lineage.merged_segments(before, elsewhere.segments), [*before.snapshots, *elsewhere.snapshots]
     )
-    segments = lineage.beside_directory(saved, held.history.segments, saved_run)
+    segments = lineage.merged_segments(saved, held.history.segments)
     own = History(segments, before.snapshots)
     if len(segments) > len(before.segments):  # A new run is noted even if its states take long, or fail.
         await _on_disk(files.write_history, lock, own)

@@ -20,6 +20,7 @@ _ONLY_ENCRYPTED = (
     | m.Take
     | campaigns.Propose
     | campaigns.Pin
+    | campaigns.Forget
     | campaigns.Follow
     | campaigns.Recorded
     | campaigns.Write

@@ -1,7 +1,7 @@
 """One store as an xarray dataset, in the latest format and under the names that the analyst gave."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -19,6 +19,7 @@ from tailrace.recording.manifest import (
     LARGE,
     MISSED,
     ROW,
+    SIMULATION,
     SUPERSEDED,
     UNCHECKED_ROWS,
     RecordedRun,
@@ -53,13 +54,21 @@ class _Checked(BackendArray):
         return np.concatenate(blocks) if rows.ndim else blocks[0][0, ...]
 
 
-def dataset_of(store: CheckedStore, runs: Sequence[RecordedRun], gaps_as_nan: bool) -> xr.Dataset:
-    """All of its rows. One that is known to be damaged is `missed`, and its `reason` names the file."""
+def dataset_of(
+    store: CheckedStore,
+    runs: Sequence[RecordedRun],
+    histories: Mapping[str, Mapping[str, int]],
+    gaps_as_nan: bool,
+) -> xr.Dataset:
+    """All of its rows. One that is known to be damaged is `missed`, and its `reason` names the file.
+
+    The rows that are in none of the `histories` are superseded.
+    """
     for name, array in store.arrays.items():
         if dims_of(array)[0] == ROW and name not in (*store.labels, SUPERSEDED) and _is_read_at_once(array):
             store.check(name, np.arange(store.rows))
     store.warn()
-    loaded = store.axes | _labels(store, runs)
+    loaded = store.axes | _labels(store, runs, histories)
     stored = {}
     for name, array in store.arrays.items():
         if name in loaded or dims_of(array)[0] == ROW:
@@ -71,6 +80,12 @@ def dataset_of(store: CheckedStore, runs: Sequence[RecordedRun], gaps_as_nan: bo
         if name not in stored:  # Format 1 lacks these.
             loaded[name] = np.repeat(unknown, store.rows)
             stored[name] = xr.Variable([ROW], loaded[name], fastpath=True)
+    if len(histories) > 1 and SIMULATION not in stored:
+        places = manifest.places_of(histories.values(), loaded["run"], loaded["step"])
+        own = {run.id: run.simulation or "" for run in runs}
+        names = np.array([own.get(run, "") for run in loaded["run"].tolist()], TEXT)
+        loaded[SIMULATION] = np.where(places < 0, names, np.array([*histories], TEXT)[places])
+        stored[SIMULATION] = xr.Variable([ROW], loaded[SIMULATION], fastpath=True)
     data = xr.open_dataset(
         InMemoryDataStore(stored, _shown(store.commit.attributes)),  # type: ignore[no-untyped-call]
         engine="store",
@@ -103,21 +118,25 @@ def _shown(attributes: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def _labels(store: CheckedStore, runs: Sequence[RecordedRun]) -> dict[str, NDArray[Any]]:
+def _labels(
+    store: CheckedStore, runs: Sequence[RecordedRun], histories: Mapping[str, Mapping[str, int]]
+) -> dict[str, NDArray[Any]]:
     """The list of runs decides which rows are superseded. The stored flags count only if they are newer."""
     labels, damaged = dict(store.labels), store.damaged_rows()
     worth = np.where(labels["status"] == MISSED, 0, 2)
     for row, file in damaged.items():
         labels["status"][row], worth[row] = MISSED, 1
         labels["reason"][row] = f"{file.relative_to(store.path.parent)} is damaged, incomplete or missing"
-    flags = manifest.are_superseded(runs, labels["run"], labels["step"])
+    places = manifest.places_of(histories.values(), labels["run"], labels["step"])
+    flags = places < 0
     if set(labels["run"].tolist()) - {"", *(run.id for run in runs)}:
         logger.warning("%s is older than %s, and lacks some of its runs.", manifest.FILE_NAME, store.path)
         flags = load(store.path, store.arrays[SUPERSEDED], np.arange(store.rows))[0] | (labels["step"] < 0)
+        places[:] = 0
     # A step whose row is damaged may have been given another. The better of the two counts.
     rows = np.flatnonzero(~flags)
-    rows = rows[np.lexsort((worth[rows], labels["step"][rows]))]
-    flags[rows[:-1][np.diff(labels["step"][rows]) == 0]] = True
+    rows = rows[np.lexsort((worth[rows], labels["step"][rows], places[rows]))]
+    flags[rows[:-1][(np.diff(labels["step"][rows]) == 0) & (np.diff(places[rows]) == 0)]] = True
     return labels | {SUPERSEDED: flags}
 
 

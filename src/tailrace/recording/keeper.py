@@ -89,6 +89,9 @@ class _Occasion(NamedTuple):
     campaign: int
     run: str
     is_served: bool
+    has_ended_unserved: bool
+    """No pipeline finishes with such a run, yet a later restart has to know how far it came."""
+    forgotten_runs: int
     first_steps: int
     """How many of its first two steps are accepted. Their times may show that it began at a wrong step."""
     checkpoint: int | None
@@ -430,11 +433,12 @@ class Keeper:
                     ahead |= {(job.run, checkpoint.step) for checkpoint in watermark.checkpoints}
         checkpoint = self._checkpoint if latest.run == present else None
         first_steps = min(2, run_state.accepted) if latest.run == present else 0
-        is_served = not latest.unserved
         return _Occasion(
             campaign.id,
             latest.run,
-            is_served,
+            not latest.unserved,
+            latest.unserved and latest.has_ended,
+            sum(segment.is_forgotten for segment in campaign.history.segments),
             first_steps,
             checkpoint,
             frozenset(ahead),

@@ -1,19 +1,20 @@
 """A recording's directory: `recording.json`, and a Zarr store for each analysis."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, cast
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace import storage
 from tailrace.protocol.control.jobs import ResultStatus
-from tailrace.protocol.state import formats, lineage, snapshots
+from tailrace.protocol.state import formats, lineage, shown, snapshots
 from tailrace.protocol.state.snapshots import Segment
 
-FORMAT = 4
+FORMAT = 5
 FILE_NAME = "recording.json"
 LOCK = "recording.lease"
 RECIPES = "recipes"
@@ -24,6 +25,8 @@ ROW = "row"
 """The dimension that results are appended along."""
 SUPERSEDED = "superseded"
 """The flag of each row that a later run has gone back over."""
+SIMULATION = "simulation"
+"""The name of the simulation that each row belongs to. A dataset has it only if it shows several."""
 MISSED = cast(ResultStatus, "missed")
 """The status of a step whose result the cluster had dropped before the recorder came for it."""
 DEFINITION = "definition"
@@ -54,12 +57,16 @@ DAMAGED_ROWS = "tailrace_damaged_rows"
 class RecordedRun(Struct, frozen=True):
     id: str
     first_step: int
-    """The run supersedes the results of all earlier runs from this step on."""
+    """The run supersedes the results of its simulation's earlier runs from this step on."""
     follows: str = ""
     """The run that it restarted from, if that is known. Any runs in between are superseded whole.
 
     An orphan has its own id here, so that no earlier row passes for one of its simulation.
     """
+    simulation: str | None = None
+    """Up to format 4 all runs had one history. Such a run has None here, and counts with the next."""
+    is_idle: bool = False
+    """As in `shown.idle_runs`."""
 
 
 class Contents(formats.Versioned, frozen=True):
@@ -90,22 +97,43 @@ def unchecked_rows(attributes: Mapping[Any, Any], rows: int) -> int:
     return int(attributes.get(UNCHECKED_ROWS, 0) if attributes.get("tailrace_format", 1) >= 4 else rows)
 
 
-def are_superseded(runs: Sequence[RecordedRun], ids: NDArray[Any], steps: NDArray[Any]) -> NDArray[np.bool_]:
-    """Whether a later run has gone back over each row, given its run and step. One that lacks them counts."""
-    stops = surviving(runs)
-    return (steps < 0) | (steps >= np.array([stops.get(run, 0) for run in ids.tolist()], np.int64))
+def histories(runs: Sequence[RecordedRun], simulation: str | None = None) -> dict[str, dict[str, int]]:
+    """As `shown.histories`. Given a name, it has only that one's, even if another has taken it over."""
+    segments = _as_segments(runs)
+    others = {run.run for run in segments if simulation not in (None, run.simulation)}
+    return shown.histories(segments, others | {run.id for run in runs if run.is_idle})
+
+
+def places_of(stops: Iterable[Mapping[str, int]], ids: NDArray[Any], steps: NDArray[Any]) -> NDArray[np.intp]:
+    """As `shown.place_of`, for each row. One that lacks its run or its step is superseded."""
+    places, runs = np.full(len(ids), -1, np.intp), ids.tolist()
+    for place, own in enumerate(stops):
+        places[(steps >= 0) & (steps < np.array([own.get(run, 0) for run in runs], np.int64))] = place
+    return places
+
+
+def with_idle_runs(runs: Sequence[RecordedRun], result_ends: Mapping[str, int]) -> list[RecordedRun]:
+    idle = shown.idle_runs(_as_segments(runs), result_ends)
+    return [replace(run, is_idle=run.id in idle) for run in runs]
 
 
 def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
     """For the latest run and then each that it follows: the step from which a later run supersedes it."""
-    ids = ["", *(run.id for run in runs)]
-    known = set(ids[1:])
-    return snapshots.surviving(
-        [
-            Segment(run.id, run.first_step, run.first_step, run.follows if run.follows in known else before)
-            for before, run in zip(ids, runs, strict=False)
-        ]
-    )
+    return snapshots.surviving(_as_segments(runs))
+
+
+def _as_segments(runs: Sequence[RecordedRun]) -> list[Segment]:
+    """A run whose parent is not listed follows the one before it of the same name."""
+    names, name = {}, ""
+    for run in reversed(runs):
+        names[run.id] = name = name if run.simulation is None else run.simulation
+    segments, latest = [], dict[str, str]()
+    for run in runs:
+        name = names[run.id]
+        follows = run.follows if run.follows in names else latest.get(name, "")
+        segments.append(Segment(run.id, run.first_step, run.first_step, follows, simulation=name))
+        latest[name] = run.id
+    return segments
 
 
 def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> list[RecordedRun]:
@@ -125,7 +153,10 @@ def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> l
             follows = line[-1]
         if segment.is_orphan and not segment.follows:
             follows = segment.run
-        by_id[segment.run] = RecordedRun(segment.run, segment.first_step, follows)
+        # Of an earlier format's runs only the last gets its name, so that what they have superseded stays so.
+        is_older = noted is not None and noted.simulation is None and noted is not runs[-1]
+        name, is_idle = None if is_older else segment.simulation, noted is not None and noted.is_idle
+        by_id[segment.run] = RecordedRun(segment.run, segment.first_step, follows, name, is_idle)
     return [by_id[run] for run in order]
 
 
@@ -148,9 +179,10 @@ def with_lost_rollbacks(
             run.first_step,
             ends.get(run.id, run.first_step),
             "" if run.follows == run.id else run.follows,
+            simulation=as_segment.simulation,
             is_orphan=run.follows == run.id,
         )
-        for run in runs[count:]
+        for run, as_segment in zip(runs[count:], _as_segments(runs)[count:], strict=True)
     ]
     return [*segments, *later]
 

@@ -2,6 +2,8 @@
 
 import logging
 import os
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -9,7 +11,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.recording import manifest, stores
-from tailrace.recording.manifest import BLANK_ROWS, DEFINITION, LARGE, ROW, SUPERSEDED
+from tailrace.recording.manifest import (
+    BLANK_ROWS,
+    DEFINITION,
+    LARGE,
+    ROW,
+    SIMULATION,
+    SUPERSEDED,
+    RecordedRun,
+)
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -17,15 +27,22 @@ if TYPE_CHECKING:
 logger = logging.getLogger("tailrace")
 
 
-def open_results(directory: str | os.PathLike[str], superseded: bool = False) -> dict[str, "xr.Dataset"]:
+def open_results(
+    directory: str | os.PathLike[str], superseded: bool = False, simulation: str | None = None
+) -> dict[str, "xr.Dataset"]:
     """Each analysis' recorded results so far, along `step`. Values are read from disk when they are used.
 
     With `superseded=True` the datasets also have the results that a later run went back over. A step can then
     occur twice, so they lie along `row`, in the order in which they were recorded.
+
+    If simulations of several names have results, these come one after the other, the latest last, and the
+    coordinate `simulation` tells them apart. Give a name to get only that simulation's.
     """
     from tailrace.recording import gaps, widths  # They import xarray.
 
-    datasets = read_datasets(Path(directory).expanduser(), gaps_as_nan=True)
+    datasets = read_datasets(
+        Path(directory).expanduser(), gaps_as_nan=True, choose=partial(_histories_of, simulation)
+    )
     for analysis, stored in datasets.items():
         for variable in stored.values():
             variable.attrs.pop(BLANK_ROWS, None)
@@ -48,8 +65,27 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
     return datasets
 
 
-def read_datasets(directory: Path, *, gaps_as_nan: bool) -> dict[str, "xr.Dataset"]:
-    """All stored rows. `gaps_as_nan` makes floats of the integers, which otherwise have a `_FillValue`."""
+def _histories_of(simulation: str | None, runs: Sequence[RecordedRun]) -> dict[str, dict[str, int]]:
+    names = {run.simulation or "" for run in runs}
+    if simulation is not None and simulation not in names:
+        raise KeyError(f"the recording has no simulation {simulation!r}; it has {sorted(names)}")
+    return manifest.histories(runs, simulation)
+
+
+def _latest_history(runs: Sequence[RecordedRun]) -> dict[str, dict[str, int]]:
+    return dict([*manifest.histories(runs).items()][-1:])
+
+
+def read_datasets(
+    directory: Path,
+    *,
+    gaps_as_nan: bool,
+    choose: Callable[[Sequence[RecordedRun]], dict[str, dict[str, int]]] = _latest_history,
+) -> dict[str, "xr.Dataset"]:
+    """All stored rows. `gaps_as_nan` makes floats of the integers, which otherwise have a `_FillValue`.
+
+    Rows count as superseded unless they are in one of the histories that `choose` gives for the runs.
+    """
     from tailrace.recording.datasets import dataset_of
     from tailrace.recording.store.checked import CheckedStore  # They import Zarr and xarray.
 
@@ -61,13 +97,16 @@ def read_datasets(directory: Path, *, gaps_as_nan: bool) -> dict[str, "xr.Datase
         except ValueError as error:
             logger.warning("%s is damaged, and is left out: %s", path, error)
     runs = manifest.read(directory).runs  # A recorder notes a run before its rows, so this has them all.
-    return {analysis: dataset_of(store, runs, gaps_as_nan) for analysis, store in opened.items()}
+    histories = choose(runs)
+    return {analysis: dataset_of(store, runs, histories, gaps_as_nan) for analysis, store in opened.items()}
 
 
 def surviving_rows(data: "xr.Dataset") -> NDArray[np.intp]:
-    """The rows that no later run has superseded, in the order of their steps."""
+    """The rows that no later run has superseded, by simulation and then by step."""
     rows = np.flatnonzero(~data[SUPERSEDED].values)
-    return rows[np.argsort(data["step"].values[rows], kind="stable")]
+    names = data[SIMULATION].values[rows].tolist() if SIMULATION in data.coords else [""] * len(rows)
+    last_rows = dict(zip(names, rows.tolist(), strict=True))
+    return rows[np.lexsort((data["step"].values[rows], np.array([last_rows[name] for name in names], int)))]
 
 
 def _surviving(data: "xr.Dataset") -> "xr.Dataset":

@@ -22,12 +22,14 @@ from tailrace.client.streams import with_gaps
 from tailrace.errors import ResultsMissed
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import Span
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import Named, Segment
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording import declarations, manifest, schemas, stores
-from tailrace.recording.manifest import LOCK, MISSED, Contents
+from tailrace.recording.manifest import LOCK, MISSED, Contents, RecordedRun
 from tailrace.recording.store.archive import Archive
+from tailrace.recording.store.steps import RecordedSteps
 
 logger = logging.getLogger("tailrace")
 T = TypeVar("T")
@@ -104,12 +106,27 @@ class Recorder:
         """Enters a campaign's runs, and hides the rows that they supersede."""
 
         def write(lock: storage.WriterLock) -> None:
-            if not self.knows(segments):
-                runs = manifest.with_segments(self.manifest.runs, segments)
-                self._write_manifest(lock, replace(self.manifest, runs=runs))
-            self._open_archives(lock)
+            self._write_runs(lock, manifest.with_segments(self.manifest.runs, segments))
 
         self._persist(write)
+
+    def _write_runs(
+        self, lock: storage.WriterLock, runs: Sequence[RecordedRun], coming: Sequence[Result] = ()
+    ) -> None:
+        """Judges which of the runs are idle, by the results on disk and those that are about to be added."""
+        known = RecordedSteps()
+        for archive in (self._archives or self._open_archives(lock)).values():
+            for run, end in archive.steps.result_ends.items():
+                known.note_status(run, end - 1, "ok")
+        for result in coming:
+            known.note_status(result.run, result.step, result.status)
+        if (runs := manifest.with_idle_runs(runs, known.result_ends)) != self.manifest.runs:
+            self._write_manifest(lock, replace(self.manifest, runs=runs))
+        self._open_archives(lock)
+
+    def _may_have_idle_runs(self, archive: Archive) -> bool:
+        runs = self.manifest.runs
+        return legs.whole_run(runs[-1].id) not in archive.steps.result_ends or any(r.is_idle for r in runs)
 
     def knows(self, segments: Sequence[Segment]) -> bool:
         runs = self.manifest.runs
@@ -173,6 +190,8 @@ class Recorder:
 
         def add(lock: storage.WriterLock, batch: list[Result]) -> None:
             archive = self._archive(lock, analysis)
+            if batch and self._may_have_idle_runs(archive):
+                self._write_runs(lock, self.manifest.runs, batch)
             if batch or archive.is_open_for(run):
                 archive.note_schema(schema)
             if archive.is_open_for(run):

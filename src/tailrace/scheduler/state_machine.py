@@ -317,6 +317,7 @@ class Scheduler(Machine):
                 m.Submit()
                 | campaign_messages.Propose()
                 | campaign_messages.Pin()
+                | campaign_messages.Forget()
                 | campaign_messages.Follow()
                 | m.Cancel()
                 | m.Hold()

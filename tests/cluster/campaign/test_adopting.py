@@ -27,9 +27,9 @@ def sums(gain, arrays, width=None):
     }
 
 
-def last_of(cluster, job, steps, base=0, analysis="sum"):
+def last_of(cluster, job, steps, base=0, analysis="sum", follows=None):
     """The last value of a run, its `since`, and the states that the first value's reason offers."""
-    simulate(cluster.address, steps, base=base)
+    simulate(cluster.address, steps, follows, base=base)
     results = list(job.latest().results(analysis, timeout=30))
     return results[-1].value, results[-1].since, re.findall(r"step-\d+-\w+", results[0].reason)
 
@@ -51,7 +51,7 @@ def test_an_edited_analysis_adopts_its_state_once(cluster, client, tmp_path, pla
         state, resume = tmp_path / state, None
     job = client.submit(partial(sums, 10), "edge", replace=True, resume=resume, adopt={"sum": state})
     assert last_of(cluster, job, range(4, 6)) == (96, 0, [])
-    assert last_of(cluster, job, range(6, 8)) == (226, 0, [])
+    assert last_of(cluster, job, range(6, 8), follows=job.run) == (226, 0, [])
     job = client.submit(partial(sums, 100), "edge", replace=True, resume=resume, adopt={"sum": state})
     assert last_of(cluster, job, range(8, 9))[:2] == (800, 8)
 
@@ -82,12 +82,22 @@ def test_the_analyst_chooses_between_two_simulations_that_nothing_tells_apart(cl
     last_of(cluster, job, range(2), base=1000)
     value, since, (_, first) = last_of(cluster, job, range(2, 8))
     assert (value, since) == (27, 2)
+    afresh = job.run
     job = client.submit(partial(sums, 1), "edge", replace=True, adopt={"sum": first})
     assert last_of(cluster, job, range(2, 8)) == (28, 0, [])
     assert next(job.latest().results("other")).since == 2
-    # The run that started afresh has a checkpoint at 8 too, but the analyst has chosen against it.
+    # The run that started afresh has a checkpoint at 8 too, and only the analyst knows that it is given up.
     job = client.submit(partial(sums, 1), "edge", replace=True)
+    job.forget(afresh)
     assert last_of(cluster, job, range(8, 9)) == (36, 0, [])
+
+
+def test_an_adoption_is_not_repeated_at_a_later_restart_that_follows_no_run(cluster, client):
+    last_of(cluster, job := client.submit(partial(sums, 1), "edge"), range(2))
+    *_, (state,) = last_of(cluster, client.submit(partial(sums, 10), "edge", replace=True), range(2, 4))
+    job = client.submit(partial(sums, 10), "edge", replace=True, adopt={"sum": state})
+    assert last_of(cluster, job, range(2, 4)) == (51, 0, [])
+    assert last_of(cluster, job, range(4, 5))[:2] == (40, 4)
 
 
 def test_a_state_that_does_not_exist_or_fit_is_refused(cluster, client, tmp_path):

@@ -41,17 +41,18 @@ def keeping(cluster, tmp_path):
 def batch_job(cluster, client, keeping):
     """One run under the command. The cancel leaves the next one nothing but the directory."""
 
-    def batch_job(steps, base=0, time=float, **options):
+    def batch_job(steps, base=0, time=float, follows=None, **options):
         with keeping(**options) as command:
-            simulate(cluster.address, steps, base=base, time=time)
+            own_id = simulate(cluster.address, steps, follows, base=base, time=time)
             assert command.wait() == 0
         client.job("edge").cancel()
+        return own_id
 
     return batch_job
 
 
-def values(directory, analysis="sum"):
-    data = tailrace.open_results(directory).get(analysis)
+def values(directory, analysis="sum", **options):
+    data = tailrace.open_results(directory, **options).get(analysis)
     return {} if data is None or "value" not in data else data.value.dropna("step").to_series().to_dict()
 
 
@@ -66,14 +67,53 @@ def test_a_directory_of_each_release_opens_whole_and_goes_on(batch_job, tmp_path
     expected = {step: sum(range(since if step >= since else 0, step + 1)) for step in range(7)}
     assert values(kept) == {step: expected[step] for step in range(4)}
     assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 8
+    # The run that blew up has a checkpoint at this step too.
+    _, blown_up, _ = files.read_history(kept / "states").segments
+    assert run("forget", kept, blown_up.run)[0] == 0
     batch_job(range(4, 5))
     assert values(kept) == {step: expected[step] for step in range(5)}
     assert tailrace.open_results(kept)["sum"].since[-1] == since
-    # Only the run that blew up has a state for this step, and the other may be a trial.
-    batch_job(range(6, 7))
-    assert values(kept) == {6: 6}
-    assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 10
-    assert "could adopt" in str(tailrace.open_results(kept)["sum"].reason[-1].item())
+    assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 9
+
+
+def sample_of_0_7(story, folder):
+    """`chain` has a restart at 4 and a rollback from 8 to 6, and `rollback` one from 8 to 4, with base 100.
+
+    `scan` has the simulations A and B, the second with base 100. In `renamed`, `job-2` goes on from `job-1`.
+    """
+    shutil.unpack_archive(ROOT / "tests/unit/samples/histories-0.7.0.tar.xz", folder, filter="data")
+    return (folder / story).rename(folder / "kept")
+
+
+@pytest.mark.parametrize(
+    ("story", "name", "first_step"), [("chain", "", 6), ("scan", "A", 4), ("renamed", "job-2", 8)]
+)
+def test_a_directory_of_0_7_goes_on_from_its_only_candidate(
+    batch_job, tmp_path, monkeypatch, story, name, first_step
+):
+    kept = sample_of_0_7(story, tmp_path)
+    monkeypatch.setenv("TAILRACE_SIMULATION", name)
+    batch_job([first_step])
+    assert values(kept, simulation=name) == sums(first_step + 1)
+
+
+def test_an_ambiguous_one_says_how_to_go_on(cluster, client, keeping, batch_job, tmp_path):
+    kept = sample_of_0_7("rollback", tmp_path)
+    before = values(kept)
+    batch_job([8])
+    reason = tailrace.open_results(kept)["sum"].reason.item()
+    assert values(kept) == {8: 8} and "2 earlier runs" in reason
+    with keeping("--adopt", f"sum={re.findall(r'step-7-[0-9a-f]+', reason)[0]}") as command:
+        simulate(cluster.address, [8])
+        assert command.wait() == 0
+    assert values(kept) == before | {8: before[7] + 8}
+
+
+def test_the_way_back_from_a_blow_up_resumes_at_every_later_restart(batch_job, tmp_path):
+    own_id = batch_job(range(6))
+    for first_step in 4, 6:
+        own_id = batch_job(range(first_step, first_step + 2), base=100, follows=own_id)
+    assert values(tmp_path / "kept")[7] == sum(range(8)) + 400
 
 
 def test_the_recording_goes_on_through_replacements_even_a_refused_one(cluster, client, keeping, tmp_path):
@@ -129,10 +169,10 @@ class Odd:
 def test_a_rollback_whose_recipe_is_refused_is_written_down(cluster, client, batch_job, tmp_path, typo):
     batch_job(range(4), base=1000)
     (recipe := tmp_path / "edge.py").write_text(RECIPE.replace('"u"', typo))
-    with bridge_at(cluster.address, 2):
+    with bridge_at(cluster.address, 2) as rollback:
         assert run("submit", cluster.address, recipe, "--keep", tmp_path / "kept")[0] == 1
     client.job("edge").cancel()
-    batch_job(range(4, 5))
+    batch_job(range(4, 5), follows=rollback.id)
     assert values(tmp_path / "kept") == {0: 1000, 1: 2001, 4: 2005}
 
 
@@ -150,11 +190,11 @@ def test_a_refused_run_of_another_simulation_neither_ends_the_command_nor_rolls_
         eventually(lambda: values(tmp_path / "kept") == sums(6))
 
 
-def test_the_times_undo_a_forgotten_first_step_without_any_state(batch_job, tmp_path):
+def test_follows_undoes_a_forgotten_first_step_without_any_state(batch_job, tmp_path):
     recipe = RECIPE.replace("tailrace.scan(add, 0.0, u[:, 0])", "u[:, 0]")
-    batch_job(range(2), recipe=recipe)
+    first = batch_job(range(2), recipe=recipe)
     batch_job(range(3), base=2, time=lambda step: 2.0 + step, recipe=recipe)
-    batch_job(range(2, 3), recipe=recipe)
+    batch_job(range(2, 3), recipe=recipe, follows=first)
     assert values(tmp_path / "kept") == {0: 0, 1: 1, 2: 2}
 
 
@@ -162,7 +202,7 @@ def test_names_keep_two_simulations_apart_in_one_directory(batch_job, tmp_path, 
     def link(name, steps, base):
         monkeypatch.setenv("TAILRACE_SIMULATION", name)
         batch_job(steps, base)
-        return values(tmp_path / "kept")
+        return values(tmp_path / "kept", simulation=name)
 
     link("A", range(2), 0)
     link("B", range(2), 1000)
@@ -171,7 +211,9 @@ def test_names_keep_two_simulations_apart_in_one_directory(batch_job, tmp_path, 
         step: total + 1000 * (step + 1) for step, total in sums(4).items()
     }
     assert link("neither", range(4, 5), 0) == {4: 4}
-    assert "2 earlier runs" in str(tailrace.open_results(tmp_path / "kept")["sum"].reason.values[0])
+    data = tailrace.open_results(tmp_path / "kept")["sum"]
+    assert list(data.simulation.values) == [*"AAAABBBB", "neither"]
+    assert "has the name 'neither'" in str(data.reason.values[-1])
 
 
 @pytest.mark.slow

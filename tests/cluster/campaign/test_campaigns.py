@@ -185,24 +185,18 @@ def test_a_damaged_file_starts_its_analysis_afresh_alone_and_deletes_nothing(
 
 
 @pytest.mark.parametrize(
-    ("second_clock", "second_end", "from_files", "total", "is_ambiguous"),
-    [
-        (10, 12, False, 11, False),
-        (10, 27, False, 11, False),
-        (10, 27, True, 11, False),
-        (0, 12, False, 1, True),
-    ],
+    ("second_end", "from_files", "is_ambiguous"), [(9, False, False), (9, True, False), (12, False, True)]
 )
-def test_the_clock_tells_a_forgotten_first_step_from_a_new_start(
-    cluster, client, tmp_path, second_clock, second_end, from_files, total, is_ambiguous
+def test_a_forgotten_first_step_leaves_a_doubt_only_if_it_comes_as_far(
+    cluster, client, tmp_path, second_end, from_files, is_ambiguous
 ):
-    """The first two runs count from 0 and both have a checkpoint for step 10, where the third begins."""
+    """The first two runs count from 0 and the third begins at step 10."""
 
     def analyses(arrays):
         return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0, arrays["u"][:, 0])}
 
     job, arrays = client.submit(analyses, "edge"), {"u": tailrace.Block((1,), (0,), (1,), "int64")}
-    for steps, clock, value in (range(13), 0, 1), (range(second_end), second_clock, 1000), ([10], 0, 1):
+    for steps, clock, value in (range(13), 0, 1), (range(second_end), 10, 1000), ([10], 0, 1):
         with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=steps[0]) as bridge:
             for step in steps:
                 assert bridge.wait_for_analysis(60)
@@ -216,7 +210,7 @@ def test_the_clock_tells_a_forgotten_first_step_from_a_new_start(
             job.cancel()
             job = client.submit(analyses, "edge", resume=tmp_path)
     assert (last.value, last.since, "2 earlier runs" in last.reason) == (
-        total,
+        1 if is_ambiguous else 11,
         10 * is_ambiguous,
         is_ambiguous,
     )

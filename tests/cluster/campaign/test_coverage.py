@@ -157,13 +157,13 @@ def test_a_saved_state_knows_that_the_time_went_back_at_a_step_that_failed(clust
     assert (last.value, "time went back at step 3" in first.reason) == (pytest.approx(0.1), True)
 
 
-def test_an_average_goes_on_from_the_true_run_though_the_likelier_ones_clock_is_ahead(cluster, client):
+def test_an_average_goes_on_from_the_true_run_though_a_later_ones_clock_is_ahead(cluster, client):
     job = submit(client, tailrace.time_average)
-    results_of(cluster, job, range(10), time=float)
+    true_run = results_of(cluster, job, range(10), time=float)[0].run
     results_of(
         cluster, job, range(5, 10), time=lambda step: step + 5.0
     )  # Its first step should have been 10.
-    last = results_of(cluster, job, range(10, 13), time=float)[-1]
+    last = results_of(cluster, job, range(10, 13), time=float, follows=true_run)[-1]
     assert (last.value, last.since, last.reason) == (pytest.approx(6), 0, "")
 
 
@@ -171,23 +171,23 @@ def uneven(phase):
     return lambda step: step + 0.1 * math.sin(phase * step)
 
 
-@pytest.mark.parametrize(("phase", "since"), [(1, 8), (2, 0)])
-def test_saved_runs_show_a_return_to_the_abandoned_one(cluster, client, tmp_path, phase, since):
+@pytest.mark.parametrize("phase", [1, 2])
+def test_no_time_chooses_between_a_rollback_and_the_abandoned_run(cluster, client, tmp_path, phase):
     job = submit(client, count)
     for steps, clock in (range(2), uneven(1)), (range(2, 10), uneven(1)), (range(2, 8), uneven(2)):
         results_of(cluster, job, steps, time=clock)
         job.save(tmp_path)
     job.cancel()
     job = submit(client, count, resume=tmp_path)
-    assert results_of(cluster, job, [8], time=uneven(phase))[0].since == since
+    assert results_of(cluster, job, [8], time=uneven(phase))[0].since == 8
 
 
 def test_a_state_outlasts_many_runs_that_forget_their_first_step(cluster, client):
     job = submit(client, count)
-    results_of(cluster, job, range(4), time=float)
+    true_run = results_of(cluster, job, range(4), time=float)[0].run
     for length in range(8, 13):
         results_of(cluster, job, range(length), time=lambda step: step + 4.0)
-    assert results_of(cluster, job, [4], time=float)[0].value == 5
+    assert results_of(cluster, job, [4], time=float, follows=true_run)[0].value == 5
 
 
 @pytest.mark.parametrize("is_saved", [False, True])

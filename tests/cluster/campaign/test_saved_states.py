@@ -39,7 +39,7 @@ def assert_close(value, expected):
             np.testing.assert_allclose(getattr(value, name), getattr(expected, name), rtol=1e-4, atol=1e-5)
 
 
-@pytest.mark.parametrize("number", [1, 2, 3, 4, 5, 6])
+@pytest.mark.parametrize("number", [1, 2, 3, 4, 5, 6, 7])
 def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, tmp_path, number):
     """Format 1 is what Tailrace 0.4.0 wrote. It has no lags or windows, so those warm up."""
     path = shutil.copytree(ROOT / "tests/unit/samples" / f"built-in-states-{number}", tmp_path / "states")
@@ -122,12 +122,15 @@ def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client, samp
 
 @pytest.mark.parametrize("number", [1, 2, 3])
 @pytest.mark.parametrize("first_step", [RESTART, SECOND_RESTART], ids=["plain", "padded"])
-def test_the_partial_states_of_each_format_go_on_twice_on_other_ranks(cluster, client, number, first_step):
+def test_the_partial_states_of_each_format_go_on_twice_on_other_ranks(
+    cluster, client, monkeypatch, number, first_step
+):
     unbroken = tailrace.evaluate(sliced_recipe, {"phi": np.array([*map(field, range(first_step + 4))])})
     job = client.submit(
         sliced_recipe, name="sample", resume=ROOT / f"tests/unit/samples/sliced-states-{number}"
     )
     for start, edges in (first_step, [0, 13, 24]), (first_step + 2, [0, 24]):
+        monkeypatch.setenv("TAILRACE_FOLLOWS", job.run)  # The sample has a run of the same steps.
         results = simulate(cluster.address, job, range(start, start + 2), edges)
         # Version 0.4.0 saved no lags, and 0.5.0 dropped this one when it padded the state.
         if number == 1 or (number, first_step) == (2, SECOND_RESTART):

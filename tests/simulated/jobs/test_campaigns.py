@@ -127,9 +127,7 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
         "sliced": 7,
         "changed": 7,
     }
-    confirmed = {
-        pipeline.name: next(iter(pipeline.past.by_predecessor.values())) for pipeline in job.pipelines
-    }
+    confirmed = {pipeline.name: pipeline.past.outcomes[0] for pipeline in job.pipelines}
     assert [name for name, past in confirmed.items() if past.awaits] == ["chunked"]
     second.put()
     campaign.world.run(300)
@@ -413,10 +411,10 @@ def test_a_replacement_that_waits_beyond_its_runs_end_claims_no_later_step():
     assert "left out" in job.by_name()["total"].past.note
 
 
-def put_and_end(campaign, name, steps, clock, fault=None):
+def put_and_end(campaign, name, steps, clock, fault=None, **join):
     """Returns the weights of a run of these steps. The fault comes just before its first."""
     world = campaign.world
-    run = Run(world, name, steps.start, 0.2, clock)
+    run = Run(world, name, steps.start, 0.2, clock, **join)
     assert world.run(20, run.is_admitted)
     if fault == "scheduler":
         world.kill(campaign.cluster.scheduler)
@@ -471,7 +469,7 @@ def test_a_replacement_says_which_steps_its_origin_lacks_where_it_really_begins(
 @pytest.mark.parametrize("fault", [None, "scheduler", "replacement"])
 @pytest.mark.parametrize("is_followed", [False, True])
 @pytest.mark.parametrize("is_mistake", [False, True])
-def test_a_restarts_own_time_tells_a_mistaken_run_from_a_new_phase(tmp_path, is_mistake, is_followed, fault):
+def test_follows_tells_a_mistaken_run_from_a_new_phase(tmp_path, is_mistake, is_followed, fault):
     """The second run counts from 0, while its clock goes on from the first one's checkpoint."""
     campaign = Campaign(0)
     campaign.path, campaign.world.task_s = tmp_path, 0.001
@@ -480,28 +478,35 @@ def test_a_restarts_own_time_tells_a_mistaken_run_from_a_new_phase(tmp_path, is_
     second = put_and_end(campaign, "second", range(8), 4)
     if is_followed:
         put_and_end(campaign, "next", range(8, 10), 4)
-    last = put_and_end(campaign, "last", range(4, 14), 0 if is_mistake else 4, fault)
+    clock, follows = (0, "0-first") if is_mistake else (4, "0-second")
+    last = put_and_end(campaign, "last", range(4, 14), clock, fault, follows=follows)
     weights = [*(first if is_mistake else second[:4]), *last]
     assert chunked_values(campaign)[13] == expected("chunked", weights, Edition())
     runs = files.read_history(tmp_path).segments
     assert runs[-1].follows == runs[0 if is_mistake else 1].run
 
 
-@pytest.mark.parametrize("first_step", [2, 6])
-@pytest.mark.parametrize("is_mistake", [False, True])
-def test_a_link_without_a_step_leaves_that_choice_to_the_next(tmp_path, is_mistake, first_step):
+@pytest.mark.parametrize("fault", ["scheduler", "replacement"])
+@pytest.mark.parametrize("clock", [0, -4])
+def test_a_restarts_time_confirms_or_rules_out_its_only_candidate(tmp_path, clock, fault):
     campaign = Campaign(0)
     campaign.path, campaign.world.task_s = tmp_path, 0.001
     campaign.propose()
     first = put_and_end(campaign, "first", range(4), 0)
-    second = put_and_end(campaign, "second", range(4), 4)
-    put_and_end(campaign, "empty", range(4, 4), 0)
-    last = put_and_end(campaign, "last", range(first_step, 14), 0 if is_mistake else 4)
-    runs = files.read_history(tmp_path).segments
-    assert list(snapshots.surviving(runs))[-1] == runs[0 if is_mistake else 1].run
-    if first_step > 4:
-        weights = [*(first if is_mistake else second), *last]
-        assert chunked_values(campaign)[13] == expected("chunked", weights, Edition())
+    put_and_end(campaign, "empty", range(2, 2), 0)
+    last = put_and_end(campaign, "last", range(4, 14), clock, fault)
+    assert chunked_values(campaign)[13] == expected("chunked", last if clock else first + last, Edition())
+
+
+def test_members_of_a_scan_keep_to_their_own_states(tmp_path):
+    campaign = Campaign(0)
+    campaign.path, campaign.world.task_s = tmp_path, 0.001
+    campaign.propose()
+    first = put_and_end(campaign, "first", range(4), 0, simulation="A")
+    unseen = put_and_end(campaign, "second", range(4, 8), 0, simulation="B")
+    assert chunked_values(campaign)[7] == expected("chunked", unseen, Edition())
+    last = put_and_end(campaign, "last", range(4, 8), 0, simulation="A")
+    assert chunked_values(campaign)[7] == expected("chunked", first + last, Edition())
 
 
 @pytest.mark.parametrize("has_rival", [False, True])

@@ -68,6 +68,6 @@ def test_ranks_that_were_given_up_go_on_only_if_the_simulation_was_not_restarted
     assert ("has been restarted" in attempt.error, runs[-1].run != attempt.run) == (bool(restart),) * 2
     first.end(killed=False)
     if restart:
-        weights += put_and_end(campaign, "last", range(12, 14), 0)
+        weights += put_and_end(campaign, "last", range(12, 14), 0, follows="0-second")
         weights = [*first.weights.values()][: restart.start] + weights
         assert chunked_values(campaign)[13] == expected("chunked", weights, campaign.editions.popitem()[1])

@@ -6,11 +6,9 @@ from tailrace.campaign import files
 from tailrace.cli.plan.runs import imagined_run
 from tailrace.client import saving
 from tailrace.protocol.control.placement import Campaign
-from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Segment
 from tailrace.recording import manifest
 from tailrace.recording.manifest import RecordedRun
-from tests.unit.campaign.test_lineage import restarted
 
 FIRST = Segment("a", 0, 20, clock=Clock((10, 20)))
 SHORT, EMPTY = Segment("b", 20, 24, "a"), Segment("b", 20, 20, "a")
@@ -18,30 +16,20 @@ RETRY, ROLLBACK = Segment("r", 20, 40, "a", Clock((30, 40))), Segment("r", 10, 4
 
 
 @pytest.mark.parametrize(
-    ("segments", "first_step", "ancestors"),
+    ("segments", "undoes"),
     [
-        pytest.param([FIRST, SHORT, RETRY], 40, "ra", id="a retry"),
-        pytest.param([FIRST, SHORT, Segment("r", 20, 40, "a")], 40, "ra", id="a retry without checkpoints"),
-        pytest.param([FIRST, EMPTY, RETRY], 40, "ra", id="a retry after no step"),
-        pytest.param([FIRST, SHORT, Segment("x", 20, 24, "a"), RETRY], 40, "ra", id="a second retry"),
-        pytest.param([FIRST, Segment("b", 10, 14, "a"), ROLLBACK], 40, "ra", id="a retry of a rollback"),
-        pytest.param([Segment("a", 0, 4), Segment("r", 0, 20)], 20, "r", id="a retry of the first run"),
-        pytest.param([FIRST, SHORT, Segment("r", 20, 40, "a", Clock((24,)))], 40, "ra", id="a marked retry"),
-        pytest.param([FIRST, SHORT, RETRY], 24, "ba", id="a trial past the copy's end"),
-        pytest.param([FIRST, SHORT, Segment("r", 20, 24, "a")], 24, "ba", id="a trial up to the copy's end"),
-        pytest.param([FIRST, SHORT, Segment("r", 20, 30, "a", Clock((24,)))], 24, "ba", id="a marked trial"),
-        pytest.param([FIRST, SHORT.with_checkpoints([22]), RETRY], 22, "ba", id="a rollback"),
-        pytest.param([FIRST, SHORT, ROLLBACK], 20, "a", id="a rollback past a crash"),
-        pytest.param([FIRST, EMPTY, ROLLBACK], 20, "a", id="a rollback past an empty run"),
-        pytest.param([Segment("a", 0, 20), EMPTY, Segment("r", 10, 20, "a")], 20, "a", id="no marks at all"),
+        pytest.param([FIRST, SHORT, RETRY], False, id="a retry"),
+        pytest.param([FIRST, EMPTY, RETRY], False, id="a retry after no step"),
+        pytest.param([FIRST, Segment("b", 10, 14, "a"), ROLLBACK], False, id="a retry of a rollback"),
+        pytest.param([Segment("a", 0, 4), Segment("r", 0, 20)], False, id="a retry of the first run"),
+        pytest.param([FIRST, SHORT.with_checkpoints([22]), RETRY], True, id="a rollback"),
+        pytest.param([FIRST, SHORT, ROLLBACK], True, id="a rollback past a crash"),
+        pytest.param([FIRST, EMPTY, ROLLBACK], True, id="a rollback past an empty run"),
     ],
 )
-def test_the_restart_tells_what_a_copy_without_the_last_run_was_for(segments, first_step, ancestors):
-    copy = History(segments[:-1])
+def test_a_copy_without_the_last_run_undoes_that_if_it_went_back_behind_a_checkpoint(segments, undoes):
     campaign = Campaign(1, "x", 0, None, "kept", history=History(segments), saved_run="r")
-    undoes = campaign.is_older_copy([segment.run for segment in copy.segments])
-    history = copy if undoes else History(lineage.beside_directory(copy, segments, "r"))
-    assert "".join(snapshots.surviving(restarted(history, first_step).segments)) == "c" + ancestors
+    assert campaign.is_older_copy([segment.run for segment in segments[:-1]]) == undoes
 
 
 @pytest.mark.parametrize(

@@ -239,7 +239,7 @@ def test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows():
     segments = [
         Segment("a", 0, 30),
         Segment("b", 20, 30, "a"),
-        Segment("c", 30, 30, "a", candidates=("a", "b")),
+        Segment("c", 30, 30, "a", awaits_time=True),
     ]
     states = [saved("a", 20), saved("a", 30), saved("b", 30)]
     assert retention.to_keep(History(segments, states), {1}, 1) == states
@@ -249,8 +249,9 @@ def test_an_orphans_candidates_stay_until_the_analyst_has_chosen():
     runs = [Segment("a", 0, 40), Segment("b", 0, 40), Segment("c", 10, 15, is_orphan=True)]
     states, after = [saved(run, step) for run in "ab" for step in (10, 20, 30, 40)], Segment("d", 40, 45, "a")
     assert {saved("a", 10), saved("b", 10)} <= set(retention.to_keep(History([*runs, after], states), {1}, 1))
-    runs[-1] = replace(runs[-1], is_dismissed=True)
-    assert {state.step for state in retention.to_keep(History([*runs, after], states), {1}, 1)} == {30, 40}
+    runs[-1] = replace(runs[-1], follows="a")
+    kept = retention.to_keep(History([*runs, after], states), {1}, 1)
+    assert {state.step for state in kept} == {30, 40}
 
 
 def test_the_checkpoints_stay_even_where_one_analysis_has_none():

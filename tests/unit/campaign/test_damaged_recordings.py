@@ -57,10 +57,12 @@ def cut(path):
     os.truncate(path, path.stat().st_size * 2 // 3)
 
 
-def test_the_sample_of_format_4_opens_as_a_new_recording_does(tmp_path, caplog):
+@pytest.mark.parametrize("number", [4, 5])
+def test_the_samples_with_checksums_open_as_a_new_recording_does(tmp_path, caplog, number):
     write_sample_2(tmp_path)
     for name, data in tailrace.open_results(tmp_path).items():
-        xr.testing.assert_identical(tailrace.open_results(SAMPLES / "recording-4")[name], data)
+        sample = tailrace.open_results(SAMPLES / f"recording-{number}")[name]
+        xr.testing.assert_identical(sample, data.assign_attrs(tailrace_format=number))
     assert not caplog.text
 
 

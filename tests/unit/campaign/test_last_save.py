@@ -13,7 +13,7 @@ from tests.system import eventually
 def finish_despite(fault, monkeypatch):
     monkeypatch.setattr(keeper, "LONGEST_RETRY_S", 0.0)
     monkeypatch.setattr(keeper.storage, "RETRY_S", 0.01)
-    occasion = keeper._Occasion(1, "run", True, 2, 9, frozenset(), frozenset(), frozenset())
+    occasion = keeper._Occasion(1, "run", True, False, 0, 2, 9, frozenset(), frozenset(), frozenset())
     saver, faults = keeper._Saver(), [fault] * 3
 
     def save():

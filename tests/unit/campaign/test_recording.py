@@ -72,10 +72,10 @@ def ok(values, first=0):
     return [Result(step, step / 2, "ok", value) for step, value in enumerate(values, first)]
 
 
-def record(directory, job, first_step=0, follows="", asked={}):  # noqa: B006
+def record(directory, job, first_step=0, follows="", asked={}, simulation=""):  # noqa: B006
     with Recorder(directory) as recorder:
         if not recorder.has_runs([job.run]):
-            recorder.note_runs([Segment(job.run, first_step, first_step, follows)])
+            recorder.note_runs([Segment(job.run, first_step, first_step, follows, simulation=simulation)])
         for name in job.analyses:
             recorder.record(job, name, asked.get(name, Steps()), Reading())
 
@@ -103,7 +103,7 @@ def test_the_sample_of_format_2_opens_as_a_new_recording_does(tmp_path):
     write_sample_2(tmp_path)
     data = tailrace.open_results(SAMPLES / "recording-2")["edge::picture"]
     xr.testing.assert_identical(
-        data.assign_attrs(tailrace_format=4), tailrace.open_results(tmp_path)["edge::picture"]
+        data.assign_attrs(tailrace_format=5), tailrace.open_results(tmp_path)["edge::picture"]
     )
     assert_array_equal(data.value.sel({"r/a": 39}).mean("z"), [1, np.nan, 2])
     assert_array_equal(data.since, [0, np.nan, 0])
@@ -133,7 +133,7 @@ def test_the_sample_of_format_1_opens_and_takes_more_rows(tmp_path):
     old = shutil.copytree(SAMPLES / "recording-1", tmp_path / "old")
     data = tailrace.open_results(old)["profile"]
     new = tailrace.open_results(tmp_path / "new")["profile"]
-    xr.testing.assert_identical(data.assign_attrs(tailrace_format=4), new)
+    xr.testing.assert_identical(data.assign_attrs(tailrace_format=5), new)
     assert_array_equal(data.value, [[1, 2], [3, 4], [np.nan, np.nan], [7, 8]])
     assert list(data.run.values) == ["first"] * 3 + ["second"]
     assert (data.value.sel(step=1, r=1.0), data.value.units, data.r.units) == (4, "V", "m")
@@ -169,9 +169,38 @@ def test_later_runs_hide_the_steps_that_they_go_back_over_and_delete_none(tmp_pa
     assert (history("x"), history("dropped")) == ([0, 1, 2, 13, 14], [0, 1, 2])
     record(tmp_path, Job("c", {"x": []}), first_step=2)
     record(tmp_path, Job("a", {"x": ok([0, 1, 2, 3])}))
-    assert history("x") == [0, 1]
+    assert history("x") == [0, 1, 2, 13, 14]
+    record(tmp_path, Job("c", {"x": ok([22], 2)}))
+    assert history("x") == [0, 1, 22]
     record(tmp_path, Job("forgot first_step", {"x": ok([20])}))
-    assert (history("x"), history("x", superseded=True)) == ([20], [0, 1, 2, 3, 13, 14, 20])
+    assert (history("x"), history("x", superseded=True)) == ([20], [0, 1, 2, 3, 13, 14, 22, 20])
+
+
+@pytest.mark.parametrize(("first_step", "steps"), [(0, [0, 1, 2]), (2, [0, 1, 2]), (3, [0, 1, 2, 3])])
+def test_a_run_without_a_result_hides_none(tmp_path, first_step, steps):
+    record(tmp_path, Job("a", {"x": ok([0, 1, 2])}))
+    record(tmp_path, Job("b", {"x": [Result(first_step, None, "skipped")]}), first_step, "a")
+    data = tailrace.open_results(tmp_path)["x"]
+    assert (list(data.step), list(data.value[:3])) == (steps, [0, 1, 2])
+    assert int((~xr.open_zarr(tmp_path / "x.zarr").superseded).sum()) == len(steps)
+
+
+def test_simulations_of_different_names_hide_none_of_each_others_rows(tmp_path):
+    def shown(**options):
+        data = tailrace.open_results(tmp_path, **options)["x"]
+        return list(data.value.values), "".join(data.coords.get("simulation", xr.DataArray([])).values)
+
+    record(tmp_path, Job("a", {"x": ok([0, 1, 2])}), simulation="A")
+    record(tmp_path, Job("b", {"x": ok([10, 11])}), simulation="B")
+    assert shown() == ([0, 1, 2, 10, 11], "AAABB")
+    record(tmp_path, Job("a2", {"x": ok([22], 2)}), 2, "a", simulation="A")
+    assert shown() == ([10, 11, 0, 1, 22], "BBAAA")
+    assert not xr.open_zarr(tmp_path / "x.zarr").superseded.values[[0, 1, 3, 4, 5]].any()
+    record(tmp_path, Job("c", {"x": ok([31], 1)}), 1, "b", simulation="C")
+    assert shown() == ([0, 1, 22, 10, 31], "AAACC")
+    assert shown(simulation="B") == ([10, 11], "")
+    with pytest.raises(KeyError, match="no simulation 'D'"):
+        shown(simulation="D")
 
 
 class Killed(Exception):
@@ -376,8 +405,8 @@ def test_what_is_not_this_recorders_is_refused(tmp_path, monkeypatch):
     (tmp_path / "theirs.zarr").mkdir()
     with pytest.raises(ValueError, match=r"has theirs\.zarr"):
         Recorder(tmp_path)
-    (tmp_path / "recording.json").write_text('{"format": 5, "runs": 0}')
-    with pytest.raises(ValueError, match="has format 5"):
+    (tmp_path / "recording.json").write_text('{"format": 6, "runs": 0}')
+    with pytest.raises(ValueError, match="has format 6"):
         tailrace.open_results(tmp_path)
 
 

@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 from msgspec.structs import replace
 
 from tailrace.campaign import files
-from tailrace.client import deadlines, saving
+from tailrace.client import deadlines, forgetting, saving
 from tailrace.client.directory import Directory
 from tailrace.client.job import Results
 from tailrace.client.recipes.results import ChainResults
@@ -154,6 +154,13 @@ class RecipeJob(ChainedJob):
             self.latest().save(path)  # It says why it cannot.
         place = Path(path).expanduser().resolve()
         loops.call(saving.save(self._directory, self.id, self.name, place, keep_bytes))
+
+    def forget(self, run: str) -> None:
+        if self.known_campaign().is_dict:
+            super().forget(run)  # It says why it cannot.
+        if not isinstance(run, str):
+            raise TypeError(f"forget takes a run's id, such as `result.run` or `bridge.id`, and not {run!r}")
+        forgetting.on_cluster(self._directory, self.campaign(), run)
 
     def __repr__(self) -> str:
         return f"Job({self.name!r}, a recipe)"

@@ -14,7 +14,7 @@ from tailrace.net.waiting import Waiting
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Span
-from tailrace.protocol.state import legs, snapshots
+from tailrace.protocol.state import legs, shown
 
 
 @dataclass(eq=False)
@@ -80,13 +80,16 @@ class ChainResults(Results):
             self._tabulated.append(fetched)
         self._tabulated.extend(self._up_to_latest_run(wait))
         rows = self._tabulated
-        if not self._job.known_chain().is_dict:
-            campaign = self._job.directory.placement.campaign(self._job.id) or self._job.campaign()
-            by_leg = snapshots.surviving_in(campaign.history.segments, self._leg)
-            # The cluster forgets old legs, so each run's last leg speaks for them all.
-            stops = {legs.whole_run(leg): stop for leg, stop in reversed(by_leg.items())}
-            rows = [row for row in rows if row.step < stops.get(legs.whole_run(row.run), 0)]
-        yield from sorted(rows, key=lambda row: row.step)
+        if self._job.known_chain().is_dict:
+            yield from sorted(rows, key=lambda row: row.step)
+            return
+        campaign = self._job.directory.placement.campaign(self._job.id) or self._job.campaign()
+        ends = {legs.whole_run(row.run): row.step + 1 for row in rows if row.status not in shown.NO_RESULT}
+        stops = shown.by_simulation(campaign.history.segments, self._leg, ends)
+        placed = [(shown.place_of(stops, legs.whole_run(row.run), row.step), row) for row in rows]
+        yield from (
+            row for place, row in sorted(placed, key=lambda pair: (pair[0], pair[1].step)) if place >= 0
+        )
 
     def _labels_in(self, run: str) -> dict[str, Labels]:
         with deadlines.within(self._timeout_s):

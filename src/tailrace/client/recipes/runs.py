@@ -191,7 +191,7 @@ class ChainedJob(Job):
 def _warn_of_gaps(job: JobEntry) -> None:
     for pipeline in job.pipelines:
         past = pipeline.past
-        if past and not any(possible.is_whole for possible in (past, *past.by_predecessor.values())):
+        if past and not any(possible.is_whole for possible in (past, *past.outcomes)):
             logger.warning(
                 "In run %s, analysis %r of job %r %s.", job.run, pipeline.name, job.name, past.note
             )

@@ -11,6 +11,7 @@ from typing import Literal, TypeAlias
 RunEnding: TypeAlias = Literal["closed", "aborted", "unconfirmed"]
 
 MAY_BE_COMPLETE = "the run may be complete, but "
+_EXITED = "exited without closing its bridge"
 
 
 def ending_of(reason: str) -> RunEnding:
@@ -19,10 +20,15 @@ def ending_of(reason: str) -> RunEnding:
     return "unconfirmed" if reason.startswith(MAY_BE_COMPLETE) else "aborted"
 
 
+def may_go_on(reason: str) -> bool:
+    """Whether the ranks have only fallen silent, and so may still put steps and write checkpoints."""
+    return ending_of(reason) == "unconfirmed" and not reason.endswith(_EXITED)
+
+
 def last_words(rank: int, failure: str | None) -> str:
     """The reason that a rank gives as it leaves. `failure` is None if it cannot tell whether it failed."""
     if failure is None:
-        return f"{MAY_BE_COMPLETE}rank {rank} exited without closing its bridge"
+        return f"{MAY_BE_COMPLETE}rank {rank} {_EXITED}"
     return failure and f"rank {rank} failed: {failure}"
 
 

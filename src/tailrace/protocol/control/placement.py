@@ -443,7 +443,7 @@ class Campaign(Struct, frozen=True):
         """Whether its directory, which now lists these runs, has been exchanged to undo a rollback.
 
         That is so if later runs have gone back behind the copy's last checkpoint. Any other copy may be a
-        backup, so the cluster fills it in, and `lineage.beside_directory` leaves the choice to the restart.
+        backup, so the cluster fills it in.
         """
         if not (self.saved_run and runs) or self.saved_run in runs:
             return False

@@ -25,7 +25,7 @@ def first_new_step(run: Run, history: History) -> int:
             return segment.first_step
 
     def restarted_at(step: int) -> History:
-        segment = lineage.new_segment(run.id, step, run.layouts, run.launch, run.simulation)
+        segment = lineage.new_segment(run, step)
         return lineage.with_run(history, segment)
 
     def analyses_that_go_on(step: int) -> set[str]:

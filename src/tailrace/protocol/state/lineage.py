@@ -5,46 +5,54 @@ A run and those before it are its ancestry, and only their steps count towards i
 """
 
 import hashlib
-from collections.abc import Mapping, Sequence, Set
-from math import prod
+from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
-from tailrace.protocol.arrays.declaration import Layout
-from tailrace.protocol.state import legs, parents
-from tailrace.protocol.state.snapshots import (
-    Clock,
-    History,
-    Moment,
-    Segment,
-    Snapshot,
-    surviving,
-    surviving_in,
-    usable,
-)
+from tailrace.protocol.state import legs, parents, run_times
+from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving
+from tailrace.protocol.wire.documents import Run
 
 RECENT_SEGMENTS = 256
 
 
-def new_segment(
-    run: str, first_step: int, layouts: Mapping[str, Layout], launch: str, simulation: str
-) -> Segment:
+def new_segment(run: Run, first_step: int) -> Segment:
     """A run as it forms."""
     arrays = sorted(
         # The shape of particles is the number of ranks, which a restart may change.
         (name, (), "particles") if layout.columns else (name, layout.shape, layout.dtype)
-        for name, layout in layouts.items()
+        for name, layout in run.layouts.items()
     )
     return Segment(
-        run,
+        run.id,
         first_step,
         first_step,
         arrays=hashlib.sha256(repr(arrays).encode()).hexdigest()[:16],
         unserved=True,
-        launch=launch,
-        simulation=simulation,
-        grid=max((shape for _, shape, _ in arrays), key=prod, default=()),
+        launch=run.launch,
+        simulation=run.simulation,
+        stated_parent=run.follows,
     )
+
+
+def has_added_steps(history: History, segment: Segment) -> bool:
+    """Whether some state holds a step of the run. Until one does, the run displaces nothing."""
+    return any(s.run == segment.run and s.state_version >= segment.first_step for s in history.snapshots)
+
+
+def forgetting(segments: Sequence[Segment], name: str) -> list[Segment]:
+    """The runs, once the analyst has forgotten the one that `parents.parts_named` finds."""
+    named = {part.run for part in parents.parts_named(segments, name)}
+    return [replace(run, is_forgotten=True) if run.run in named else run for run in segments]
+
+
+def without_forgotten(history: History) -> History:
+    """Leaves out the states of forgotten runs, except those that other runs have gone on from."""
+    if not any(run.is_forgotten for run in history.segments):
+        return history
+    limits = parents.inherited_steps(history.segments, lambda run: not run.is_forgotten)
+    states = [s for s in history.snapshots if s.run not in limits or s.state_version < limits[s.run]]
+    return History(history.segments, states)
 
 
 def lacks_restart(segments: Sequence[Segment], launch: str, first_step: int) -> bool:
@@ -63,9 +71,10 @@ def was_restarted(history: History, sequel: Segment, first_step: int) -> bool:
     others = [segment for segment in history.segments if segment.run != sequel.run]
     count = next((n + 1 for n in reversed(range(len(others))) if others[n].launch == sequel.launch), 0)
     return bool(count) and any(
-        (not segment.unserved or segment.arrays == sequel.arrays)
+        segment.simulation == sequel.simulation
+        and (not segment.unserved or segment.arrays == sequel.arrays)
         and (segment.first_step or not first_step)
-        and not parents.is_empty(history, segment)
+        and not _is_empty(history, segment)
         for segment in others[count:]
     )
 
@@ -79,8 +88,8 @@ def is_rolled_back(segments: Sequence[Segment], run: str) -> bool:
 def with_run(history: History, new: Segment) -> History:
     """Adds a run after the one that it restarted from. A run that a job has served keeps its place."""
     known = next((segment for segment in history.segments if segment.run == new.run), None)
-    # A directory does not keep the candidates of a run that has yet to put a step.
-    is_undecided = known and known is history.segments[-1] and parents.is_empty(history, known)
+    # A directory does not say whether a run that has yet to put a step still awaits its first time.
+    is_undecided = known and known is history.segments[-1] and _is_empty(history, known)
     if known and not (known.unserved or is_undecided):
         return history
     earlier = [segment for segment in history.segments if segment is not known]
@@ -88,81 +97,34 @@ def with_run(history: History, new: Segment) -> History:
     return History([*earlier, new], history.snapshots)
 
 
-def outcomes(segment: Segment) -> list[str]:
-    """Each parent that the run may turn out to have, the present one first. An orphan's is empty."""
-    others = (*segment.candidates, *segment.long_shots, "") if segment.awaits_time else ()
-    return list(dict.fromkeys([segment.parent, *others]))
-
-
-def with_parent(history: History, parent: str) -> History:
-    """The history in which that is decided for the latest run."""
+def as_orphan(history: History) -> History:
+    """The history in which the first time has ruled out the latest run's parent."""
     *earlier, latest = history.segments
-    if latest.awaits_time:
-        latest = replace(latest, follows=parent, is_orphan=not parent, candidates=(), long_shots=())
-    return History([*earlier, latest], history.snapshots)
-
-
-def usable_by_outcome(history: History, analysis: str) -> list[list[Snapshot]]:
-    """For each parent that the latest run may have, the likeliest first: the states that it could use."""
-    return [usable(with_parent(history, parent), analysis) for parent in outcomes(history.segments[-1])]
+    orphan = replace(latest, follows="", is_orphan=True, awaits_time=False)
+    return History([*earlier, orphan], history.snapshots)
 
 
 def decided(history: History, first: Moment | None) -> History:
-    """As `with_parent`, once the latest run's first time is known, or that it has none."""
+    """The history once the latest run's first time is known, or that it has none."""
     *earlier, latest = history.segments
-    timed = replace(latest, clock=latest.clock.merge(Clock(times=(first,) if first else ())))
-    history = with_parent(
-        History([*earlier, timed], history.snapshots), parents.choose(history, latest, first)
+    is_ruled_out = (
+        latest.awaits_time
+        and first
+        and run_times.rules_out(history, latest.follows, latest.first_step, first)
     )
-    return History(adopting(history.segments, dict([latest.adopts_from])), history.snapshots)
+    clock = latest.clock.merge(Clock(times=(first,) if first else ()))
+    history = History([*earlier, replace(latest, clock=clock, awaits_time=False)], history.snapshots)
+    segments = (as_orphan(history) if is_ruled_out else history).segments
+    return History(adopting(segments, {latest.adopts_from}), history.snapshots)
 
 
-def adopting(segments: Sequence[Segment], last_steps: Mapping[str, int]) -> list[Segment]:
-    """The runs, if the latest adopts states of these, which hold the steps up to those.
-
-    One such run settles what nothing else has. It also undoes a rollback that has put no step.
-    """
+def adopting(segments: Sequence[Segment], runs: Set[str]) -> list[Segment]:
+    """The runs, if the latest adopts states of these. If that is one run, an orphan goes on from it."""
     *earlier, latest = segments
-    if len(last_steps) != 1 or last_steps.keys().isdisjoint(segment.run for segment in earlier):
+    if len(runs) != 1 or runs.isdisjoint(segment.run for segment in earlier):
         return list(segments)
-    ((run, last_step),) = last_steps.items()
-    if latest.is_orphan and not latest.awaits_time:
-        return _dismissing_others([*earlier, replace(latest, follows=run)], latest.run)
-    if latest.follows and not latest.awaits_time and _is_hidden_by_empty_runs(segments, run, last_step):
-        latest = replace(latest, follows=run)
-    return [*earlier, replace(latest, adopts_from=(run, last_step))]
-
-
-def _is_hidden_by_empty_runs(segments: Sequence[Segment], run: str, step: int) -> bool:
-    """Whether that run's step is superseded, and following that run would cost the latest no step."""
-    *earlier, latest = segments
-    now, then = surviving(segments), surviving([*earlier, replace(latest, follows=run)])
-    with_steps = (own for own in earlier if own.run in now and own.end > own.first_step)
-    return now.get(run, 0) <= step < latest.first_step and all(
-        then.get(own.run, 0) >= min(own.end, now[own.run]) for own in with_steps
-    )
-
-
-def _dismissing_others(segments: Sequence[Segment], run: str) -> list[Segment]:
-    """The runs, once the analyst has said that the campaign is to go on from this one."""
-    stops = surviving_in(segments, run)
-    return [replace(segment, is_dismissed=segment.run not in stops) for segment in segments]
-
-
-def beside_directory(saved: History, held: Sequence[Segment], saved_run: str) -> list[Segment]:
-    """As `merged_segments`, for a directory that has once listed the `saved_run`.
-
-    If it no longer does, an older copy has taken its place. That may be a backup, or be meant to undo the
-    runs that repeated its last steps. Both stay possible: those runs count only where the copy cannot serve.
-    """
-    merged = merged_segments(saved, held)
-    runs, listed = [segment.run for segment in merged], [segment.run for segment in saved.segments]
-    if listed and saved_run in runs and saved_run not in listed:
-        count, in_copy = runs.index(saved_run) + 1, surviving(saved.segments)
-        now = surviving(merged[:count])
-        if any(now.get(s.run, s.first_step) < min(s.end, in_copy.get(s.run, 0)) for s in saved.segments):
-            return [*_dismissing_others(merged[:count], listed[-1]), *merged[count:]]
-    return merged
+    (run,) = runs
+    return [*earlier, replace(latest, follows=run) if latest.is_orphan else replace(latest, adopts_from=run)]
 
 
 def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
@@ -232,18 +194,37 @@ def _merged(older: Segment, newer: Segment) -> Segment:
         is_orphan=linked.is_orphan,
         clock=older.clock.merge(newer.clock),
         unserved=older.unserved and newer.unserved,
-        is_dismissed=older.is_dismissed or newer.is_dismissed,
+        has_ended=older.has_ended or newer.has_ended,
+        is_forgotten=older.is_forgotten or newer.is_forgotten,
     )
 
 
+def _is_empty(history: History, segment: Segment) -> bool:
+    """Whether a run has left no time and no state."""
+    has_steps = segment.end > segment.first_step and not segment.unserved
+    return not (has_steps or segment.clock.times or has_added_steps(history, segment))
+
+
+def possible_parents(earlier: Sequence[Segment], new: Segment) -> list[str]:
+    """As `parents.candidates`. Unless the run names its parent, strangers do not count."""
+    return parents.candidates(earlier if new.stated_parent else without_strangers(earlier, new.arrays), new)
+
+
 def _linked(before: History, new: Segment) -> Segment:
-    """The new run with its parent. Unless its first time is known, that is provisional."""
-    before = History(without_strangers(before.segments, new.arrays), before.snapshots)
-    own = [s.run for s in before.segments if s.launch == new.launch != "" and s.first_step < new.first_step]
-    if own:  # These very ranks have outlived a cluster.
-        return replace(new, follows=own[-1], is_orphan=False)
-    likely, long_shots = parents.candidates(before, new)
-    new = replace(new, follows="", is_orphan=False, candidates=likely, long_shots=long_shots)
-    first = next(iter(new.clock.times), None)
-    linked = decided(History([*before.segments, new], before.snapshots), first).segments[-1]
-    return linked if first else replace(linked, candidates=likely, long_shots=long_shots)
+    """The new run with its parent, which is provisional while it `awaits_time`."""
+    own = [s for s in before.segments if s.launch == new.launch != "" and s.first_step <= new.first_step]
+    if own:  # These very ranks have redistributed, or have outlived a cluster.
+        follows, is_orphan = own[-1].run, False
+        is_unconfirmed = own[0].follows != "" and not any(
+            part.clock.times or has_added_steps(before, part) for part in own
+        )
+    else:
+        found = possible_parents(before.segments, new)
+        follows = found[0] if len(found) == 1 else ""
+        is_orphan = not follows and any(run.first_step < new.first_step for run in before.segments)
+        is_unconfirmed = follows != ""
+    awaits_time = is_unconfirmed and not new.stated_parent
+    new = replace(new, follows=follows, is_orphan=is_orphan, awaits_time=awaits_time)
+    if not new.clock.times:
+        return new
+    return decided(History([*before.segments, new], before.snapshots), new.clock.times[0]).segments[-1]

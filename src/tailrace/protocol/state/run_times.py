@@ -1,78 +1,46 @@
-"""How well a restart's first time fits the times of an earlier run."""
+"""Whether a restart's first time rules out the run that it seems to follow. Time never chooses a run."""
 
-from collections.abc import Sequence, Set
-from enum import IntEnum
+from collections.abc import Sequence
 from itertools import pairwise
 from math import inf, isfinite
 
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History, Moment, surviving_in
 
 LONGEST_STEP = 20
 """A restart's time step may be this many times the longest that its parent is known to have taken."""
-ROUNDING, CLEAR_MISS = 0.001, 0.25
-"""In time steps: how far a time may be from the expected one and still be it, and from where on it is not."""
 
 
-class Fit(IntEnum):
-    CONTRADICTS = 0
-    """The time has gone back, or has leapt ahead."""
-    DIFFERS = 1
-    """It would take another time step."""
-    UNKNOWN = 2
-    EXACT = 3
+def rules_out(history: History, parent: str, first_step: int, first: Moment) -> bool:
+    """Whether the time has gone back by more than a time step since the checkpoint, or has leapt ahead.
 
-
-def fit(moments: Sequence[Moment], first_step: int, first: Moment, restarts: Set[int] = frozenset()) -> Fit:
-    """`moments` are the earlier run's, and `first` is the first that is known of the restart.
-
-    `restarts` are the first steps of the earlier run and its ancestors. A leap to one is no time step.
+    `first` is the first time that is known of the restart.
     """
-    paces = paces_of(moments)
+    moments = _moments_of(history, parent)
+    paces = _paces_of(moments)
     before = [moment for moment in moments if moment.step < first_step]
     if not before or min(paces, default=0) < 0:  # A clock that runs backwards tells nothing.
-        return Fit.UNKNOWN
+        return False
     # The time at the checkpoint lies between the known ones around it.
     last, later = before[-1], next((m for m in moments if m.step >= first_step - 1), before[-1])
     longest, steps = max(paces, default=0.0), max(1, first.step - min(later.step, first_step - 1))
+    restarts = _restarts(history, parent)  # A leap to one of those is no time step.
     own_paces = [pace for pace, end in zip(paces, moments[1:], strict=True) if end.step not in restarts]
     earliest = last.time - max(own_paces, default=longest)
-    if not earliest <= first.time <= later.time + LONGEST_STEP * steps * (longest or inf):
-        return Fit.CONTRADICTS
-    if not paces:
-        return Fit.UNKNOWN
-    pace = paces[max(0, moments.index(later) - 1)]
-    error = abs(last.time + pace * (first.step - last.step) - first.time)
-    if error <= ROUNDING * pace:
-        return Fit.EXACT
-    # With uneven time steps the pace misleads, and the run may itself have put that step at that time.
-    return Fit.DIFFERS if error > CLEAR_MISS * pace and first not in moments else Fit.UNKNOWN
+    return not earliest <= first.time <= later.time + LONGEST_STEP * steps * (longest or inf)
 
 
-def is_even(moments: Sequence[Moment]) -> bool:
-    """Whether one time step leads through all of these."""
-    paces = paces_of(moments)
-    return not paces or max(paces) - min(paces) <= ROUNDING * max(paces)
+def _restarts(history: History, run: str) -> set[int]:
+    """The first step with a time, of the run and of each of its ancestors."""
+    ancestry = {own for own in surviving_in(history.segments, run) if not legs.is_later_leg(own)}
+    return {s.clock.times[0].step for s in history.segments if s.run in ancestry and s.clock.times}
 
 
-def may_pass_through(moments: Sequence[Moment], moment: Moment) -> bool:
-    """Whether a run with these times may have had that one too."""
-    before = [known for known in moments if known.step <= moment.step][-2:]
-    after = [known for known in moments if known.step > moment.step][:2]
-    if not (before and after):
-        return True
-    (pace,) = paces_of([before[-1], after[0]])
-    beside = [three for three in ([*before, after[0]], [before[-1], *after]) if len(three) == 3]
-    if before[-1].step == moment.step or any(map(is_even, beside)):
-        expected = before[-1].time + pace * (moment.step - before[-1].step)
-        return abs(expected - moment.time) <= ROUNDING * abs(pace)
-    return before[-1].time <= moment.time <= after[0].time
-
-
-def paces_of(moments: Sequence[Moment]) -> list[float]:
+def _paces_of(moments: Sequence[Moment]) -> list[float]:
     return [(b.time - a.time) / (b.step - a.step) for a, b in pairwise(moments)]
 
 
-def moments_of(history: History, run: str) -> list[Moment]:
+def _moments_of(history: History, run: str) -> list[Moment]:
     """All that is known of the times of a run and its ancestors, by step. Their states add to the clocks."""
     if all(segment.run != run for segment in history.segments):
         return []

@@ -8,7 +8,6 @@ from itertools import takewhile
 from operator import attrgetter, itemgetter
 
 from tailrace.protocol.state import legs, parents
-from tailrace.protocol.state.contenders import have_parted
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     Clock,
@@ -49,7 +48,7 @@ def wanted(history: History) -> list[Snapshot]:
     """The side states, those first that are likeliest to be asked for."""
     # The analyst may yet adopt one of an orphan's candidates.
     stops = surviving(history.segments)
-    orphans = [s.run for s in reversed(history.segments) if s.is_orphan and not (s.follows or s.is_dismissed)]
+    orphans = [s.run for s in reversed(history.segments) if s.is_orphan and not s.follows]
     return [
         *(state for run in orphans if run in stops for state in candidates_of(history, run)),
         *_true_origins(history),
@@ -89,7 +88,7 @@ def candidates_of(history: History, run: str) -> list[Snapshot]:
     nearest = {state.analysis: min(state.step, step) for state in sorted(before, key=attrgetter("step"))}
     found = [state for state in before if state.step >= nearest[state.analysis]]
     runs = history.segments[:place]
-    for rival in parents.candidates(History(runs, history.snapshots), history.segments[place]).likely:
+    for rival in parents.candidates(runs, history.segments[place]):
         stops = surviving_in(runs, rival)
         own = _ascending([state for state in before if state.state_version < stops.get(state.run, 0)])
         found += [state for state in {s.analysis: s for s in own}.values() if state not in found]
@@ -99,7 +98,7 @@ def candidates_of(history: History, run: str) -> list[Snapshot]:
 def _latest_by_name(segments: Sequence[Segment]) -> set[str]:
     """The latest run of each name in each tree."""
     root_of = parents.roots(segments)
-    return set({(root_of[s.run], s.simulation, s.is_dismissed): s.run for s in segments}.values())
+    return set({(root_of[s.run], s.simulation): s.run for s in segments}.values())
 
 
 def _heads(segments: Sequence[Segment]) -> set[str]:
@@ -141,23 +140,9 @@ def _is_furthest(segments: Sequence[Segment], run: str, heads: Set[str]) -> bool
 
 
 def _may_be_forgotten(segments: Sequence[Segment], run: str) -> bool:
-    """Whether a later namesake that counts from 0 may have been meant to go on from that run.
-
-    Runs that begin together and then have other times are members of a scan, and no repeats of a mistake.
-    """
-
-    def are_members(one: Segment, other: Segment) -> bool:
-        own, others = (dict(sorted((*s.clock.times, *s.clock.landmarks))) for s in (one, other))
-        return have_parted(own, others) and have_parted(others, own)
-
-    by_run = {segment.run: segment for segment in segments}
-    old, *later = segments[list(by_run).index(run) :]
-    root = by_run.get(parents.roots(segments)[run], old)
-    fresh = [new for new in later if not new.first_step and new.simulation == old.simulation]
-    # A run that has only just begun has parted from none yet, so the others speak for it.
-    timed = [new for new in fresh if len(new.clock.times) > 2]
-    suspects = [new for new in timed or fresh if not are_members(new, root)]
-    return any(not any(are_members(new, other) for other in suspects) for new in suspects)
+    """Whether a later namesake that counts from 0 may have been meant to go on from that run."""
+    old, *later = segments[[segment.run for segment in segments].index(run) :]
+    return any(not new.first_step and new.simulation == old.simulation for new in later)
 
 
 def _true_origins(history: History) -> list[Snapshot]:

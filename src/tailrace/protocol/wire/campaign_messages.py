@@ -52,6 +52,20 @@ class Pinned(Message):
     refusal: str = ""
 
 
+class Forget(Message):
+    """Nobody will restart from a run of the campaign. The `Forgotten` comes once the workers know."""
+
+    campaign: int
+    run: str
+    """The id of the run, or of its bridges."""
+
+
+class Forgotten(Message):
+    is_known: bool = False
+    """Whether the cluster lists the run. One that it does not may still be in the job's directory."""
+    refusal: str = ""
+
+
 class Follow(Message):
     """A recorder begins or ends. It counts for the campaign's active recipe, which may be a later one."""
 
@@ -114,10 +128,9 @@ class Compile(Message):
     """As in `Campaign`."""
     earlier: list[Snapshot] = []
     """The campaign's states in the workers' memory, oldest first."""
-    saved_run: str = ""
     adopt: dict[str, str] = {}
     is_dict: bool = False
-    """These three are as in `Campaign`."""
+    """These two are as in `Campaign`."""
     runs: list[Segment] = []
     """The campaign's runs, of which `earlier` has the states."""
     goes_on: bool = False
@@ -140,8 +153,6 @@ class Compiled(Message):
     run: str
     saved: History = History()
     error: str = ""
-    saved_run: str = ""
-    """That of the order, and so from before the directory was read."""
     to_adopt: list[Snapshot] = []
     """The saved states that `adopt` names, which may be in other directories."""
 
@@ -209,6 +220,8 @@ Wire: TypeAlias = (
     Propose
     | Pin
     | Pinned
+    | Forget
+    | Forgotten
     | Follow
     | Recorded
     | Write

@@ -37,6 +37,7 @@ from tailrace.client.columns import (
 )
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state import shown
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording import manifest, schemas, stores, values
@@ -147,8 +148,8 @@ class Archive:
         self._axes = Axes()
         self._schema: ResultSchema | None = None
         self._runs: list[RecordedRun] = []
-        self._stops: dict[str, int] = {}
-        """As `manifest.surviving` gives them for those runs."""
+        self._histories: list[dict[str, int]] = []
+        """As `manifest.histories` gives them for those runs."""
         self.steps = RecordedSteps()
         labels = [found.labels[name].tolist() for name in ("run", "step", "status") if self.rows]
         for row, (run, step, status) in enumerate(zip(*labels, strict=True)):
@@ -193,13 +194,14 @@ class Archive:
         """Flags each row that a later run has gone back over, and does the same for the rows to come."""
         if runs == self._runs:
             return
-        flags = manifest.are_superseded(runs, self._read("run"), self._read("step"))
+        histories = list(manifest.histories(runs).values())
+        flags = manifest.places_of(histories, self._read("run"), self._read("step")) < 0
         flags[list(self._damaged_rows)] = True  # That hides them from readers who check nothing.
         stored, is_broken = checked.load(self._path, self._arrays[SUPERSEDED], np.arange(self.rows))
         if (is_broken | (flags != stored)).any():
             self._arrays[SUPERSEDED][: self.rows] = flags
             self._lock.sync()
-        self._runs, self._stops, self._definition = runs, manifest.surviving(runs), None
+        self._runs, self._histories, self._definition = runs, histories, None
 
     def is_open_for(self, run: str) -> bool:
         """Whether no later run has a row, so that the rows of this one can be appended in order."""
@@ -264,6 +266,7 @@ class Archive:
         self._lock.sync()
         for result in results:
             del self.steps.missed_rows[result.run, result.step]
+            self.steps.note_status(result.run, result.step, result.status)
 
     def _undecodable_chunks(self, start: int, stop: int) -> set[Path]:
         """The files with these rows that Zarr would fail to add to. A shard's other rows are never read."""
@@ -279,6 +282,7 @@ class Archive:
         elif not self.steps.has_result(run, step):
             self.steps.missed_rows[run, step] = row
         self.steps.add(run, step)
+        self.steps.note_status(run, step, status)
 
     def _stored_cells(
         self, rows: range, cells: dict[str, dict[int, Any]]
@@ -305,7 +309,8 @@ class Archive:
         }
         cells[DEFINITION] = {row: definition for row, result in enumerate(results) if result.status != MISSED}
         cells[SUPERSEDED] = {
-            row: result.step >= self._stops.get(result.run, 0) for row, result in enumerate(results)
+            row: shown.place_of(self._histories, result.run, result.step) < 0
+            for row, result in enumerate(results)
         }
         for axis in sorted(set(self._shifts_variables()).union(*(result.shift for result in results))):
             cells[self._shifts_variable(axis)] = dict(enumerate(shift_of(result, axis) for result in results))
@@ -355,7 +360,9 @@ class Archive:
     def last_definition(self) -> str:
         if self._definition is None:
             rows = np.flatnonzero(~self._read(SUPERSEDED) & (self._read("status") == "ok"))
-            last = rows[np.argsort(self._read("step")[rows], kind="stable")[-1:]]
+            steps = self._read("step")[rows]
+            places = manifest.places_of(self._histories, self._read("run")[rows], steps)
+            last = rows[np.lexsort((steps, places))[-1:]]
             self._definition = "".join(checked.load(self._path, self._arrays[DEFINITION], last)[0].tolist())
         return self._definition
 

@@ -4,15 +4,24 @@ from array import array
 from bisect import bisect_left, insort
 from collections import defaultdict
 
+from tailrace.protocol.state import legs, shown
+
 
 class RecordedSteps:
     def __init__(self) -> None:
         self._by_run: dict[str, array[int]] = defaultdict(lambda: array("q"))
         self.missed_rows: dict[tuple[str, int], int] = {}
         """By run and step: the rows that are `missed`."""
+        self.result_ends: dict[str, int] = {}
+        """As in `shown.idle_runs`."""
 
     def add(self, run: str, step: int) -> None:
         insort(self._by_run[run], step)
+
+    def note_status(self, run: str, step: int, status: str) -> None:
+        if status not in shown.NO_RESULT:
+            whole = legs.whole_run(run)
+            self.result_ends[whole] = max(self.result_ends.get(whole, 0), step + 1)
 
     def has_row(self, run: str, step: int) -> bool:
         steps = self._by_run[run]

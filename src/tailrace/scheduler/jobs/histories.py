@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control import chains
+from tailrace.protocol.control import chains, endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import (
     RESUMED,
@@ -50,7 +50,7 @@ class Histories:
             return
         for campaign in [c for c in self._registry.table.campaigns.values() if self._must_note(c, run.id)]:
             if all(segment.run != run.id for segment in campaign.history.segments):
-                segment = lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation)
+                segment = lineage.new_segment(run, first_step)
                 history = lineage.with_run(self.with_live_states(campaign, 0), segment)
                 history = History(
                     lineage.recent(history.segments, campaign.runs_in_use()), campaign.history.snapshots
@@ -74,7 +74,7 @@ class Histories:
         return "" < campaign.resumed_run < run and all(run not in other.runs_in_use() for other in namesakes)
 
     def settle_predecessor(self, campaign: Campaign) -> None:
-        """Decides which run the campaign's latest follows, once its first time is known or will never be."""
+        """Confirms the latest run's parent or rules it out, once its first time is known or will never be."""
         registry, admission, latest = self._registry, self._registry.admission, campaign.history.segments[-1]
         if not latest.awaits_time:
             return
@@ -139,7 +139,7 @@ class Histories:
         states = [*self._over_gaps(history.snapshots, campaign), *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
-        progress = self._registry.admission.progress
+        progress, run_state = self._registry.admission.progress, self._registry.admission.run_state
         clock = (
             replace(progress.clock or Clock(), extras=progress.extras, beat=progress.beat)
             if reached and progress
@@ -150,7 +150,7 @@ class Histories:
                 segment,
                 end=max(segment.end, reached),
                 clock=segment.clock.merge(clock),
-                is_dismissed=segment.is_dismissed or self._has_closed_without_a_step(),
+                has_ended=segment.has_ended or (reached == run_state.end and self._have_ranks_stopped()),
             )
             if run and segment.run == run.id
             else segment
@@ -165,17 +165,17 @@ class Histories:
         ]
         return History(segments, states)
 
-    def _has_closed_without_a_step(self) -> bool:
-        """Its ranks have then said that the present run overwrote no checkpoint, so it is no rollback."""
-        run, admission = self._registry.run, self._registry.admission
-        if run is None or run.earlier_legs or run.is_sequel or admission.progress is None:
-            return False
-        is_closed = not (admission.progress.ranks.putting or admission.run_state.schedule.aborted)
-        return is_closed and admission.run_state.end == run.first_step
+    def _have_ranks_stopped(self) -> bool:
+        """Whether the ranks of the present run will put no further step, in this leg or in any other."""
+        progress, run_state = self._registry.admission.progress, self._registry.admission.run_state
+        return not (
+            progress is None or progress.ranks.putting or endings.may_go_on(run_state.schedule.aborted)
+        )
 
     def pruned(self, campaign: Campaign) -> History:
         run_state = self._registry.admission.run_state
         whole = self.with_live_states(campaign, run_state.end if run_state.has_ended else 0)
+        whole = lineage.without_forgotten(whole)
         jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
         latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
         kept = self._over_gaps(campaign.history.snapshots, campaign)
@@ -185,7 +185,7 @@ class Histories:
             [replace(leg, unserved=False) if leg.run in crossed else leg for leg in whole.segments],
             whole.snapshots,
         )
-        # While it is not known which run the latest follows, any of the states may be the right ones.
+        # If the latest run's parent is ruled out, that run has superseded none of the states.
         for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             idle = {name for span in campaign.spans if span.job == job.id for name in span.left_out}
@@ -193,7 +193,7 @@ class Histories:
                 s for n, past in pasts.items() for s in side_states.worth_keeping(served, n, past.checkpoints)
             ]
             kept = [state for state in dict.fromkeys(kept) if state in worthy or state.analysis in idle]
-        return History(whole.segments, kept)
+        return lineage.without_forgotten(History(whole.segments, kept))
 
     def take_final_states(self) -> None:
         """Moves the states of the jobs that have ended into their campaigns' histories.

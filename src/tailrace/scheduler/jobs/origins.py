@@ -45,16 +45,12 @@ class Origins:
     def possible_sources(
         self, campaign: Campaign, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
     ) -> list[RestoreSource | None]:
-        """As `_restore_sources`, for each run that the present one may follow."""
-        runs = lineage.outcomes(history.segments[-1])
-        pasts = [
-            self._restore_sources(campaign, job_id, spec, lineage.with_parent(history, run), adopted)
-            for run in runs
-        ]
-        return [
-            restore_sources.awaiting_first_time(dict(zip(runs, own, strict=True)))
-            for own in zip(*pasts, strict=True)
-        ]
+        """As `_restore_sources`. While the run's parent may be ruled out, each has both outcomes."""
+        confirmed = self._restore_sources(campaign, job_id, spec, history, adopted)
+        if not history.segments[-1].awaits_time:
+            return confirmed
+        orphaned = self._restore_sources(campaign, job_id, spec, lineage.as_orphan(history), adopted)
+        return [*map(restore_sources.awaiting_first_time, confirmed, orphaned)]
 
     def settle_origin(self, job_id: int, pipeline: Pipeline) -> None:
         """Gives a replacement its origin, once the pipeline that it replaces has ended or hangs.
@@ -188,12 +184,12 @@ class Origins:
         """The restore source of a pipeline that awaits its run's first time, or None until that has told."""
         campaign = self._registry.table.campaigns.get(job.campaign)
         segments = campaign.history.segments if campaign else []
-        likeliest = next(iter(past.by_predecessor.values()))
+        confirmed, orphaned = past.outcomes
         if (own := next((segment for segment in segments if segment.run == job.run), None)) is None:
-            return likeliest
+            return confirmed
         if own.awaits_time and own is segments[-1]:
             return None
-        chosen = past.by_predecessor.get(own.parent, likeliest)
+        chosen = orphaned if own.is_orphan else confirmed
         self._histories.bequeath(job, restart_points([chosen], job.run, own.first_step))
         return chosen
 

@@ -20,10 +20,10 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.restarts import adoption, repeats
-from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.state import legs, lineage, parents
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Payload
-from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
+from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Forget, Forgotten, Pin, Pinned, Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import replacements, restore_sources, submission, validation
@@ -201,6 +201,20 @@ class Campaigns:
         saved = {*campaign.saved_states, *self._last_saves.get(campaign.name, ())}
         in_history = {state.id for state in campaign.history.snapshots}
         return replace(campaign, saved_states=sorted(saved & in_history))
+
+    def forget(self, request: Forget) -> Forgotten:
+        campaign = self._table.campaigns.get(request.campaign)
+        if campaign is None or not campaign.is_active:
+            return Forgotten(refusal="the job was cancelled or replaced")
+        history, run = campaign.history, self._registry.open_run
+        named = parents.parts_named(history.segments, request.run)
+        if run and (
+            request.run == legs.whole_run(run.id) or run.launch in (request.run, *(p.launch for p in named))
+        ):
+            return Forgotten(refusal="it is still open")
+        history = History(lineage.forgetting(history.segments, request.run), history.snapshots)
+        self._table.put_campaign(replace(campaign, history=lineage.without_forgotten(history)))
+        return Forgotten(bool(named))
 
     def follow(self, request: Follow) -> int:
         """Returns the revision of the placement that has the change."""
@@ -442,7 +456,7 @@ class Campaigns:
         assert run
         assert first_step is not None
         known = restore_sources.with_saved(
-            self._histories.with_live_states(campaign, 0), offer.compiled.saved, offer.compiled.saved_run
+            self._histories.with_live_states(campaign, 0), offer.compiled.saved
         )
         # A simulation may outlive a cluster on which nobody noted that it had rolled back.
         began = (
@@ -452,7 +466,7 @@ class Campaigns:
         )
         if run.may_repeat:
             began = first_step = repeats.first_new_step(run, known)
-        segment = lineage.new_segment(run.id, began, run.layouts, run.launch, run.simulation)
+        segment = lineage.new_segment(run, began)
         is_outdated = run.is_sequel and lineage.was_restarted(known, segment, run.first_step)
         history = known if is_outdated else lineage.with_run(known, segment)
         # Compiling again may give another program, which a worker that was away must not take for the first.
@@ -486,8 +500,7 @@ class Campaigns:
             segments = [
                 replace(segment, unserved=False) if segment.run == run.id else segment for segment in segments
             ]
-            last_steps = dict(sorted((state.run, state.state_version) for state in adopted.values()))
-            segments = lineage.adopting(segments, last_steps)
+            segments = lineage.adopting(segments, {state.run for state in adopted.values()})
             job = registry.jobs[job_id]
             if run.may_repeat:
                 job = repeats.beginning_at(job, first_step)

@@ -8,7 +8,7 @@ from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.campaign_messages import Follow, Pin, Pinned, Propose
+from tailrace.protocol.wire.campaign_messages import Follow, Forget, Forgotten, Pin, Pinned, Propose
 from tailrace.scheduler.flow import steering
 from tailrace.scheduler.jobs.gatherings import Gatherings
 from tailrace.scheduler.jobs.holds import Holds
@@ -18,7 +18,8 @@ from tailrace.scheduler.jobs.submission import submit
 
 REMEMBERED_REFUSALS = 64
 
-Request: TypeAlias = m.Submit | Propose | Pin | Follow | m.Cancel | m.Hold | m.Steer
+Request: TypeAlias = m.Submit | Propose | Pin | Forget | Follow | m.Cancel | m.Hold | m.Steer
+_Answer: TypeAlias = m.Answer | Pinned | Forgotten
 
 
 class RequestHandler:
@@ -96,7 +97,7 @@ class RequestHandler:
             if blocked.id in self._registry.jobs and self.is_pending(blocked.id):
                 self.refuse(blocked, reason)
         for link, (request, packed) in list(self._requests.items()):
-            answer: m.Answer | Pinned | None
+            answer: _Answer | None
             match request:
                 case m.Submit(seat=m.Seat()):
                     answer = None
@@ -108,6 +109,10 @@ class RequestHandler:
                     answer = self._campaigns.pin(request, self._machine.ticks)
                     # Whoever has saved the states may stop the workers next, so they must know of it.
                     if request.saved and self.revision < self._registry.table.revision:
+                        answer = None
+                case Forget():
+                    answer = self._campaigns.forget(request)
+                    if answer.is_known and self.revision < self._registry.table.revision:
                         answer = None
                 case Follow():
                     answer = m.Answer() if self.revision >= self._campaigns.follow(request) else None
@@ -123,7 +128,7 @@ class RequestHandler:
         for links in self.gatherings.due(run.id if run else ""):
             self._submit_stream(links, placement)
 
-    def _answer(self, link: Link, answer: m.Answer | Pinned) -> None:
+    def _answer(self, link: Link, answer: _Answer) -> None:
         self.leave(link)
         self._machine.send(link, answer)
 

@@ -357,7 +357,6 @@ class HelperManager:
                 *details,
                 campaign.cluster,
                 earlier,
-                campaign.saved_run,
                 campaign.adopt,
                 campaign.is_dict,
                 campaign.history.segments,

@@ -40,7 +40,7 @@ def _make_recipe(registry: JobRegistry, job: JobEntry, is_being_replaced: bool) 
     """One that is being replaced returns if its replacement is refused."""
     run, spec = registry.run, registry.specs[job.id]
     assert run
-    segment = lineage.new_segment(run.id, run.first_step, run.layouts, run.launch, run.simulation)
+    segment = lineage.new_segment(run, run.first_step)
     campaign = Campaign(
         job.id,
         job.name,

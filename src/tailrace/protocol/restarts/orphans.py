@@ -1,0 +1,54 @@
+"""What an analyst is told of a restart that follows no run: why that is so, and how to go on."""
+
+from collections.abc import Sequence
+
+from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.state.snapshots import Segment, surviving
+from tailrace.protocol.wire.messages import FOLLOWS_VARIABLE
+
+MOST_LISTED = 8
+
+
+def among_own_parts(segments: Sequence[Segment]) -> Segment | None:
+    """The latest run if it is an orphan, or else an earlier leg of it that is."""
+    ancestry, latest = surviving(segments), segments[-1]
+    own = (run for run in reversed(segments) if run.run in ancestry and legs.is_same_run(run.run, latest.run))
+    return next((run for run in own if run.is_orphan), None)
+
+
+def why(segments: Sequence[Segment], orphan: Segment) -> str:
+    """Completes the sentence "It starts afresh, since", and adds what to write."""
+    earlier = [run for run in segments[: segments.index(orphan)] if not legs.is_same_run(run.run, orphan.run)]
+    step = next(run.first_step for run in segments if legs.is_same_run(run.run, orphan.run))
+    found = lineage.possible_parents(earlier, orphan)
+    listed = [run for run in earlier if run.run in found]
+    remedy = ""
+    if len(found) > 1:
+        cause = (
+            f"{len(found)} earlier runs may have led up to step {step}, and it does not say which it follows"
+        )
+        remedy = ", or `tailrace forget` this run and the other candidates"
+    elif found:
+        cause = f"the simulation's time does not go on from that of the run before step {step}"
+    else:
+        listed = [run for run in earlier if run.first_step < step]
+        listed = [run for run in listed if run.end >= step] or listed
+        if orphan.stated_parent:
+            cause = f"it follows {orphan.stated_parent!r}, and no earlier run is known by that id"
+        elif any(run.simulation == orphan.simulation for run in listed):
+            cause = f"the runs before step {step} have been forgotten, or have put no step"
+        else:
+            own = f"the name {orphan.simulation!r}" if orphan.simulation else "no name"
+            cause = f"the simulation has {own}, unlike the runs before step {step}"
+    described = list(dict.fromkeys(map(_described, listed)))[-MOST_LISTED:]
+    if not described:
+        return cause
+    return (
+        f"{cause}. To go on from run {' or '.join(described)}, restart at step {step} "
+        f"with that id as `follows` or in {FOLLOWS_VARIABLE}{remedy}"
+    )
+
+
+def _described(run: Segment) -> str:
+    name = f", of simulation {run.simulation!r}" if run.simulation else ""
+    return f"{legs.whole_run(run.run)} (steps {run.first_step} to {run.end - 1}{name})"
