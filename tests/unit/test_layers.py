@@ -40,10 +40,14 @@ def imports_in(path):
             yield from (f"{node.module}.{alias.name}" for alias in node.names)
 
 
-def imports_of(package):
+def sources_of(package):
     paths = [*(SOURCE / package).rglob("*.py"), *SOURCE.glob(f"{package}.py")]
     assert paths, f"there is no {package}"
-    return [name for path in paths for name in imports_in(path)]
+    return paths
+
+
+def imports_of(package):
+    return [name for path in sources_of(package) for name in imports_in(path)]
 
 
 @pytest.mark.parametrize("package", MAY_IMPORT)
@@ -98,3 +102,29 @@ def test_only_the_adapter_uses_private_names_of_dask():
 def test_no_folder_is_crowded():
     modules = Counter(path.parent for path in SOURCE.rglob("*.py") if path.name != "__init__.py")
     assert {folder.name: count for folder, count in modules.items() if count > 16} == {}
+
+
+READERS = ["client/recipes", "cli/watch", "cli/submit", "recording", "dashboard"]
+RECORDS = {"Campaign", "Attempt", "RunState", "Span", "Cursor", "chains"}
+WAYS_TO_RECORDS = {"campaigns", "listed", "attempts", "spans", "run_state", "cursors"}
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_readers_know_a_job_only_through_its_feed(reader):
+    """So the scheduler's records of a job can change with no change outside `client/feed`."""
+    of_protocol = (name for name in imports_of(reader) if name.startswith("tailrace.protocol.control."))
+    assert not [name for name in of_protocol if RECORDS.intersection(name.split("."))]
+    reached = [
+        f"{path.name}: {ast.unparse(node)}"
+        for path in sources_of(reader)
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Attribute)
+        if node.attr in WAYS_TO_RECORDS or ast.unparse(node).endswith("placement.campaign")
+    ]
+    assert not reached
+
+
+@pytest.mark.parametrize("module", ["state_machine", "sections", "listings", "progress", "events"])
+def test_the_feed_does_no_io(module):
+    outside = ("tailrace.net", "tailrace.client.directory", "tailrace.client.poller", "asyncio", "time")
+    assert not [name for name in imports_of(f"client/feed/{module}") if name.startswith(outside)]

@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
@@ -22,7 +22,7 @@ class AlertCommand:
     ) -> None:
         """`live_from` has the first step that counts, by run and analysis. Earlier alerts are history."""
         self._command, self._live_from = command, live_from
-        self._firing: dict[str, dict[int, tuple[int, set[tuple[Any, ...]]]]] = {}
+        self._firing: dict[str, dict[Hashable, tuple[int, set[tuple[Any, ...]]]]] = {}
         """The latest step with a value, and what fired on it, by analysis and job.
 
         A replaced job's last results may come among its successor's first.
@@ -31,8 +31,11 @@ class AlertCommand:
         self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
         self._runs: list[Future[bool]] = []
 
-    def see(self, job_id: int, analysis: str, result: Result, details: object) -> None:
-        """A step without a value neither begins an alert nor ends one."""
+    def see(self, source: Hashable, analysis: str, result: Result, details: object) -> None:
+        """A step without a value neither begins an alert nor ends one.
+
+        The `source` is the job, or whatever else gives its steps in order.
+        """
         if result.status != "ok" or result.step < self._live_from.get((result.run, analysis), 0):
             return
         alerts = alerts_in(result.value)
@@ -40,9 +43,9 @@ class AlertCommand:
         by_job = self._firing.setdefault(analysis, {})
         # A replacement goes on from the old job's alerts only if those are known for the step before.
         inherited = next((seen for seen in by_job.values() if seen[0] == result.step - 1), (0, set()))
-        if firing - by_job.get(job_id, inherited)[1]:
+        if firing - by_job.get(source, inherited)[1]:
             self._runs.append(self._pool.submit(self._run, b"".join([*to_json(details), b"\n"])))
-        by_job[job_id] = result.step, firing
+        by_job[source] = result.step, firing
         if not alerts and analysis in self._may_alert:
             self._may_alert.remove(analysis)
             if not self._may_alert:

@@ -14,12 +14,13 @@ from tailrace.cli.recipe_file import RecipeFile, check_guarded
 from tailrace.cli.text import note, say, say_if_possible
 from tailrace.client import Client, forgetting, saving
 from tailrace.client.client import wait_for_run
+from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing
 from tailrace.client.recipes.job import RecipeJob, state_names
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
 from tailrace.net import loops
 from tailrace.protocol import paths
-from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import History, Segment
@@ -99,16 +100,16 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         before = recorder.manifest
         earlier = _jobs_of_recording(client, before, states)
         for job in list(earlier):
-            campaign = job.campaign()
-            was_restored = files.leads_to(campaign.saved, states) and job.has_older_copy(
-                [s.run for s in segments]
+            campaign = job.present_listing()
+            was_restored = files.leads_to(campaign.saved, states) and campaign.is_older_copy(
+                [segment.run for segment in segments]
             )
             if was_restored or _has_gone_on_elsewhere(campaign, states, before):
                 earlier.remove(job)
                 is_idle = campaign.is_active and _state(client, campaign.name) == "waiting"
                 if is_idle and job.name == wanted.name and (was_restored or _is_noted(campaign)):
                     wanted = wanted._replace(replace=True)
-        active = next((job for job in earlier if job.campaign().is_active), None)
+        active = next((job for job in earlier if job.present_listing().is_active), None)
         if active and active.name != wanted.name:
             raise ValueError(
                 f"{keep.directory} records the running job {active.name!r}: pass that as --name, "
@@ -192,8 +193,8 @@ def _has_lost_recorder(directory: Path) -> bool:
 
 def _is_in_use(client: Client, directory: Path) -> bool:
     states = (directory.expanduser() / STATES).resolve()
-    campaigns = [job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)]
-    return any(campaign.is_active and files.leads_to(campaign.saved, states) for campaign in campaigns)
+    recipes = listings.recipes(loops.call(client.directory.present_placement()))
+    return any(recipe.is_active and files.leads_to(recipe.saved, states) for recipe in recipes)
 
 
 def note_run(client: Client, directory: Path, timeout_s: float) -> None:
@@ -215,13 +216,10 @@ def _ended_runs(client: Client, job: RecipeJob) -> list[str]:
     The status calls a run `running` while no worker answers, and a new scheduler calls none open at first.
     """
     run, open_run = client.status().run, loops.call(job.directory.describe()).open_run
-    unfinished = {other.id for other in job.directory.placement.running()}
-    return [
-        attempt.run
-        for attempt in job.campaign().attempts
-        if attempt.run != open_run
-        and not (run and (run.id, run.state) == (attempt.run, "running") and attempt.job in unfinished)
-    ]
+    listing = job.present_listing()
+    unfinished = {program.run for program in listing.programs.values() if program.state == "running"}
+    running = {open_run} | ({run.id} & unfinished if run and run.state == "running" else set())
+    return [compiled for compiled in listing.compiled_runs if compiled not in running]
 
 
 def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list[RecipeJob]:
@@ -230,7 +228,7 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     Those are the ones that it names, those that the cluster keeps for their recorder, and any later one that
     was submitted with its states.
     """
-    campaigns = {job: job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)}
+    campaigns = {job: job.listing() for job in client.jobs() if isinstance(job, RecipeJob)}
     named = {contents.replaced_id, contents.job_id}
     for campaign in campaigns.values():
         if contents.job_id in campaign.recorded:
@@ -243,14 +241,14 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     return found
 
 
-def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents) -> bool:
+def _has_gone_on_elsewhere(campaign: Listing, states: Path, contents: Contents) -> bool:
     """Whether a copy of the directory has taken the job over, and it has had runs that this one lacks."""
     was_renamed = contents.states in ("", campaign.saved) and _own_history(campaign) is None
-    has_runs = {run.id for run in contents.runs}.issuperset(attempt.run for attempt in campaign.attempts)
+    has_runs = {run.id for run in contents.runs}.issuperset(campaign.compiled_runs)
     return bool(campaign.saved) and not (files.leads_to(campaign.saved, states) or was_renamed or has_runs)
 
 
-def _own_history(campaign: Campaign) -> History | None:
+def _own_history(campaign: Listing) -> History | None:
     """What the job's own directory lists. It is None if that list is gone or damaged."""
     path = paths.path_of(campaign.saved)
     with suppress(FileNotFoundError, DamagedError):
@@ -259,20 +257,23 @@ def _own_history(campaign: Campaign) -> History | None:
     return None
 
 
-def _is_noted(campaign: Campaign) -> bool:
+def _is_noted(campaign: Listing) -> bool:
     """Whether the job's own directory has all its runs, or is gone."""
     noted = {segment.run for segment in (_own_history(campaign) or History()).segments}
-    return not noted or noted.issuperset(attempt.run for attempt in campaign.attempts)
+    return not noted or noted.issuperset(campaign.compiled_runs)
 
 
 def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest: str) -> bool:
     """Whether the command records the directory's running job, in place of submitting its own."""
-    if wanted.replace or not state_names(wanted.adopt).items() <= job.campaign().adopt.items():
+    if wanted.replace or not state_names(wanted.adopt).items() <= job.present_listing().adopt.items():
         return False
     if job.id == contents.job_id and contents.recipe:
         marks = set(contents.recipe_marks)
         has_new_inputs = marks and wanted.file and marks.isdisjoint(wanted.file.marks)
-        return (contents.recipe, job.campaign().priority) == (digest, wanted.priority) and not has_new_inputs
+        return (contents.recipe, job.present_listing().priority) == (
+            digest,
+            wanted.priority,
+        ) and not has_new_inputs
     logger.warning(
         "Job %r was submitted by another command, and goes on as it is. To submit %s, pass --replace.",
         job.name,

@@ -3,31 +3,26 @@
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
-from typing import TypeAlias
 
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.on_alert import AlertCommand
 from tailrace.cli.text import note, say
-from tailrace.client import Client, Job, Result, deadlines
-from tailrace.client.client import open_job
+from tailrace.client import Client, Job, Result
+from tailrace.client.feed import events
+from tailrace.client.feed.shell import FeedShell
+from tailrace.client.feed.state_machine import JobFeed
 from tailrace.client.recipes.job import RecipeJob
-from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.dashboard.views.values import summary
-from tailrace.errors import ClusterError, JobRefused, ResultsMissed
+from tailrace.errors import ClusterError
 from tailrace.net.calls import ClusterStopped
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.control.status import JobStatus
-from tailrace.protocol.state import legs
 
 POLL_S = 0.25
 JSON_FIELDS = ("step", "time", "status", "value", "reason", "run", "since")
-
-_Streams: TypeAlias = dict[tuple[Job, str], Iterator[Result | ResultsMissed]]
-"""By job and analysis."""
 
 
 def print_results(
@@ -45,27 +40,25 @@ def print_results(
         note(f"Waiting for results of {_listed(reading)}")
     history = _published(job, status) if was_there and start is None else {}
     command = AlertCommand(on_alert, reading, history) if on_alert else None
-    successors = _Successors(client, job, analyses, reading, start)
-    results = merged(_streams(job, reading, start), successors.new_streams, successors.note_run)
-    with suppress(ClusterStopped):  # The alerts that have come still get their command.
-        for (source, analysis), result in results:
-            if isinstance(result, ResultsMissed):
-                note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
-                continue
-            details = {"job": name, "analysis": analysis} | {key: getattr(result, key) for key in JSON_FIELDS}
-            if result.shift:
-                details["shift"] = result.shift
-            if successors.followed.index(source) > successors.followed.index(job):
-                job = source
-            if command:
-                command.see(source.id, analysis, result, details)
-            if as_json:
-                print_json(details)
-            else:
-                say(_line(analysis, result))
+    watch, feed = (
+        _Watch(job, analyses, command, as_json),
+        JobFeed(analyses, max(0, start or 0), follows_name=True),
+    )
+    feed.follow(job.id)
+    # The alerts that have come before the cluster is stopped still get their command.
+    with suppress(ClusterStopped), FeedShell(client.directory, feed) as shell:
+        shell.look()
+        for section in [section for section in feed.sections if section.analysis not in ("", *reading)]:
+            if section.run in watch.earlier_runs:
+                feed.finish(section)
+        for analysis in reading if start and start < 0 else ():
+            shell.count_back(analysis, -(start or 0))
+        while not feed.has_ended:
+            watch.see(shell.next_event())
     if command and (failures := command.finish()):
         raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
-    fail_if_aborted(job)
+    if watch.end_reason:
+        raise ClusterError(endings.warn_of_results(name, watch.end_reason))
 
 
 @contextmanager
@@ -78,105 +71,61 @@ def ending_with_cluster(client: Client) -> Iterator[None]:
         note("The cluster was stopped.")
 
 
-class _Successors:
-    """Finds the jobs that replace the watched one, and the analyses that its later runs add.
+class _Watch:
+    """Prints the events of a job's feed."""
 
-    Each is read at once, since the old ones may hang.
-    """
+    def __init__(self, job: Job, analyses: list[str], command: AlertCommand | None, as_json: bool) -> None:
+        self._name, self._analyses, self._command, self._as_json = job.name, analyses, command, as_json
+        self.earlier_runs = {run.run for run in job.runs()[:-1]}
+        """Of these it prints only the analyses that the job still has."""
+        self._reading = {job.id: set(analyses or job.analyses)}
+        """By job, from the first to its latest replacement: the analyses that have been announced."""
+        self._latest = job.id
+        """The latest of those jobs that has given a result."""
+        self._end_reasons: dict[int, str] = {}
 
-    def __init__(
-        self, client: Client, job: Job, analyses: list[str], reading: list[str], start: int | None
-    ) -> None:
-        self._client, self._analyses, self._start = client, analyses, max(0, start or 0)
-        self.followed = [job]
-        self._seen = {job.id, *(job.id for job in self._namesakes() if not _is_coming(job))}
-        self._reading = {job: set(reading)}
-        self._earlier_runs = {run.run for run in job.runs()[:-1]}
-        self._noted_runs: set[str] = set()
+    @property
+    def end_reason(self) -> str:
+        return self._end_reasons.get(self._latest, "")
 
-    def new_streams(self, wait: bool) -> _Streams:
-        """With `wait`, it waits for a recipe that has yet to have a run, and so has no analyses."""
-        while True:
-            with suppress(TimeoutError), deadlines.within(0):  # Results come without the scheduler too.
-                self._client.jobs()
-            streams = {key: stream for job in self.followed for key, stream in self._added_to(job).items()}
-            if streams or not self._is_replaced():
-                return streams
-            unseen = [job for job in self._namesakes() if job.id not in self._seen]
-            streams = {key: stream for job in unseen for key, stream in self._follow(job).items()}
-            if streams or not wait or not any(map(_is_coming, unseen)):
-                return streams
-            time.sleep(POLL_S)
+    def see(self, event: events.FeedEvent | None) -> None:
+        match event:
+            case events.Published(section, result):
+                self._latest = max(self._latest, section.job, key=[*self._reading].index)
+                details: dict[str, object] = {"job": self._name, "analysis": section.analysis}
+                details |= {key: getattr(result, key) for key in JSON_FIELDS}
+                details |= {"shift": result.shift} if result.shift else {}
+                if self._command:
+                    self._command.see(
+                        section if section.is_late else section.job, section.analysis, result, details
+                    )
+                if self._as_json:
+                    print_json(details)
+                else:
+                    say(_line(section.analysis, result))
+            case events.Missed(section, steps):
+                note(f"{section.analysis}: steps {steps[0]} to {steps[-1]} are no longer retained")
+            case events.Began(job, run, analyses) if run not in self.earlier_runs or not self._reading[job]:
+                self._announce(job, analyses)
+            case events.Refused(_, run, reason):
+                note(f"Job {self._name!r} is refused for run {run}: {reason}")
+            case events.Replaced(_, successor):
+                self._reading[successor] = set()
+            case events.JobEnded(is_forgotten=True):
+                raise ClusterError(f"the cluster no longer retains job {self._name!r}")
+            case events.JobEnded(job, reason):
+                self._end_reasons[job] = reason
 
-    def _added_to(self, job: Job) -> _Streams:
-        if not isinstance(job, RecipeJob):
-            return {}
-        names = {
-            name for run in job.known_runs() if run.run not in self._earlier_runs for name in run.analyses
-        }
-        if added := sorted(names.intersection(self._analyses or names) - self._reading[job]):
-            self._reading[job].update(added)
-            note(f"Waiting for results of {_listed(added)} too")
-        streams = _streams(job, added, self._start)
-        return {key: filter(self._is_recent, stream) for key, stream in streams.items()}
-
-    def _is_recent(self, result: Result | ResultsMissed) -> bool:
-        return isinstance(result, ResultsMissed) or result.run not in self._earlier_runs
-
-    def note_run(self, result: Result | ResultsMissed) -> bool:
-        """Returns whether the result is the first of its run, which may have further analyses."""
-        if isinstance(result, ResultsMissed) or legs.whole_run(result.run) in self._noted_runs:
-            return False
-        self._noted_runs.add(legs.whole_run(result.run))
-        return True
-
-    def _follow(self, entry: JobEntry | Campaign) -> _Streams:
-        job = open_job(self._client.directory, entry)
-        runs = job.known_runs() if isinstance(job, RecipeJob) else [job]
-        if not runs:
-            return {}
-        self._seen.add(job.id)
-        self.followed.append(job)
-        own = runs[-1].analyses
-        reading = sorted(set(self._analyses or own).intersection(own))
+    def _announce(self, job: int, analyses: tuple[str, ...]) -> None:
+        reading = self._reading[job]
+        added = sorted(set(self._analyses or analyses).intersection(analyses) - reading)
+        if not (reading or added):
+            raise ValueError(f"job {self._name!r} was replaced by one that has only {_listed(analyses)}")
         if not reading:
-            raise ValueError(f"job {job.name!r} was replaced by one that has only {_listed(own)}")
-        note(f"Job {job.name!r} is being replaced. Waiting for results of {_listed(reading)}")
-        self._reading[job] = set(reading)
-        return _streams(job, reading, self._start)
-
-    def _namesakes(self) -> list[JobEntry | Campaign]:
-        return [job for job in self._client.directory.placement.listed() if job.name == self.followed[0].name]
-
-    def _is_replaced(self) -> bool:
-        placement = self._client.directory.placement
-        replaced = {job.replaces for job in placement.jobs}
-        replaced.update(campaign.id for campaign in placement.campaigns if campaign.state == "replaced")
-        return any(job.id in replaced for job in self.followed)
-
-
-def _is_coming(entry: JobEntry | Campaign) -> bool:
-    return entry.is_active if isinstance(entry, Campaign) else False
-
-
-def _streams(job: Job, analyses: list[str], start: int | None) -> _Streams:
-    return {(job, analysis): _past_refusals(job, analysis, start) for analysis in analyses}
-
-
-def _past_refusals(job: Job, analysis: str, start: int | None) -> Iterator[Result | ResultsMissed]:
-    """A recipe that is refused for one run may serve the next."""
-    results = job.results(analysis, start=start)
-    while True:
-        try:
-            yield from with_gaps(results)
-            return
-        except JobRefused as refusal:
-            note(f"{analysis}: {refusal}")
-
-
-def fail_if_aborted(job: Job) -> None:
-    if job.aborted:
-        raise ClusterError(endings.warn_of_results(job.name, job.aborted))
+            note(f"Job {self._name!r} is being replaced. Waiting for results of {_listed(added)}")
+        elif added:
+            note(f"Waiting for results of {_listed(added)} too")
+        reading.update(added)
 
 
 def _published(job: Job, status: JobStatus) -> dict[tuple[str, str], int]:

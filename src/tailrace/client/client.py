@@ -16,6 +16,8 @@ from tailrace.client.captures.handle import require_memory
 from tailrace.client.captures.stream import Stream
 from tailrace.client.captures.subscription import Subscription, checked_shard
 from tailrace.client.directory import Directory
+from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing
 from tailrace.client.job import Job
 from tailrace.client.recipes.dicts import DictJob
 from tailrace.client.recipes.job import RecipeJob, propose
@@ -26,7 +28,7 @@ from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import PEEK_PRIORITY, STREAM_PRIORITY, Campaign, JobEntry, Placement
+from tailrace.protocol.control.placement import PEEK_PRIORITY, STREAM_PRIORITY, Placement
 from tailrace.protocol.control.status import SchedulerStatistics, Status
 from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import TICK_S
@@ -231,10 +233,7 @@ class Client:
         return jobs[name]
 
     def jobs(self) -> list[Job]:
-        listed = self._placement().listed()
-        return [
-            open_job(self._directory, job) for job in listed if isinstance(job, Campaign) or not job.is_peek
-        ]
+        return [open_job(self._directory, listing) for listing in listings.submitted(self._placement())]
 
     def steer(self, name: str, value: ArrayLike) -> None:
         """Sets `bridge.steering()[name]` for this run. Returns once it is on its way to rank 0."""
@@ -294,14 +293,15 @@ class Client:
             ) from None
 
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
-        return open_job(self._directory, loops.call(submission.start(self._directory, request, spec)))
+        entry = loops.call(submission.start(self._directory, request, spec))
+        return open_job(self._directory, Listing(self._directory.placement, entry))
 
     def _placement(self) -> Placement:
         return loops.call(self._directory.present_placement())
 
 
-def open_job(directory: Directory, entry: JobEntry | Campaign) -> Job:
-    return RecipeJob(directory, entry) if isinstance(entry, Campaign) else DictJob(directory, entry)
+def open_job(directory: Directory, listing: Listing) -> Job:
+    return DictJob(directory, listing) if listing.is_one_program else RecipeJob(directory, listing)
 
 
 def wait_for_run(client: Client, timeout: float | None) -> documents.Run:

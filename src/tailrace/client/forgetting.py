@@ -5,9 +5,9 @@ from pathlib import Path
 from tailrace.campaign import files
 from tailrace.client import saving
 from tailrace.client.directory import Directory
+from tailrace.client.feed.listings import Listing
 from tailrace.net import loops
 from tailrace.protocol import paths
-from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import legs, lineage, parents
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.protocol.wire.campaign_messages import Forget, Forgotten
@@ -15,7 +15,7 @@ from tailrace.protocol.wire.campaign_messages import Forget, Forgotten
 MOST_LISTED = 8
 
 
-def on_cluster(directory: Directory, campaign: Campaign, run: str) -> None:
+def on_cluster(directory: Directory, campaign: Listing, run: str) -> None:
     """Tells the job's directory too, where this machine can reach it, since no further save may come."""
     request = Forget(campaign.id, run)
     answer, _ = loops.call(directory.ask(request, Forgotten, patience_s=directory.timeout_s))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.client import deadlines
 from tailrace.client.directory import Directory
+from tailrace.client.feed.sections import lacks_next_leg
 from tailrace.errors import ClusterError
 from tailrace.net.frames import allocate
 from tailrace.net.waiting import Waiting
@@ -46,30 +47,41 @@ class Poller:
         poll = m.Poll(self._pipeline.id, step, wait=False)
         return (await self._ask(poll, lambda answer: answer.latest is not None))[0]
 
-    async def records(self, step: int) -> tuple[m.Records, Payload]:
-        """The next answer that has news for a reader at `step`, with the whole of its values."""
-        answer, values = await self._ask(m.Poll(self._pipeline.id, step), lambda answer: answer.is_news(step))
+    async def records(
+        self, step: int, on_idle: Callable[[], object] = lambda: None
+    ) -> tuple[m.Records, Payload]:
+        """The next answer that has news for a reader at `step`, with the whole of its values.
+
+        It calls `on_idle` whenever a poll has come to nothing, once `OVERDUE_S` have passed.
+        """
+        poll = m.Poll(self._pipeline.id, step)
+        answer, values = await self._ask(poll, lambda answer: answer.is_news(step), on_idle)
         if len(values) < sum(answer.sizes):
             answer, values = await self._rest_of_value(answer, values)
         return answer, values
 
-    async def _rest_of_value(self, first: m.Records, part: Payload) -> tuple[m.Records, Payload]:
+    async def _rest_of_value(self, first: m.Records, section: Payload) -> tuple[m.Records, Payload]:
         """Asks for slice after slice. If the value is dropped meanwhile, the answer says so instead."""
         value, filled = allocate(first, first.sizes[0]), 0
         step = first.records[0].watermark.step - 1
         while True:
-            value[filled : filled + len(part)] = part
-            filled += len(part)
+            value[filled : filled + len(section)] = section
+            filled += len(section)
             if filled == len(value):
                 return first, value
             self.restart_timeout()
             poll = m.Poll(self._pipeline.id, step, filled)
-            answer, part = await self._ask(poll, lambda answer: answer.is_news(step))
+            answer, section = await self._ask(poll, lambda answer: answer.is_news(step))
             # Records are compared as bytes, because one whose time is NaN does not equal itself.
             if msgpack.encode(answer.records) != msgpack.encode(first.records):
                 return replace(answer, records=[], sizes=[], ended=False), b""
 
-    async def _ask(self, poll: m.Poll, suffices: Callable[[m.Records], bool]) -> tuple[m.Records, Payload]:
+    async def _ask(
+        self,
+        poll: m.Poll,
+        suffices: Callable[[m.Records], bool],
+        on_idle: Callable[[], object] = lambda: None,
+    ) -> tuple[m.Records, Payload]:
         """Polls the pipeline's coordinators, through any failover, until an answer satisfies `suffices`."""
         ask_elsewhere = False
         while True:
@@ -89,9 +101,9 @@ class Poller:
                         self._waiting.note("")
                     elif self._asked != coordinators[0]:
                         self._avoided = ""
-                    if answer.has_next_leg and self._lacks_next_leg(answer):
+                    if self._lacks_next_leg(answer):
                         await self._relocate()  # Or the caller would take the leg's end for the run's.
-                    if suffices(answer) and not (answer.has_next_leg and self._lacks_next_leg(answer)):
+                    if suffices(answer) and not self._lacks_next_leg(answer):
                         return answer, values
                 else:
                     self._avoided = self._asked
@@ -101,15 +113,15 @@ class Poller:
                 asking.cancel()
             if ask_elsewhere and self._asked in self._coordinators():
                 await self._relocate()
+            if time.monotonic() - self._began >= OVERDUE_S:
+                on_idle()
             deadlines.raise_if_late(self._trouble or f"the workers that hold {self._pipeline.name!r}")
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
                 late = f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s"
                 raise TimeoutError(f"{late}, waiting for {self._trouble}" if self._trouble else late)
 
     def _lacks_next_leg(self, answer: m.Records) -> bool:
-        placement = self._directory.placement
-        is_listed = placement.epoch < answer.epoch and self._pipeline.id in placement.pipelines()
-        return is_listed and placement.job_with(self._pipeline).run == placement.run
+        return lacks_next_leg(self._directory.placement, self._pipeline, answer)
 
     def _coordinators(self) -> list[str]:
         placement = self._directory.placement

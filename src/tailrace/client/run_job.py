@@ -1,8 +1,6 @@
 """The job of one run, and the stream of an analysis' results in that run."""
 
 import os
-import pickle
-from collections import deque
 from collections.abc import Iterator
 from functools import cached_property
 from typing import TYPE_CHECKING
@@ -11,15 +9,16 @@ from tailrace.client import deadlines
 from tailrace.client.captures.handle import Capture
 from tailrace.client.captures.remote import RemoteShards
 from tailrace.client.directory import Directory
+from tailrace.client.feed.sections import Section
 from tailrace.client.job import Job, Results
 from tailrace.client.poller import Poller
 from tailrace.client.result import Result
-from tailrace.errors import CaptureLost, ClusterError, ResultsMissed
+from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
-from tailrace.protocol.control.jobs import FOREVER, JobSpec, Steps
+from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import Payload
@@ -82,16 +81,7 @@ class RunJob(Job):
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> Results:
         pipeline = self._entry.by_name()[self._known(analysis)]
-        return RunResults(self, pipeline, start or 0, timeout)
-
-    def steps_of(self, analysis: str) -> Steps:
-        """Those that the analysis asks for, from this program's start on."""
-        return self._entry.by_name()[analysis].steps
-
-    def count_published(self, analysis: str, timeout_s: float | None) -> int:
-        pipeline = self._entry.by_name()[self._known(analysis)]
-        answer = loops.call(Poller(self._directory, pipeline, timeout_s).look(0))
-        return len(pipeline.steps.between(answer.step, answer.latest or 0))
+        return RunResults(self, Section.of_program(self._entry, pipeline, int(start or 0)), timeout)
 
     def captures(self, timeout: float | None = None) -> dict[str, list[Capture]]:
         sources = {
@@ -107,7 +97,7 @@ class RunJob(Job):
 
     def shards_of(self, pipeline: Pipeline) -> RemoteShards:
         def find_plan() -> ShardPlan:
-            plan = self.spec.analyses[self._entry.pipelines.index(pipeline)].shards
+            plan = self.spec.analyses[pipeline.id - self.id].shards
             assert plan
             return plan
 
@@ -122,26 +112,27 @@ class RunJob(Job):
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"
 
-    def note_end(self, pipeline: Pipeline, answer: m.Records) -> None:
+    def capture_of(self, section: Section, event: Event) -> Capture | None:
+        """Only a stream's own readers get its steps. Whoever else follows its job sees their statuses."""
+        assert section.pipeline
+        return None if section.pipeline.readers else Capture(event, self.shards_of(section.pipeline))
+
+    def note_end(self, analysis: str, answer: m.Records) -> None:
         """Logs a warning if the run was aborted, whose results would otherwise look like a complete run's."""
         if answer.aborted and not self._aborted:
             self._aborted = answer.aborted
             logger.warning("The run of job %r %s", self.name, endings.describe(answer.aborted))
-        is_end_of_job = answer.end < pipeline.steps.stop
-        self._unended = set() if is_end_of_job else self._unended - {pipeline.name}
+        is_end_of_job = answer.end < self._entry.by_name()[analysis].steps.stop
+        self._unended = set() if is_end_of_job else self._unended - {analysis}
 
 
 class RunResults(Results):
-    """`_step` alone says how far it has come, and moves last, so an interrupt anywhere loses no result."""
+    """Reads one section of a feed in the caller's thread. `job` is its program, if it has one."""
 
-    _job: RunJob
-
-    def __init__(self, job: RunJob, pipeline: Pipeline, step: int, timeout_s: float | None) -> None:
-        super().__init__(job, pipeline.name, timeout_s)
-        self._pipeline, self._step = pipeline, int(step)
-        self._poller = Poller(job.directory, pipeline, timeout_s)
-        self._ready: deque[tuple[m.Record, Payload]] = deque()
-        self._ended = False
+    def __init__(self, job: Job, section: Section, timeout_s: float | None) -> None:
+        super().__init__(job, section.analysis, timeout_s)
+        self._section = section
+        self._poller = section.pipeline and Poller(job.directory, section.pipeline, timeout_s)
 
     def _read_next(self) -> Result:
         if (result := self._next_before(FOREVER)) is None:
@@ -149,7 +140,9 @@ class RunResults(Results):
         return result
 
     def _read_so_far(self) -> Iterator[Result]:
-        latest = loops.call(self._poller.latest())
+        latest = (
+            loops.call(self._poller.latest()) if self._poller and not self._section.is_complete else FOREVER
+        )
         while (result := self._next_before(latest)) is not None:
             yield result
 
@@ -163,62 +156,27 @@ class RunResults(Results):
 
     def _next_before(self, stop: int) -> Result | None:
         """The next result, or None if the analysis has none left before the step `stop`."""
-        self._poller.restart_timeout()
-        while True:
-            while self._ready:
-                record, value = self._ready[0]
-                if steps := self._pipeline.steps.between(
-                    max(self._step, record.start), record.watermark.step
-                ):
-                    return self._give(steps, record, value)
-                self._step = max(self._step, record.watermark.step)
-                self._ready.popleft()
-            if self._ended or (stop != FOREVER and not self._pipeline.steps.between(self._step, stop)):
+        section, poller = self._section, self._poller
+        if poller:
+            poller.restart_timeout()
+        while (taken := section.take(self._value_of, self.is_strict)) is None:
+            if (
+                section.is_complete
+                or not poller
+                or (stop != FOREVER and not section.steps.between(section.step, stop))
+            ):
                 return None
-            self._take(*loops.call(self._poller.records(self._step)))
+            self._hear(*loops.call(poller.records(section.step)))
+        if isinstance(taken, range):
+            raise ResultsMissed(section.analysis, taken)
+        return taken
 
-    def _give(self, steps: range, record: m.Record, value: Payload) -> Result:
-        if record.status is None:
-            self._step = record.watermark.step
-            raise ResultsMissed(self._pipeline.name, steps)
-        status, reason = record.status, record.reason
-        try:
-            if status == "ok" and self._pipeline.sharers:
-                status, reason, value = pickle.loads(value)[self._pipeline.sharers.index(self._pipeline.name)]
-            loaded = pickle.loads(value) if status == "ok" else None
-        except Exception as error:  # A value that cannot be loaded here must not bar the way to later ones.
-            if self.is_strict:
-                self._step = steps[0] + 1
-                raise
-            status, loaded, reason = "failed", None, f"its value cannot be loaded here: {error!r}"
-        if record.watermark.capture_index and record.status == "ok":
-            event = record.watermark.capture_index.event_at(steps[0])
-            try:
-                loaded = event and self._value_of(event)
-            except CaptureLost as error:
-                status, loaded, reason = "lost", None, str(error)
-        since = record.watermark.since if status == "ok" else None
-        result = Result(
-            steps[0], record.time, status, loaded, reason, self._job.run, since, dict(record.shift)
-        )
-        self._step = steps[0] + 1
-        return result
+    def _value_of(self, section: Section, event: Event) -> object:
+        assert isinstance(self._job, RunJob)
+        return self._job.capture_of(section, event)
 
-    def _value_of(self, event: Event) -> object:
-        """Only a stream's own readers get its steps. Whoever else follows its job sees their statuses."""
-        return None if self._pipeline.readers else Capture(event, self._job.shards_of(self._pipeline))
-
-    def _take(self, answer: m.Records, values: Payload) -> None:
-        if 0 <= answer.step < answer.oldest:
-            missed = self._pipeline.steps.between(answer.step, answer.oldest)
-            self._step = answer.oldest
-            if missed:
-                raise ResultsMissed(self._pipeline.name, missed)
-            return
-        self._step, used = answer.step, 0
-        for record, size in zip(answer.records, answer.sizes, strict=True):
-            self._ready.append((record, values[used : used + size]))
-            used += size
-        if answer.ended:
-            self._job.note_end(self._pipeline, answer)
-        self._ended = answer.ended
+    def _hear(self, answer: m.Records, values: Payload) -> None:
+        assert isinstance(self._job, RunJob)
+        self._section.hear(answer, values)
+        if self._section.is_complete:
+            self._job.note_end(self._analysis, answer)

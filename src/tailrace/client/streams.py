@@ -1,9 +1,8 @@
 """Following several analyses at once, so that a slow one holds back no other."""
 
-import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from queue import Empty, Full, Queue
+from queue import Full, Queue
 from threading import Event, Thread
 from typing import TypeVar
 
@@ -12,7 +11,6 @@ from tailrace.errors import ResultsMissed
 
 K = TypeVar("K")
 T = TypeVar("T")
-MORE_S = 2.0
 STOP_CHECK_S = 1.0
 
 
@@ -27,16 +25,8 @@ def with_gaps(results: Iterator[Result]) -> Iterator[Result | ResultsMissed]:
             return
 
 
-def merged(
-    streams: Mapping[K, Iterator[T]],
-    more: Callable[[bool], Mapping[K, Iterator[T]]] = lambda _: {},
-    hints_at_more: Callable[[T], bool] = lambda _: False,
-) -> Iterator[tuple[K, T]]:
-    """Each item with its stream's name, as it comes. An error in any stream is raised here.
-
-    `more` is asked for further streams now and then, after an item that `hints_at_more`,
-    and with True once all have ended.
-    """
+def merged(streams: Mapping[K, Iterator[T]]) -> Iterator[tuple[K, T]]:
+    """Each item with its stream's name, as it comes. An error in any stream is raised here."""
     arrivals: Queue[tuple[K, T] | Exception | None] = Queue(maxsize=1)
     stopped = Event()
 
@@ -54,27 +44,17 @@ def merged(
         except Exception as error:
             hand_over(error)
 
-    def start(added: Mapping[K, Iterator[T]]) -> int:
-        for name, stream in added.items():
-            Thread(target=read, args=(name, stream), daemon=True).start()
-        return len(added)
-
     try:
-        unended, asked_at = start(streams), time.monotonic()
-        while unended := unended or start(more(True)):
-            if time.monotonic() - asked_at >= MORE_S:
-                unended, asked_at = unended + start(more(False)), time.monotonic()
-            try:
-                arrival = arrivals.get(timeout=MORE_S)
-            except Empty:
-                continue
+        for name, stream in streams.items():
+            Thread(target=read, args=(name, stream), daemon=True).start()
+        unended = len(streams)
+        while unended:
+            arrival = arrivals.get()
             if isinstance(arrival, Exception):
                 raise arrival
             if arrival is None:
                 unended -= 1
             else:
                 yield arrival
-                if hints_at_more(arrival[1]):
-                    asked_at -= MORE_S
     finally:
         stopped.set()

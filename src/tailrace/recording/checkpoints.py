@@ -10,8 +10,8 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from tailrace.campaign import files
+from tailrace.client.feed.progress import Headway
 from tailrace.protocol.control.placement import Pipeline
-from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History, Snapshot, surviving_in, usable, without_state_for
 
@@ -27,6 +27,7 @@ class Progress(NamedTuple):
     run: str
     job: int
     pipeline: Pipeline
+    headway: Headway
     next_row: int
     """Its results before this step are on disk."""
 
@@ -55,7 +56,7 @@ class Announcer:
             self._saved = saved
             self._await({*self._awaited, *new})
 
-    def announce(self, analyses: Sequence[Progress], run_state: RunState) -> list[str]:
+    def announce(self, analyses: Sequence[Progress]) -> list[str]:
         """Logs the checkpoints that are now saved, and returns a warning for each that is stuck.
 
         `analyses` has the oldest job's first.
@@ -63,7 +64,7 @@ class Announcer:
         warnings = []
         with self._mutex:
             for run, step in self._awaited:
-                if warning := _why_not_saved(self._saved, run, step, analyses, run_state):
+                if warning := _why_not_saved(self._saved, run, step, analyses):
                     warnings.append(warning)
                 elif warning is not None:
                     self._announced[run] = step
@@ -84,25 +85,21 @@ def _checkpoints(saved: History) -> set[tuple[str, int]]:
     return {(legs.whole_run(state.run), state.step) for state in saved.snapshots if state.is_checkpoint}
 
 
-def _why_not_saved(
-    saved: History, run: str, step: int, analyses: Sequence[Progress], run_state: RunState
-) -> str | None:
+def _why_not_saved(saved: History, run: str, step: int, analyses: Sequence[Progress]) -> str | None:
     """It is empty if a restart at `step` would find everything, and None while that may yet come."""
 
     def has_begun(analysis: Progress) -> bool:
-        first = run_state.first_of(analysis.pipeline)
+        first = analysis.headway.first
         return first is not None and first < step
 
     def owes_rows(analysis: Progress, stop: int) -> bool:
-        pipeline = analysis.pipeline
-        start = max(run_state.first_of(pipeline) or 0, analysis.next_row)
-        stop = min(stop, step, stops.get(analysis.run, 0), run_state.end_of(pipeline))
-        return has_begun(analysis) and bool(pipeline.steps.between(start, stop))
+        start = max(analysis.headway.first or 0, analysis.next_row)
+        stop = min(stop, step, stops.get(analysis.run, 0), analysis.headway.end)
+        return has_begun(analysis) and bool(analysis.pipeline.steps.between(start, stop))
 
     def is_suspended(analysis: Progress) -> bool:
         """Whether the scheduler has given up waiting for it, and all that it has published is on disk."""
-        cursor = run_state.cursors.get(analysis.pipeline.id)
-        return cursor is not None and cursor.suspended and not owes_rows(analysis, cursor.watermark.step)
+        return analysis.headway.is_suspended and not owes_rows(analysis, analysis.headway.watermark.step)
 
     own_legs = [segment.run for segment in saved.segments if legs.is_same_run(segment.run, run)]
     if not (begun := [analysis for analysis in analyses if analysis.run in own_legs and has_begun(analysis)]):
@@ -115,20 +112,20 @@ def _why_not_saved(
     if names := ", ".join(repr(analysis.pipeline.name) for analysis in behind if analysis.job == job):
         return f"The checkpoint after step {step - 1} is not saved for {names}, which is suspended before it."
     states = [state for state in saved.snapshots if state.state_version < min(step, stops.get(state.run, 0))]
-    pipelines = [analysis.pipeline for analysis in analyses if analysis.job == job]
-    if not (lacking := [p.name for p in pipelines if _lacks_state(p, run_state, states, step)]):
+    own = [analysis for analysis in analyses if analysis.job == job]
+    if not (lacking := [analysis.pipeline.name for analysis in own if _lacks_state(analysis, states, step)]):
         return ""
     if set(lacking).isdisjoint(without_state_for(saved, begun[-1].run, step)):
         return None
     return f"The directory has no state of {', '.join(map(repr, lacking))} after step {step - 1}."
 
 
-def _lacks_state(pipeline: Pipeline, run_state: RunState, earlier: list[Snapshot], step: int) -> bool:
+def _lacks_state(analysis: Progress, earlier: list[Snapshot], step: int) -> bool:
     """Whether a restart at `step` needs a state of the analysis, and none of the `earlier` ones will do."""
-    past, watermark = pipeline.past, run_state.watermark_of(pipeline)
+    pipeline, past, watermark = analysis.pipeline, analysis.pipeline.past, analysis.headway.watermark
     if past is None or not past.signature.shapes:  # Lags and windows alone can warm up again.
         return False
-    unsettled = pipeline.steps.between(max(watermark.step, run_state.first_of(pipeline) or 0), step)
+    unsettled = pipeline.steps.between(max(watermark.step, analysis.headway.first or 0), step)
     has_taken_steps = watermark.since is not None and watermark.since < step
     own = (state for state in earlier if state.analysis == pipeline.name and state.line == past.line)
     return bool(past.origin or past.awaits or has_taken_steps or unsettled) and all(

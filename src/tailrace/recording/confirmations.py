@@ -12,10 +12,10 @@ from contextlib import suppress
 from threading import Event, Thread
 
 from tailrace.client.directory import Directory
+from tailrace.client.feed.listings import Listing
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
-from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state_machine import SCHEDULER, Message
 from tailrace.protocol.wire.campaign_messages import Follow, Recorded
 from tailrace.protocol.wire.messages import Answer
@@ -39,7 +39,7 @@ class Confirmer:
         loops.call(self._tell(SCHEDULER, Follow(campaign, recipes, self._name)))
         self._thread.start()
 
-    def follow(self, campaign: Campaign, recipes: list[int], written: list[int]) -> None:
+    def follow(self, campaign: Listing, recipes: list[int], written: list[int]) -> None:
         """`written` has the jobs that are wholly on disk, unless the placement says so already."""
         is_known = campaign.recorder == self._name and set(campaign.recorded) >= set(recipes)
         has_news = campaign.is_active and (written or not is_known)

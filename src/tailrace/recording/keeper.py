@@ -16,15 +16,19 @@ from typing import NamedTuple
 from tailrace import storage
 from tailrace.campaign import files
 from tailrace.client import Job, saving
+from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing, RunRefusal
+from tailrace.client.feed.progress import RunProgress
+from tailrace.client.feed.sections import Section
+from tailrace.client.feed.shell import POLL_S, OpenedPrograms
+from tailrace.client.feed.state_machine import JobFeed
 from tailrace.client.recipes.job import RecipeJob
-from tailrace.client.recipes.runs import POLL_S
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
-from tailrace.protocol.control import chains, endings
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
-from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement, Span
-from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
@@ -71,8 +75,8 @@ class _Follower:
     reading: Reading
     task: _Task | None = None
     """None while the same analysis of an earlier job is still being recorded."""
-    gap: Span | None = None
-    """Set if it records a later leg that had no program. The job then only describes the rows."""
+    gap: Section | None = None
+    """Set if it records a leg that had no program. The job then only describes the rows."""
 
     @property
     def is_done(self) -> bool:
@@ -119,11 +123,16 @@ class Keeper:
         """
         self._recorder, self._over, self._until, self._states_bytes = recorder, set(over), until, states_bytes
         self._directory, self._states = recipes[-1].directory, (recorder.directory / STATES).resolve()
-        self._recipes = {recipe.id: recipe for recipe in recipes}
-        self._campaign = recipes[-1].campaign()
-        self._earlier = {recipe.id for recipe in recipes[:-1]}
-        self._placement, self._run_state = self._directory.placement, RunState()
-        self._heard_at = time.monotonic()
+        self._feed, self._progress = JobFeed(), RunProgress()
+        self._opened = OpenedPrograms(self._directory)
+        self._recipe_ids = [recipe.id for recipe in recipes]
+        self._earlier = set(self._recipe_ids[:-1])
+        self._recipes: list[Listing] = []
+        """Those that the cluster lists, in the order in which they were submitted."""
+        self._programs: dict[int, JobEntry] = {}
+        """Their programs, as far as the cluster retains them."""
+        self._campaign = recipes[-1].present_listing()
+        self._placement, self._heard_at = self._directory.placement, time.monotonic()
         self._stopped = Event()
         self._confirmer = Confirmer(self._directory, self._positions)
         self._captures = CaptureSaver(recorder.directory, captures_bytes, self._confirmer.wake)
@@ -136,22 +145,16 @@ class Keeper:
         self._saver = _Saver()
         self._trusted: set[str] = set()
         """As in `saving.save`."""
-        self._checkpoint: int | None = None
-        """The present run's latest checkpoint that every state has passed."""
-        self._awaited: set[int] = set()
-        """Its later checkpoints."""
         self._announcer = Announcer()
-        self._refused_at: dict[Attempt, float] = {}
-        self._aborted: dict[str, str] = {}
-        """The reason of each run that was seen to end without being closed."""
+        self._refused_at: dict[RunRefusal, float] = {}
         self._said: set[str] = set()
-        self._termination, self._is_root_leaving = Termination(), False
+        self._termination = Termination()
 
     def run(self) -> None:
         """Returns once the command is to end. If it fails instead, the cluster waits for the next one."""
         self._directory.caller.ends_with_cluster = True
         try:
-            self._confirmer.begin(self._campaign.id, list(self._recipes))
+            self._confirmer.begin(self._campaign.id, self._recipe_ids)
             logger.info(
                 "Recording job %r in %s. Ctrl-C stops the recording, and not the job.",
                 self._campaign.name,
@@ -176,7 +179,7 @@ class Keeper:
             self._look()
             with self._turn:
                 self._follow()
-                recipes = [campaign.id for campaign in self._campaigns()]
+                recipes = [recipe.id for recipe in self._recipes]
                 self._confirmer.follow(self._campaign, recipes, self._newly_written())
                 occasion = self._occasion()
                 self._saver.advance(occasion, partial(self._save, occasion))
@@ -200,7 +203,7 @@ class Keeper:
         if not (goals.is_settled and is_recorded and self._is_noted()):
             return False
         is_saved = not goals.states or self._saver.has_finished(occasion)
-        listed = (follower.job for follower in self._followers if self._placement.job(follower.job.id))
+        listed = (follower.job for follower in self._followers if follower.job.id in self._programs)
         return is_saved and all(map(self._captures.has_saved_held, listed))
 
     def _after_stop(self) -> ClusterError | None:
@@ -238,7 +241,7 @@ class Keeper:
         written = self._capturing.keys() - unwritten
         return [
             job.id
-            for job in self._placement.jobs
+            for job in self._programs.values()
             if job.id in written and job.has_served and not job.is_recorded
         ]
 
@@ -249,8 +252,7 @@ class Keeper:
 
     def _look(self) -> None:
         """Asks the root worker, and the scheduler only if the root has news of the jobs or cannot tell."""
-        directory, before = self._directory, self._placement
-        stats = None
+        directory, stats = self._directory, None
         with suppress(ClusterError):
             stats = loops.call(directory.probe_root()) if directory.placement.members else None
         placement = directory.placement
@@ -267,48 +269,31 @@ class Keeper:
                         f"the cluster has been silent for {directory.timeout_s:g} s: {error}"
                     ) from None
         self._placement = placement
-        self._find_recipes(placement)
-        if placement.run != before.run:
-            self._run_state, self._checkpoint, self._awaited = RunState(), None, set()
-        if stats and stats.run_state and stats.version == placement.version:
-            self._run_state = stats.run_state
-            self._pass_checkpoints(stats.checkpoint)
-            if stats.run_state.schedule.aborted:
-                self._aborted[legs.whole_run(placement.run)] = stats.run_state.schedule.aborted
-        self._is_root_leaving = stats.is_leaving if stats else self._is_root_leaving
-        pipelines = (own for job in placement.jobs if job.campaign in self._recipes for own in job.pipelines)
-        self._termination.follow(pipelines, self._run_state, is_root_leaving=self._is_root_leaving)
+        self._find_recipes()
+        self._progress.see(placement, stats, self._programs.values())
+        pipelines = (pipeline for program in self._programs.values() for pipeline in program.pipelines)
+        self._termination.follow(pipelines, self._progress)
 
-    def _find_recipes(self, placement: Placement) -> None:
+    def _find_recipes(self) -> None:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
-        listed = {campaign.id: campaign for campaign in placement.campaigns}
-        for campaign in placement.campaigns:
-            is_later = campaign.id not in self._recipes and campaign.revision >= self._campaign.revision
-            is_heir = is_later and campaign.cluster == self._campaign.cluster
-            if is_heir and files.leads_to(campaign.saved, self._states):
-                logger.info("Job %r was replaced, and the recording goes on with the new one.", campaign.name)
-                self._recipes[campaign.id] = RecipeJob(self._directory, campaign)
-        active = next((campaign for campaign in self._campaigns() if campaign.is_active), None)
-        if (latest := active or listed.get(next(reversed(self._recipes)))) is None:
+        listed = listings.recipes(self._placement)
+        for recipe in listed:
+            is_heir = recipe.id not in self._recipe_ids and recipe.may_succeed(self._campaign)
+            if is_heir and files.leads_to(recipe.saved, self._states):
+                logger.info("Job %r was replaced, and the recording goes on with the new one.", recipe.name)
+                self._recipe_ids.append(recipe.id)
+        self._recipes = [recipe for recipe in listed if recipe.id in self._recipe_ids]
+        active = (recipe for recipe in self._recipes if recipe.is_active)
+        last = (recipe for recipe in self._recipes if recipe.id == self._recipe_ids[-1])
+        if (latest := next(active, None) or next(last, None)) is None:
             raise ClusterError(f"the cluster no longer retains job {self._campaign.name!r}")
         self._campaign = latest
-
-    def _campaigns(self) -> list[Campaign]:
-        return [campaign for campaign in self._placement.campaigns if campaign.id in self._recipes]
-
-    def _jobs(self, run: str) -> list[JobEntry]:
-        """The jobs of all of the run's legs that the cluster retains, oldest first."""
-        listed = {job.id: job for job in self._placement.jobs}
-        attempts = [
-            attempt
-            for campaign in self._campaigns()
-            for attempt in campaign.attempts
-            if legs.is_same_run(attempt.run, run)
-        ]
-        return [listed[attempt.job] for attempt in attempts if attempt.job in listed]
+        self._programs = {job.id: job for recipe in self._recipes for job in recipe.programs.values()}
+        for recipe in self._recipes:
+            self._feed.follow(recipe.id)
+        self._feed.see(self._placement)
 
     def _follow(self) -> None:
-        listed = {job.id: job for job in self._placement.jobs}
         for task in self._tasks():
             if task and task.error:
                 raise task.error
@@ -316,16 +301,16 @@ class Keeper:
         self._followers = [
             follower
             for follower in self._followers
-            if follower.job.id in listed or (follower.task and not follower.is_done)
+            if follower.job.id in self._programs or (follower.task and not follower.is_done)
         ]
         followed = {follower.job.id for follower in self._followers}
         self._capturing = {n: task for n, task in self._capturing.items() if n in followed or task.is_alive()}
-        for campaign in self._campaigns():
-            for attempt in campaign.attempts:
-                is_new = attempt.job not in followed and attempt.job in listed
-                if is_new and (job := self._recipes[campaign.id].job_of(attempt)):
-                    self._add(job, listed[attempt.job])
-            self._add_gaps(campaign)
+        runs = {run for recipe in self._recipes for run in recipe.compiled_runs}
+        for section in self._feed.hand_over():
+            has_rows = section.pipeline or (section.why_skipped and section.at_hand())
+            # Older programs stay only for their captures, and the history has forgotten their runs.
+            if has_rows and section.program and section.program.run in runs:
+                self._add(section, section.program)
         busy = set()
         for follower in self._followers:
             if follower.task is None and follower.pipeline.name not in busy:
@@ -336,20 +321,12 @@ class Keeper:
         if not (self._noting and self._noting.is_alive()) and not self._is_noted():
             self._noting = _Task(self._note)
 
-    def _add(self, job: Job, entry: JobEntry) -> None:
-        wake, pipelines = self._confirmer.wake, entry.by_name().values()
-        self._followers += [_Follower(job, pipeline, Reading(on_progress=wake)) for pipeline in pipelines]
-        self._capturing[job.id] = _Task(lambda: self._persist(job, lambda: self._captures.follow(job)))
-
-    def _add_gaps(self, campaign: Campaign) -> None:
-        known = {(follower.job.id, follower.gap.number) for follower in self._followers if follower.gap}
-        for program, gap in chains.of_campaign(campaign).gaps():
-            if gap.is_closed and (program, gap.number) not in known:
-                self._followers += [
-                    _Follower(follower.job, follower.pipeline, Reading(), gap=gap)
-                    for follower in self._followers
-                    if follower.job.id == program and not follower.gap
-                ]
+    def _add(self, section: Section, program: JobEntry) -> None:
+        job, gap = self._opened.open(program), None if section.pipeline else section
+        pipeline = section.pipeline or program.by_name()[section.analysis]
+        self._followers.append(_Follower(job, pipeline, Reading(on_progress=self._confirmer.wake), gap=gap))
+        if job.id not in self._capturing:
+            self._capturing[job.id] = _Task(lambda: self._persist(job, lambda: self._captures.follow(job)))
 
     def _start(self, follower: _Follower) -> None:
         job, analysis = follower.job, follower.pipeline.name
@@ -375,21 +352,21 @@ class Keeper:
                 work()
                 return
             except ClusterError as error:
-                if self._placement.job(job.id) is None:
+                if job.id not in self._programs:
                     self._say(f"Run {job.run} of job {job.name!r} is not recorded to its end: {error}")
                     return
                 if self._stopped.wait(POLL_S):
                     return
 
     def _note(self) -> None:
-        for campaign in self._campaigns()[:-1]:  # A recipe that was cancelled has left no heir its runs.
-            if not self._recorder.has_runs([attempt.run for attempt in campaign.attempts]):
-                self._recorder.note_runs(campaign.history.segments)
+        for recipe in self._recipes[:-1]:  # A recipe that was cancelled has left no heir its runs.
+            if not self._recorder.has_runs(recipe.compiled_runs):
+                self._recorder.note_runs(recipe.history.segments)
         campaign = self._campaign
         self._recorder.note_runs(campaign.history.segments)
         if self._recorder.manifest.job_id != campaign.id:
             # If this recorder is killed, the next must still find the backlog of the replaced recipes.
-            oldest = next((other.id for other in self._campaigns() if other.id != campaign.id), 0)
+            oldest = next((other.id for other in self._recipes if other.id != campaign.id), 0)
             self._recorder.note(job_id=campaign.id, replaced_id=oldest, recipe="")
 
     def _is_noted(self) -> bool:
@@ -397,33 +374,17 @@ class Keeper:
         is_current = recorder.manifest.job_id == campaign.id and recorder.knows(campaign.history.segments)
         return is_current and not (self._noting and self._noting.is_alive())
 
-    def _pass_checkpoints(self, latest: int | None) -> None:
-        run_state, jobs = self._run_state, self._jobs(self._placement.run)
-        cursors = [
-            run_state.cursors.get(pipeline.id) for job in jobs for pipeline in job.pipelines if pipeline.past
-        ]
-        open_steps = [
-            step for cursor in cursors if cursor and not cursor.suspended for step in cursor.uncommitted()
-        ]
-        settled = min([run_state.schedule.decided, *open_steps])
-        # The root knows only the latest, and several may have come since the last look.
-        known = {mark.step - 1 for cursor in cursors if cursor for mark in cursor.watermark.checkpoints}
-        known |= set() if latest is None else {latest}
-        self._awaited |= {step for step in known if self._checkpoint is None or step > self._checkpoint}
-        if passed := {step for step in self._awaited if step < settled}:
-            self._checkpoint, self._awaited = max(passed), self._awaited - passed
-
     def _occasion(self) -> _Occasion:
-        campaign, run_state, present = self._campaign, self._run_state, self._placement.run
+        campaign, progress, present = self._campaign, self._progress, self._progress.run
         latest = campaign.history.segments[-1] if campaign.history.segments else Segment("", 0, 0)
-        passed = -1 if self._checkpoint is None else self._checkpoint
+        passed = -1 if progress.checkpoint is None else progress.checkpoint
         ahead, finished = set(), set()
-        for job in (job for job in self._placement.jobs if job.campaign in self._recipes):
+        for job in self._programs.values():
             for pipeline in job.pipelines:
-                watermark, cursor = run_state.watermark_of(pipeline), run_state.cursors.get(pipeline.id)
-                if job.is_over or (pipeline.past and watermark.step >= run_state.end_of(pipeline)):
+                _, end, watermark, is_suspended, _ = progress.of(pipeline)
+                if job.is_over or (pipeline.past and watermark.step >= end):
                     finished.add(pipeline.id)
-                elif job.run == present and not (cursor and cursor.suspended):
+                elif job.run == present and not is_suspended:
                     ahead |= {
                         (job.run, checkpoint.step)
                         for checkpoint in watermark.checkpoints[:1]
@@ -431,8 +392,8 @@ class Keeper:
                     }
                 else:
                     ahead |= {(job.run, checkpoint.step) for checkpoint in watermark.checkpoints}
-        checkpoint = self._checkpoint if latest.run == present else None
-        first_steps = min(2, run_state.accepted) if latest.run == present else 0
+        checkpoint = progress.checkpoint if latest.run == present else None
+        first_steps = min(2, progress.accepted) if latest.run == present else 0
         return _Occasion(
             campaign.id,
             latest.run,
@@ -467,41 +428,40 @@ class Keeper:
         self._captures.mend({follower.job.id: follower.job for follower in followers})
 
     def _announce(self) -> None:
-        listed = {job.id: job.by_name() for job in self._placement.jobs}
+        pipelines = {job: own for recipe in self._recipes for job, own in recipe.pipelines.items()}
         analyses = [
             Progress(
                 follower.job.run,
                 follower.job.id,
-                listed[follower.job.id][follower.pipeline.name],
+                pipeline := pipelines[follower.job.id][follower.pipeline.name],
+                self._progress.of(pipeline),
                 FOREVER if follower.is_done else follower.reading.next_step,
             )
             for follower in self._followers
-            if follower.job.id in listed and not follower.gap
+            if follower.job.id in pipelines and not follower.gap
         ]
-        for warning in self._announcer.announce(analyses, self._run_state):
+        for warning in self._announcer.announce(analyses):
             self._say(warning)
 
     def _outcome(self) -> tuple[bool, ClusterError | None]:
         """Whether the command has nothing more to record, and the error that it ends with."""
         campaign, until = self._campaign, self._until
-        attempts = {  # Of a run's legs, only the latest can end the command.
-            legs.whole_run(a.run): a
-            for campaign in self._campaigns()
-            if campaign.id not in self._earlier
-            for a in campaign.attempts
+        latest_legs = {  # Of a run's legs, only the latest can end the command.
+            legs.whole_run(run): (run, refused)
+            for recipe in self._recipes
+            if recipe.id not in self._earlier
+            for run, refused in recipe.compiled_runs.items()
         }
-        for attempt in attempts.values():
-            jobs = self._jobs(run := attempt.run)  # A refusal for one leg's blocks ends nothing.
-            if attempt.error:
-                refusal = self._recipes[campaign.id].refusal(attempt)
-                if not jobs and run not in self._over and until != "cancelled" and self._is_final(attempt):
+        for run, refused in latest_legs.values():
+            jobs = [job for recipe in self._recipes for job in recipe.programs_in(run)]
+            if refused:  # A refusal for one leg's blocks ends nothing.
+                refusal = refused.error(campaign.name)
+                if not jobs and run not in self._over and until != "cancelled" and self._is_final(refused):
                     return self._is_recorded(run), refusal
                 self._say(f"{refusal}. The command goes on.")
-            if run in self._over or until == "cancelled" or not jobs or not self._has_ended(run):
+            if run in self._over or until == "cancelled" or not jobs or not self._progress.has_ended(run):
                 continue
-            reason = next(
-                (job.aborted for job in jobs if job.aborted), self._aborted.get(legs.whole_run(run), "")
-            )
+            reason = next((job.aborted for job in jobs if job.aborted), self._progress.why_aborted(run))
             if not all(job.is_over for job in jobs):
                 self._name_stalled(run)
             elif reason and until == "closed":
@@ -510,42 +470,41 @@ class Keeper:
             else:
                 error = ClusterError(endings.warn_of_results(campaign.name, reason))
                 return self._is_recorded(run), error if reason and until == "ended" else None
-        if campaign.is_active or campaign.may_return:
+        if campaign.may_grow:
             return False, None
         error = ClusterError(
             f"job {campaign.name!r} was replaced by one that is not kept in {self._recorder.directory}"
         )
-        return self._is_recorded(None), error if campaign.state == "replaced" else None
+        return self._is_recorded(None), error if campaign.is_replaced else None
 
-    def _is_final(self, refused: Attempt) -> bool:
+    def _is_final(self, refused: RunRefusal) -> bool:
         """A lack of room is final only once further workers have had the command's timeout to join.
 
         In a run that redistributes, no refusal is final before its end, since the next blocks may fit.
         """
+        has_ended = self._progress.has_ended(refused.run)
         if legs.is_later_leg(refused.run) and self._campaign.is_active:
-            return self._has_ended(refused.run)
+            return has_ended
         waited_s = time.monotonic() - self._refused_at.setdefault(refused, time.monotonic())
-        may_change = (
-            refused.refused_at_bytes and self._campaign.is_active and not self._has_ended(refused.run)
-        )
-        return not may_change or (not refused.is_due and waited_s >= self._directory.timeout_s)
-
-    def _has_ended(self, run: str) -> bool:
-        return not legs.is_same_run(run, self._placement.run) or self._run_state.has_ended
+        may_change = refused.workers_bytes and self._campaign.is_active and not has_ended
+        return not may_change or (not refused.is_retried and waited_s >= self._directory.timeout_s)
 
     def _is_recorded(self, last_run: str | None) -> bool:
         """Whether all results and captures are on disk, up to the end of that run."""
-        runs = [attempt.run for campaign in self._campaigns() for attempt in campaign.attempts]
+        runs = [run for recipe in self._recipes for run in recipe.compiled_runs]
         later = set(runs[runs.index(last_run) :]) - {last_run} if last_run else set()
         own = [follower for follower in self._followers if follower.job.run not in later]
         for run in {follower.job.run for follower in own}:
             self._name_stalled(run)
-        gaps = (gap for campaign in self._campaigns() for _, gap in chains.of_campaign(campaign).gaps())
-        is_open = any(not gap.is_closed and legs.is_same_run(gap.run, last_run or "") for gap in gaps)
-        return all(map(self._is_written, own)) and not is_open
+        has_open_gap = any(
+            legs.is_same_run(recipe.unserved_run, last_run) and recipe.programs_in(last_run)
+            for recipe in self._recipes
+            if last_run
+        )
+        return all(map(self._is_written, own)) and not has_open_gap
 
     def _name_stalled(self, run: str) -> None:
-        if self._has_ended(run):
+        if self._progress.has_ended(run):
             for follower in self._followers:
                 if follower.job.run == run and follower.is_stalled and not follower.is_done:
                     self._say(

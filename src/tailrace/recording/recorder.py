@@ -17,11 +17,11 @@ from msgspec.structs import replace
 from tailrace import storage
 from tailrace.client import Job, Result
 from tailrace.client.columns import fields_of
+from tailrace.client.feed.sections import Section
 from tailrace.client.job import Results
 from tailrace.client.streams import with_gaps
 from tailrace.errors import ResultsMissed
 from tailrace.protocol.control.jobs import Steps
-from tailrace.protocol.control.placement import Span
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import Named, Segment
@@ -177,13 +177,13 @@ class Recorder:
         self._persist(write)
 
     def record(
-        self, job: Job, analysis: str, asked: Steps, reading: Reading, gap: Span | None = None
+        self, job: Job, analysis: str, asked: Steps, reading: Reading, gap: Section | None = None
     ) -> None:
         """Adds what is not yet recorded of the analysis, and returns once its results end.
 
         The job's run must be noted. If a later job is recorded first, the steps between are marked as
         missed, as far as that job asks for them. This fills those rows in, and adds the others.
-        Given the `gap` of a later leg that had no program, it adds that leg's steps as skipped instead.
+        Given the `gap` of a leg that had no program, it adds that leg's steps as skipped instead.
         """
         run, labels, definition = (gap or job).run, job.labels(analysis), job.definition(analysis)
         schema = job.schema(analysis)

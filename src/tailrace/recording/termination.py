@@ -9,8 +9,8 @@ import signal
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
+from tailrace.client.feed.progress import RunProgress
 from tailrace.protocol.control.placement import Pipeline
-from tailrace.protocol.control.run_state import RunState
 
 
 class Termination:
@@ -36,18 +36,17 @@ class Termination:
         finally:
             signal.signal(signal.SIGTERM, before)
 
-    def follow(self, pipelines: Iterable[Pipeline], run_state: RunState, *, is_root_leaving: bool) -> None:
+    def follow(self, pipelines: Iterable[Pipeline], progress: RunProgress) -> None:
         """The root worker knows of its own signal at once, and the run state only once a scheduler does."""
         if self.is_settled or not self._is_requested:
             return
         states, has_open_steps = set(), False
         for pipeline in pipelines:
-            first, watermark = run_state.first_of(pipeline), run_state.watermark_of(pipeline)
-            end = run_state.end_of(pipeline)
+            first, end, watermark, *_ = headway = progress.of(pipeline)
             if first is not None and (committed := pipeline.steps.between(first, min(watermark.step, end))):
                 self.last_results[pipeline.id] = committed[-1]
             if pipeline.past:
                 states.add((pipeline.id, watermark.state_version))
-            has_open_steps |= any(watermark.step <= step < end for step in run_state.steps_of(pipeline.id))
+            has_open_steps |= headway.has_open_steps
         self.states = frozenset(states)
-        self.is_settled = not is_root_leaving or (run_state.is_retiring and not has_open_steps)
+        self.is_settled = not progress.is_root_leaving or (progress.is_retiring and not has_open_steps)

@@ -72,7 +72,7 @@ def test_an_unsaved_capture_keeps_its_room_and_the_next_run_starts_once_it_is_sa
         # Only a job that is over could be made to give up its captures.
         eventually(lambda: client.job("edge").directory.placement.jobs[-1].is_over)
         with bridge_at(cluster.address, 16) as bridge:
-            eventually(lambda: len(client.job("edge").campaign().attempts) == 2)
+            eventually(lambda: len(client.job("edge").present_listing().compiled_runs) == 2)
             assert not bridge.wait_for_analysis(2)
             with recorder(cluster, tmp_path, recipe) as second:
                 put(bridge, [16])

@@ -353,7 +353,7 @@ def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
     with bridge_at(cluster.address, 0) as bridge:
         client.arrays()
         with Command("submit", cluster.address, path, "--keep", tmp_path / "kept") as first:
-            eventually(lambda: any(job.campaign().is_active for job in client.jobs()))
+            eventually(lambda: any(job.present_listing().is_active for job in client.jobs()))
             first.process.kill()
         gate.touch()
         with keeping(recipe=recipe) as command:
@@ -427,7 +427,7 @@ def test_watch_goes_past_a_run_for_which_the_recipe_was_refused(cluster, client)
     job = client.submit(lambda arrays: {"x": arrays["u"][:, 0]}, name="edge")
     other = {"v": tailrace.Block((2,), (0,), (2,), "float64")}
     with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=other):
-        eventually(lambda: job.campaign().attempts)
+        eventually(lambda: job.present_listing().compiled_runs)
     simulate(cluster.address, range(2))
     with Command("watch", cluster.address, "edge", "--json") as watch:
         watch.line("is refused")

@@ -31,7 +31,7 @@ def job(client):
 def last_sum(cluster, job, steps):
     simulate(cluster.address, steps)
     *_, last = job.latest().results("sum", timeout=PATIENCE_S)
-    eventually(lambda: any(state.step == steps.stop for state in job.campaign().history.snapshots))
+    eventually(lambda: any(state.step == steps.stop for state in job.present_listing().history.snapshots))
     return last.value
 
 

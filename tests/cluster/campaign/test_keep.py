@@ -56,7 +56,7 @@ def test_a_recorder_that_is_killed_as_it_replaces_its_job_leaves_no_step_out(clu
             second.line("Recording job")
         third = command("max")
         third.line("Recording job")
-        assert edge().campaign().priority == 3
+        assert edge().present_listing().priority == 3
         border = client.status().jobs[-1].first_step
         while (step := put([[0], [6]])) < (border or 0) + 1 or not border:
             border = client.status().jobs[-1].first_step

@@ -12,7 +12,7 @@ import pytest
 
 import tailrace
 from tailrace.campaign import files
-from tailrace.client.recipes.runs import POLL_S
+from tailrace.client.feed.shell import POLL_S
 from tailrace.recording import keeper, manifest
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command

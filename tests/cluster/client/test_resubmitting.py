@@ -77,7 +77,7 @@ def test_a_recipe_goes_on_if_its_replacements_analyst_leaves_during_the_upload(c
         with tailrace.Client(cluster.address) as other, pytest.raises(InterruptedError):
             other.submit({"top": large.max(axis=1)}, name="edge", replace=True)
         eventually(lambda: len(client._placement().running()) == 1)
-        eventually(lambda: recipe.campaign().is_active)
+        eventually(lambda: recipe.present_listing().is_active)
         recipe.cancel()
 
 

@@ -6,13 +6,11 @@ import signal
 import subprocess
 import sys
 from contextlib import ExitStack, contextmanager
-from queue import SimpleQueue
 
 import numpy as np
 import pytest
 
 import tailrace
-from tailrace.client import streams
 from tests.cluster.commands import Command, stand_ins, without_scheduler
 from tests.promises.harness.company import gated
 from tests.promises.harness.processes import paused as paused_processes
@@ -357,12 +355,3 @@ def test_watch_takes_up_a_named_analysis_that_a_replacements_first_run_lacks(clu
         watch.line("step 1")
         put_one_step(cluster, 2, u=0, v=5)
         assert watch.line("FIRED").split()[:2] == ["step", "2"]
-
-
-def test_an_item_can_bring_further_streams_before_the_next_poll(monkeypatch):
-    monkeypatch.setattr(streams, "MORE_S", 3600)
-    added, running = [{"v": iter(["fired"])}], SimpleQueue()
-    running.put("quiet")
-    items = streams.merged({"u": iter(running.get, None)}, lambda _: added.pop() if added else {}, bool)
-    assert [next(items), next(items)] == [("u", "quiet"), ("v", "fired")]
-    running.put(None)

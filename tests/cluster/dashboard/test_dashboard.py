@@ -489,7 +489,9 @@ def simulated(live, first_step, values, shape=(2, 2), clock_from=None):
 
 def test_the_page_follows_a_rollback_at_once_and_takes_back_a_forgotten_first_step(live, page):
     page.goto(link(live.url, live.cluster.token))
-    live.client.submit(lambda arrays: {"hot": tailrace.alert(arrays["phi"][::5], above=1)})
+    live.client.submit(
+        lambda sim: {"hot": tailrace.alert(sim["phi"][::5], above=1), "x": sim["phi"][:, 0, 0]}
+    )
     stretches, series = page.locator("#alerts tbody td:nth-child(2)"), card(page, "hot").locator("figure")
     with simulated(live, 0, [2] + [0] * 9 + [3]):
         expect(stretches).to_have_text(["10", "0"])

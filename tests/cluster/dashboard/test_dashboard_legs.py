@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 import tailrace
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import link
+from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.sheets import Viewpoint
 from tests.cluster.browser import card, open_page, saved_table
 from tests.cluster.commands import Command
@@ -120,6 +121,25 @@ def test_a_dashboard_that_starts_late_says_that_the_first_legs_are_gone(live):
     play_legs(live, 40)
     panel = caught_up(live, live.stack.enter_context(Monitor(live.client)))
     assert 0 < panel.known_from == live.steps - panel.fired_steps
+
+
+def test_a_dashboard_that_starts_late_shows_no_old_firing_while_it_reads_an_earlier_run(live, monkeypatch):
+    """The restart has yet to publish anything, so the status tells of no backlog."""
+    put(live)
+    live.bridge.put({"u": np.zeros(2)}).wait(PATIENCE_S)
+    live.bridge.close()
+    restart = tailrace.Bridge(live.cluster.address, rank=0, size=1, arrays=BLOCKS, first_step=2)
+    assert live.stack.enter_context(restart).wait_for_analysis(PATIENCE_S)
+    monitor, draw, tones = Monitor(live.client), plots.draw, set()
+
+    def noting_the_banner(*value):
+        tones.add(monitor.snapshot().banner.tone)
+        return draw(*value)
+
+    monkeypatch.setattr(plots, "draw", noting_the_banner)
+    live.steps = 2
+    assert caught_up(live, live.stack.enter_context(monitor)).fired_steps == 1
+    assert tones and "bad" not in tones
 
 
 def test_an_alert_with_another_level_has_its_own_peak(live):

@@ -114,7 +114,9 @@ def test_stop_ends_watchers_and_recorders(cluster, tmp_path, is_mid_run):
         recorder.line("Recording job")
         watcher.line("Waiting for results")
         waiter.line("Waiting for a job")
-        eventually(lambda: cluster.client.job("kept").campaign().is_kept)
+        eventually(
+            lambda: any(recipe.is_kept for recipe in cluster.client.job("kept").directory.placement.campaigns)
+        )
         with ExitStack() as stack:
             if is_mid_run:
                 put(stack.enter_context(bridge_at(cluster.contact, 3)), [3])
@@ -182,6 +184,6 @@ def test_a_job_between_two_legs_keeps_retiring_workers_until_its_run_ends(cluste
         put(bridge, [3])
         (tmp_path / "gate").touch()
         bridge.redistribute({"u": [tailrace.Block((2,), (start,), (1,), "float64") for start in (0, 1)]})
-        eventually(lambda: job.chain().spans[-1].is_awaited and job.directory.placement.jobs[-1].is_over)
+        eventually(lambda: job.present_listing().compiling_for and job.directory.placement.jobs[-1].is_over)
         retire_all_and_await(cluster, "job 'picky', which has yet to finish")
     assert [worker.wait() for worker in cluster.workers] == [0, 0]

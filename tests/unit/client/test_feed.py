@@ -108,10 +108,20 @@ def test_legs_without_a_program_are_skipped_in_their_place_once_a_program_tells_
     reader, gaps = Reader(), [Span(0, "a", 0, 3), Span(1, "a+1", 3, 5, refusal="no room")]
     assert reader.see([recipe(*gaps, Span(2, "a+2", 5))]) == ["1 refused a+1: no room"]
     served = recipe(*gaps, Span(2, "a+2", 5, job=10))
-    assert reader.see([served], program(10, "a+2", steps=Steps(stride=2))) == [
+    assert reader.see([served], program(10, "a+2", steps=Steps(6, stride=2))) == [
         "1 began a+2 with x",
         *("a:0 skipped", "a:2 skipped", "a+1:4 skipped"),
     ]
+
+
+def test_a_section_has_a_backlog_until_it_has_given_what_was_published_when_it_was_first_read():
+    reader = Reader()
+    reader.see([recipe(Span(0, "a", 0, job=10))], program(10, "a"))
+    (section,), backlogs = reader.feed.sections, []
+    for step in range(3):
+        backlogs.append(section.has_backlog)
+        reader.hear(10, [step], latest=step + 2)
+    assert backlogs == [True, True, False]
 
 
 def test_a_program_that_is_withdrawn_leaves_its_steps_to_what_follows_it():

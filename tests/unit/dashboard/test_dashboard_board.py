@@ -514,6 +514,46 @@ def test_a_waterfall_says_that_it_leaves_a_windows_shift_out():
     assert (waterfall.y.name, waterfall.y.values[0]) == ("z less its shift", 0)
 
 
+def test_the_plane_of_a_field_that_moves_along_its_last_axis_is_named_by_each_steps_place():
+    room, coords = Room(), {"z": (0.0, 8.0, 16.0, 24.0)}
+    room.panel.legend = legend = Legend({"": Labels(("x", "y", "z"), coords)})
+    for step in range(2):
+        result = Result(step, 0.0, "ok", np.ones((2, 2, 4)), run="run", shift={"z": 20.0 * step})
+        room.board.record(room.panel, result, plots.draw(result.value, legend), room.now)
+    planes = [room.sheet(step).plots[0] for step in range(2)]
+    assert [(plane.title, plane.member) for plane in planes] == [("at z = 16", ""), ("at z = 36", "")]
+
+
+@pytest.mark.parametrize(("next_run", "state"), [("run+1", "refused"), ("second", "starting")])
+def test_a_refused_job_keeps_the_banner_amber_while_it_is_compiled_again(next_run, state):
+    room = Room()
+    room.put(alert(1))
+    refused = replace(
+        room.job, name="big", id=1, state="refused", first_step=None, analyses=[], reason="size"
+    )
+    room.news = {"jobs": [room.job, refused]}
+    room.wait(1)
+    room.run, room.job = replace(room.run, id=next_run), replace(room.job, run=next_run)
+    room.news = {"jobs": [room.job, replace(refused, state="starting", reason="")]}
+    room.put(alert(1))
+    assert room.snapshot.banner.state == "Alerts unknown" and f"big is {state}" in room.snapshot.banner.detail
+
+
+def test_a_run_hides_earlier_steps_only_once_some_analysis_of_the_job_has_a_result_in_it():
+    room = Room()
+    room.job = replace(room.job, analyses=[*room.job.analyses, AnalysisStatus("other", Steps(), 0)])
+    (other,) = room.wait(1)
+    room.board.expect_history(room.panel, "run", {"run": FOREVER})
+    for _ in range(4):
+        room.put(alert(1))
+    room.run, shown = replace(room.run, id="second"), []
+    room.board.expect_history(room.panel, "second", {"run": 2, "second": FOREVER})
+    for step, status in (2, "skipped"), (3, "ok"):
+        room.publish(step, 1.0, status, other)
+        shown.append(room.sheet().plots[0].x.values.tolist())
+    assert shown == [[0, 1, 2, 3], [0, 1]]
+
+
 def test_an_array_that_has_never_had_a_value_is_not_taken_for_a_blind_alert():
     room = Room()
     room.put(status="failed")

@@ -17,6 +17,7 @@ from tailrace.client import deadlines
 from tailrace.client.captures.remote import RemoteShards
 from tailrace.client.captures.shards import chunk_of, parts_within, slices_of
 from tailrace.client.captures.subscription import Gap, Subscription
+from tailrace.client.feed.sections import Section
 from tailrace.client.job import ResultIterator
 from tailrace.client.result import Result
 from tailrace.client.run_job import RunJob, RunResults
@@ -199,7 +200,7 @@ class _Steps(RunResults):
 
     def __init__(self, subscription: Subscription, job: JobEntry, timeout_s: float | None) -> None:
         (pipeline,) = job.pipelines
-        super().__init__(RunJob(subscription.directory, job), pipeline, 0, timeout_s)
+        super().__init__(RunJob(subscription.directory, job), Section.of_program(job, pipeline, 0), timeout_s)
         self._subscription, self._buffers = subscription, _Buffers(subscription)
         self._shards = RemoteShards(
             subscription.directory, pipeline, lambda: subscription.plan, subscription.number
@@ -212,7 +213,7 @@ class _Steps(RunResults):
 
     def _read_next(self) -> Result:
         try:
-            if self._was_ok and (coming := self._pipeline.steps.between(self._step)):
+            if self._was_ok and (coming := self._section.steps.between(self._section.step)):
                 self._early_read = _EarlyRead(self._shards, self._buffers, coming[0])
             result = self._next_before(FOREVER)
         except ClusterError:
@@ -241,11 +242,11 @@ class _Steps(RunResults):
                 return
             time.sleep(TICK_S / 2)
 
-    def _take(self, answer: m.Records, values: Payload) -> None:
+    def _hear(self, answer: m.Records, values: Payload) -> None:
         self._epoch = answer.epoch
-        super()._take(answer, values)
+        super()._hear(answer, values)
 
-    def _value_of(self, event: Event) -> dict[str, NDArray[Any]]:
+    def _value_of(self, section: Section, event: Event) -> dict[str, NDArray[Any]]:
         if self._epoch > self._job.directory.placement.epoch:
             with suppress(ClusterError):  # The workers serve a stream while the scheduler is away.
                 loops.call(self._job.directory.describe_once())

@@ -53,9 +53,12 @@ class Overtaken:
 
 @dataclass(frozen=True, slots=True)
 class Superseded:
-    """The analysis' next result has another history than its last, as after a restart."""
+    """The analysis has come to a section with another history, as after a restart.
 
-    analysis: str
+    A run that never gives a result hides nothing, so a reader that shows results waits for its first.
+    """
+
+    section: Section
     stops: dict[str, int]
     """By whole run: the step before which its results still count. Those of other runs do not."""
 

@@ -4,10 +4,12 @@ Only this package reads the scheduler's records of a job on a reader's behalf. S
 without any change to `job.results`, the commands, the recorder or the dashboard.
 """
 
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
+from tailrace.errors import JobRefused
 from tailrace.protocol.control import chains, endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement, Span
@@ -17,6 +19,13 @@ from tailrace.protocol.state import legs, snapshots
 class RunRefusal(NamedTuple):
     run: str
     reason: str
+    workers_bytes: int = 0
+    """If there was no room for the job: the memory that all workers had together."""
+    is_retried: bool = False
+    """The workers have more by now, so the job is being compiled again."""
+
+    def error(self, job_name: str) -> JobRefused:
+        return JobRefused(f"job {job_name!r} is refused for run {self.run}: {self.reason}")
 
 
 class Listing:
@@ -35,6 +44,11 @@ class Listing:
         self.spans, self.may_grow, self.is_dict = self._chain
         self.line = self._campaign.cluster
         """Recipes that have replaced one another, and so share their history, have this in common."""
+        self.history = self._campaign.history
+        """The runs of its line, and the states that the workers hold of its earlier programs."""
+        self.saved, self.adopt = self._campaign.saved, self._campaign.adopt
+        self.recorder, self.recorded = self._campaign.recorder, self._campaign.recorded
+        """These four are as in `Campaign`."""
 
     @cached_property
     def programs(self) -> dict[int, JobEntry]:
@@ -151,9 +165,23 @@ class Listing:
         return self._chain.of_run(served.run)[-1] if served else None
 
     @property
-    def history(self) -> snapshots.History:
-        """The runs of its line, and the states that the workers hold of its earlier programs."""
-        return self._campaign.history
+    def compiled_runs(self) -> dict[str, RunRefusal | None]:
+        """The latest runs and legs for which a recipe was compiled, each with its refusal if it had one.
+
+        Older ones stay as long as a recorder has yet to write them.
+        """
+        return {
+            own.run: RunRefusal(own.run, own.error, own.refused_at_bytes, own.is_due) if own.error else None
+            for own in self._campaign.attempts
+        }
+
+    def may_succeed(self, earlier: "Listing") -> bool:
+        """Whether it is of that recipe's line, and has not been retired before it."""
+        return self.line == earlier.line and self._campaign.revision >= earlier._campaign.revision
+
+    def is_older_copy(self, runs: Sequence[str]) -> bool:
+        """As `Campaign.is_older_copy`."""
+        return self._campaign.is_older_copy(runs)
 
     def surviving(self, run: str) -> dict[str, int]:
         """While that run is the latest: by whole run, the step from which a later run supersedes it."""
@@ -168,6 +196,11 @@ def find(placement: Placement, job_id: int) -> Listing | None:
     """Returns None if the cluster does not list the job."""
     entry = placement.campaign(job_id) or placement.job(job_id)
     return Listing(placement, entry) if entry else None
+
+
+def recipes(placement: Placement) -> list[Listing]:
+    """In the order in which they were submitted. A dict is one too, once its ranks have redistributed."""
+    return [Listing(placement, campaign) for campaign in placement.campaigns]
 
 
 def submitted(placement: Placement) -> list[Listing]:

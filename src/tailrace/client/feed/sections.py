@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Self, TypeAlias
 
+from tailrace.client.feed.listings import RunRefusal
 from tailrace.client.result import Result
 from tailrace.errors import CaptureLost
 from tailrace.protocol.control.jobs import FOREVER, ResultStatus, Steps
@@ -45,7 +46,7 @@ class Section:
     """These two bound the steps that it owes. They are exact only once the end is known."""
     why_skipped: str = ""
     """Why its steps had no program, if so."""
-    refusal: str = ""
+    refusal: RunRefusal | None = None
     """If set, the section has no steps, and stands for the job's refusal at its place among the results."""
     number: int = 0
     """Orders the sections of one job."""
@@ -55,6 +56,8 @@ class Section:
     """Whether a poll of it has come to nothing. Later sections are then read beside it."""
     is_late: bool = False
     """Whether a later section of its analysis has already given something."""
+    backlog_end: int | None = None
+    """The step before which its results were already published when its coordinator first answered."""
     aborted: str = ""
     """Why its run was cut short, if its coordinator has said so."""
     _ready: deque[tuple[m.Record, Payload]] = field(default_factory=deque, init=False, repr=False)
@@ -73,12 +76,22 @@ class Section:
     def is_done(self) -> bool:
         return self.is_complete and not self.at_hand()
 
+    @property
+    def has_backlog(self) -> bool:
+        """Whether it may still have results that were published before it was first read."""
+        if self.is_complete:
+            return not self.is_done
+        if self.backlog_end is None:
+            return not self.is_idle
+        return bool(self.steps.between(self.step, self.backlog_end))
+
     def hear(self, answer: m.Records, values: Payload) -> None:
         """Takes the answer to a poll for the step `fetched`, with the whole of its values."""
         if self.is_complete:
             return
         self.is_idle |= not answer.is_news(self.fetched)
         self.step = max(self.step, answer.step)
+        self.backlog_end = answer.latest if self.backlog_end is None else self.backlog_end
         if 0 <= answer.step < answer.oldest:
             self.add(answer.step, answer.oldest, None)
             return

@@ -13,9 +13,11 @@ from collections import deque
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from tailrace.client.feed import events, listings
 from tailrace.client.feed.events import FeedEvent
-from tailrace.client.feed.listings import Listing
+from tailrace.client.feed.listings import Listing, RunRefusal
 from tailrace.client.feed.sections import Section, ValueOf, lacks_next_leg
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
@@ -150,8 +152,14 @@ class JobFeed:
             section.hear(answer, values)
 
     def finish(self, section: Section) -> None:
-        """For a reader that takes a section's results itself, or does not want them."""
+        """Ends a section whose results the reader has taken by itself, or does not want."""
         self.sections.remove(section)
+
+    def hand_over(self) -> list[Section]:
+        """Gives up the new sections, and all events, to a reader that reads each section by itself."""
+        sections, self.sections = self.sections, []
+        self._events.clear()
+        return sections
 
     def count_back(self, analysis: str, count: int, published: Mapping[Section, int]) -> Section | None:
         """Leaves the analysis only its last `count` results, given how many each program has `published`.
@@ -184,6 +192,9 @@ class JobFeed:
                 (section for section in self._due() if section.is_complete or section.at_hand()), None
             )
             if section is None:
+                fronts = {self._track(own): own for own in reversed(self.sections) if not own.is_late}
+                for front in fronts.values():
+                    self._note_history(front)
                 self._end_jobs()
                 break
             if section.is_done:
@@ -192,7 +203,7 @@ class JobFeed:
                     section
                 )
                 if section.refusal:
-                    return events.Refused(section.job, section.run, section.refusal)
+                    return events.Refused(section.job, section.run, section.refusal.reason)
                 continue
             if not section.is_late:
                 self._put_in_front(section)
@@ -251,13 +262,17 @@ class JobFeed:
                     earlier.is_late = True
                     if not earlier.is_done:
                         self._events.append(events.Overtaken(earlier, section.at_hand()[0]))
-        checked_section, checked_placement, before = self._stops.get(track, (None, None, None))
-        if (checked_section is not section or checked_placement is not self._placement) and (
-            listing := self.listing(section.job)
-        ):
-            self._stops[track] = section, self._placement, (stops := listing.surviving(section.run))
+        self._note_history(section)
+
+    def _note_history(self, section: Section) -> None:
+        """Tells which earlier results still count in the section's run, if that has changed."""
+        track, listing = self._track(section), self.listing(section.job)
+        checked, placement, before = self._stops.get(track, (None, None, None))
+        if listing and (checked is not section or placement is not self._placement):
+            stops = listing.surviving(section.run)
+            self._stops[track] = section, self._placement, stops
             if stops != before:
-                self._events.append(events.Superseded(section.analysis, stops))
+                self._events.append(events.Superseded(section, stops))
 
     def _end_jobs(self) -> None:
         unread = {section.job for section in self.sections}
@@ -287,24 +302,19 @@ class JobFeed:
         """Notes which steps a program owes, and ends its section if the program is withdrawn or forgotten."""
         assert section.program
         listing = self.listing(section.job)
-        span = (
-            next((span for span in listing.spans if span.number == section.number), None) if listing else None
-        )
-        is_merged = listing is not None and section.number in listing.merged
-        if span and not is_merged and span.job != section.program.id:
-            section.end, section.is_complete = (
-                section.first,
-                True,
-            )  # It never started, so another section has its steps.
-            return
-        if span:
-            section.first, section.end = section.first if is_merged else span.first, span.end
-        if not (listing and section.program.id in listing.programs):
-            if (
-                section.end == FOREVER
-            ):  # The span has been merged into a later one, whose section has the rest.
-                section.end = max(section.first, section.fetched)
-            section.add(max(section.first, section.fetched), section.end, None)
+        spans, merged = (listing.spans, listing.merged) if listing else ((), set())
+        for span in (span for span in spans if span.number == section.number):
+            if span.number in merged:
+                section.end = span.end
+            elif span.job == section.program.id:
+                section.first, section.end = span.first, span.end
+            else:  # The program never started, so another section gets its steps.
+                section.end, section.is_complete = section.first, True
+        if not (section.is_complete or (listing and section.program.id in listing.programs)):
+            unread = max(section.first, section.fetched)
+            # If its end is unknown, the span has been merged into a later one, whose section has the rest.
+            section.end = unread if section.end == FOREVER else section.end
+            section.add(unread, section.end, None)
             section.is_complete = True
 
     def _announce(self, job: _Followed, listing: Listing) -> None:
@@ -313,9 +323,9 @@ class JobFeed:
             if span.number >= job.told[0] and (span.number, span.job, span.refusal) != job.told:
                 job.told = span.number, span.job, span.refusal
                 if span.refusal:
-                    refusal = Section(listing.id, "", span.run, Steps(), refusal=span.refusal)
-                    refusal.number, refusal.is_complete = span.number, True
-                    self.sections.append(refusal)
+                    section = Section(listing.id, "", span.run, Steps(), number=span.number, is_complete=True)
+                    section.refusal = RunRefusal(span.run, span.refusal)
+                    self.sections.append(section)
                 elif span.job in listing.programs:
                     self._events.append(events.Began(listing.id, span.run, (*listing.pipelines[span.job],)))
 
@@ -361,7 +371,8 @@ class JobFeed:
         if not span.is_closed or (section.why_skipped and not section.program):
             return None
         if example := section.program or listing.program_with(analysis):
-            section.steps = listing.pipelines[example.id][analysis].steps
+            pipeline = listing.pipelines[example.id][analysis]
+            section.steps = replace(pipeline.steps, start=pipeline.first_asked)
         if span.number in listing.merged and last and legs.is_same_run(last.run, span.run):
             section.first = max(span.first, last.fetched if last.end == FOREVER else last.end)
         return section

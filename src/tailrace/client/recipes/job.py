@@ -11,17 +11,16 @@ from msgspec.structs import replace
 from tailrace.campaign import files
 from tailrace.client import deadlines, forgetting, saving
 from tailrace.client.directory import Directory
+from tailrace.client.feed import listings, progress
 from tailrace.client.job import Results
-from tailrace.client.recipes.results import ChainResults
-from tailrace.client.recipes.runs import ChainedJob
-from tailrace.client.run_job import RunJob
+from tailrace.client.recipes.results import JobResults
+from tailrace.client.recipes.runs import SubmittedJob
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol import paths
-from tailrace.protocol.control import chains
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
-from tailrace.protocol.control.placement import Attempt, Campaign
+from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.restarts import adoption
 from tailrace.protocol.state.snapshots import History
 from tailrace.protocol.state_machine import TICK_S
@@ -56,11 +55,11 @@ def propose(
     answer, _ = loops.call(directory.ask(request, m.Answer, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")
-    if (campaign := loops.call(directory.present_placement()).campaign(request.campaign)) is None:
+    if (listing := listings.find(loops.call(directory.present_placement()), request.campaign)) is None:
         raise ClusterError(
             f"the cluster that took job {request.name!r} has since been replaced: submit it again"
         )
-    job = RecipeJob(directory, campaign)
+    job = RecipeJob(directory, listing)
     job.wait_for_start()
     return job
 
@@ -81,13 +80,13 @@ def state_names(adopt: Adopt) -> dict[str, str]:
 def _check_states_exist(directory: Directory, request: Propose) -> None:
     """A mistyped name must not wait for the run. A state that was adopted long ago may be gone."""
     saved = files.await_history(Path(request.resume), directory.timeout_s) if request.resume else History()
-    campaigns = loops.call(directory.present_placement()).campaigns
-    for campaign in (c for c in campaigns if c.is_active and c.name == request.name):
-        if any(job.campaign == campaign.id and job.state_holders for job in directory.placement.jobs):
+    recipes = listings.recipes(loops.call(directory.present_placement()))
+    for recipe in (recipe for recipe in recipes if recipe.is_active and recipe.name == request.name):
+        if any(program.state_holders for program in recipe.programs.values()):
             return  # Only the scheduler knows the states of a running job.
-        if campaign.saved and not request.resume:
-            saved = files.await_history(paths.path_of(campaign.saved), directory.timeout_s)
-        held = campaign.history
+        if recipe.saved and not request.resume:
+            saved = files.await_history(paths.path_of(recipe.saved), directory.timeout_s)
+        held = recipe.history
         saved = History([*held.segments, *saved.segments], [*held.snapshots, *saved.snapshots])
     for analysis, name in request.adopt.items():
         if adoption.has_later_state(saved.snapshots, analysis, name, FOREVER) or adoption.find(
@@ -99,14 +98,11 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
         files.check_guarded(Path(name).parent, directory.timeout_s)
 
 
-class RecipeJob(ChainedJob):
+class RecipeJob(SubmittedJob):
     """A submitted recipe, which has one job for each run.
 
     Its `run`, `analyses`, `contract` and `labels` are those of the latest run that it was compiled for.
     """
-
-    def __init__(self, directory: Directory, campaign: Campaign) -> None:
-        super().__init__(directory, campaign.name, campaign.id)
 
     @property
     def run(self) -> str:
@@ -120,23 +116,6 @@ class RecipeJob(ChainedJob):
     def spec(self) -> JobSpec:
         return self.latest().spec
 
-    def known_campaign(self) -> Campaign:
-        """Returns its entry as the scheduler gave it last. It asks only if that did not list it."""
-        return self._directory.placement.campaign(self.id) or self.campaign()
-
-    def known_chain(self) -> chains.Chain:
-        return chains.of_campaign(self.known_campaign())
-
-    def has_older_copy(self, runs: list[str]) -> bool:
-        """As `Campaign.is_older_copy`, from what the scheduler said last."""
-        return self.known_campaign().is_older_copy(runs)
-
-    def job_of(self, attempt: Attempt) -> RunJob | None:
-        return self.program(attempt.job)
-
-    def refusal(self, attempt: Attempt) -> ClusterError:
-        return self.refusal_in(attempt.run, attempt.error)
-
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> Results:
         """Each step that the analysis asked for, run after run, until the job is cancelled or replaced.
 
@@ -147,20 +126,20 @@ class RecipeJob(ChainedJob):
                 known = [name for job in self.runs() for name in job.analyses]
             if known and analysis not in known:
                 raise KeyError(f"job {self.name!r} has no analysis {analysis!r}; it has {self.analyses}")
-        return ChainResults(self, analysis, start or 0, timeout)
+        return JobResults(self, analysis, start or 0, timeout)
 
     def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
-        if self.known_campaign().is_dict:
+        if self.listing().is_dict:
             self.latest().save(path)  # It says why it cannot.
         place = Path(path).expanduser().resolve()
         loops.call(saving.save(self._directory, self.id, self.name, place, keep_bytes))
 
     def forget(self, run: str) -> None:
-        if self.known_campaign().is_dict:
+        if self.listing().is_dict:
             super().forget(run)  # It says why it cannot.
         if not isinstance(run, str):
             raise TypeError(f"forget takes a run's id, such as `result.run` or `bridge.id`, and not {run!r}")
-        forgetting.on_cluster(self._directory, self.campaign(), run)
+        forgetting.on_cluster(self._directory, self.present_listing(), run)
 
     def __repr__(self) -> str:
         return f"Job({self.name!r}, a recipe)"
@@ -172,20 +151,18 @@ class RecipeJob(ChainedJob):
         """
         deadline = time.monotonic() + self._directory.timeout_s
         while time.monotonic() < deadline:
-            span = next(reversed(self.chain().spans), None)
-            if span and span.refusal:
-                raise self.refusal_in(span.run, span.refusal)
-            if span is None or not (span.is_awaited or (span.job and loops.call(self._is_loading(span.job)))):
+            listing = self.present_listing()
+            if listing.refusal and listing.is_refused_now:
+                raise listing.refusal.error(self.name)
+            program = listing.present_program
+            if not (listing.compiling_for or (program and loops.call(self._is_loading(program)))):
                 return
             time.sleep(TICK_S)
         logger.warning("Job %r has yet to start, and may still be refused: see `tailrace status`.", self.name)
 
-    async def _is_loading(self, job_id: int) -> bool:
+    async def _is_loading(self, program: JobEntry) -> bool:
         placement = self._directory.placement
-        job = next((job for job in placement.fed() if job.id == job_id), None)
         try:
-            run_state = (await self._directory.probe_root()).run_state
+            return progress.is_loading(placement, await self._directory.probe_root(), program)
         except ClusterError:
             return True
-        assert run_state
-        return job is not None and job.pipelines[0].id not in run_state.cursors and not run_state.has_ended

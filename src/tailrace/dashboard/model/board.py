@@ -28,6 +28,7 @@ from tailrace.dashboard.views.snapshots import (
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.control.status import JobStatus, RunStatus, Status
 from tailrace.protocol.state import legs
+from tailrace.protocol.state.shown import NO_RESULT
 
 WORKERS_SILENT_S = 8.0
 SCHEDULER_SILENT_S = 5.0
@@ -59,6 +60,12 @@ class _Job:
     def status(self) -> JobStatus:
         return self.statuses[-1]
 
+    @property
+    def may_hide_alerts(self) -> bool:
+        """Whether it may have alerts that no panel shows, because it is refused or is not yet compiled."""
+        is_compiling = self.status.state == "starting" and not (self.status.analyses or self.panels)
+        return is_compiling or self.status.state == "refused"
+
     def status_for(self, analysis: str) -> JobStatus:
         """That of the latest job which has the analysis, or which may turn out to have it."""
         having = (job for job in self.statuses[::-1] if any(own.name == analysis for own in job.analyses))
@@ -77,6 +84,8 @@ class Board:
         self._strips: defaultdict[str, Strip] = defaultdict(Strip)
         """By run, since a run's first results can come before the status that names it."""
         self._stalls = Series()
+        self._runs_with_results: dict[str, str] = {}
+        """By job's name: the whole run of its latest result."""
 
     def finished(self, now: float) -> bool:
         """The run is over and all its results are on the board, or the workers have fallen silent."""
@@ -104,6 +113,12 @@ class Board:
     def record(self, panel: Panel, result: Result, drawing: plots.Drawing | None, now: float) -> None:
         if panel.dropped:
             return
+        run = legs.whole_run(result.run)
+        if result.status not in NO_RESULT and run != self._runs_with_results.get(panel.job):
+            self._runs_with_results[panel.job] = run
+            for other in (other for other in self._panels() if other.job == panel.job):
+                self._show_history(other, run)
+        self._show_history(panel, run)
         panel.record(result, drawing)
         panel.version = self._tick()
         self._strips[legs.whole_run(result.run)].record(result.step, result.status, result.reason)
@@ -116,6 +131,20 @@ class Board:
                 if other.step == result.step:
                     other.version = self._tick()
         self._make_room(panel)
+
+    def miss(self, panel: Panel, run: str, steps: range) -> None:
+        self._show_history(panel, legs.whole_run(run))
+        panel.miss(run, steps)
+
+    def expect_history(self, panel: Panel, run: str, stops: Mapping[str, int]) -> None:
+        """As in a recording, a run hides earlier steps once any of the job's analyses has a result in it."""
+        panel.coming_history = legs.whole_run(run), stops
+        self._show_history(panel, self._runs_with_results.get(panel.job, ""))
+
+    def _show_history(self, panel: Panel, run: str) -> None:
+        if panel.coming_history and panel.coming_history[0] == run:
+            self.go_on_with(panel, panel.coming_history[1])
+            panel.coming_history = None
 
     def go_on_with(self, panel: Panel, stops: Mapping[str, int]) -> None:
         if stops != panel.past.stops:
@@ -143,12 +172,12 @@ class Board:
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
         put = status.run if status else None
         strip = self._strips[legs.whole_run(put.id)] if put else Strip()
-        latest = [job.status for job in self._jobs.values()]
+        unseen = [job.status for job in self._jobs.values() if job.may_hide_alerts]
         return BoardSnapshot(
             up=bool(status) and workers_answer and scheduler_answers,
             cluster=cluster,
             run=run,
-            banner=conditions.banner(watches, latest, cluster, put),
+            banner=conditions.banner(watches, unseen, cluster, put),
             status=status,
             overload=status.overload if status and workers_answer else [],
             counts=_counts(put),
@@ -176,6 +205,9 @@ class Board:
             status, jobs=[_across_legs(job, known.get(job.id), status.run) for job in status.jobs]
         )
         latest = latest_jobs(status)
+        self._runs_with_results = {
+            name: run for name, run in self._runs_with_results.items() if name in latest
+        }
         for job in status.jobs:
             has_stopped = job.state in ("finished", "cancelled") or (
                 job.state == "refused" and job is not latest[job.name]
@@ -235,9 +267,12 @@ class Board:
 
 
 def _across_legs(job: JobStatus, before: JobStatus | None, run: RunStatus | None) -> JobStatus:
-    """A job does not start again because its program for the next leg does."""
-    has_begun = before and run and before.state == "running" and legs.is_other_leg(run.id, before.run)
-    return before if before and has_begun and job.state == "starting" else job
+    """A job does not start again because its program for the next leg does. A refusal stands until then."""
+    if not (before and run and job.state == "starting" and legs.is_same_run(run.id, before.run)):
+        return job
+    return (
+        before if before.state == "refused" or (before.state == "running" and run.id != before.run) else job
+    )
 
 
 def _counts(run: RunStatus | None) -> StepCounts:

@@ -123,9 +123,9 @@ def of_analysis(
 
 
 def banner(
-    watches: list[WatchedAlert], jobs: list[JobStatus], cluster: Condition, run: RunStatus | None
+    watches: list[WatchedAlert], unseen: list[JobStatus], cluster: Condition, run: RunStatus | None
 ) -> Condition:
-    """The one line that sums up all alerts."""
+    """The one line that sums up all alerts. The `unseen` jobs may have some that are not among `watches`."""
 
     def listed(keep: Callable[[Panel, Condition], object]) -> list[str]:
         return [
@@ -139,9 +139,8 @@ def banner(
     over = run is not None and run.state != "running"
     if cluster.tone == "bad" and not over:
         return Condition("Alerts unknown", "warning", cluster.detail)
-    # A refused job may have alerts, even if none of its analyses has ever been seen.
-    refused = [f"{job.name} is refused: {job.reason}" for job in jobs if job.state == "refused"]
-    if blind := refused + listed(lambda _, job: job.tone == "warning" and job.state != "refused"):
+    unknown = [f"{job.name} is {job.state}" + (job.reason and f": {job.reason}") for job in unseen]
+    if blind := unknown + listed(lambda _, job: job.tone == "warning" and job.state != "refused"):
         return Condition("Alerts unknown", "warning", " · ".join(blind))
     stopped = " · ".join(listed(lambda panel, condition: panel.alerts and condition.tone == "neutral"))
     if run and run.state == "aborted":

@@ -51,11 +51,13 @@ class Panel:
         """The latest run that the status has named for its job."""
         self.job_ids: list[int] = []
         """The jobs that have begun under its job's name. Each took over from the one before."""
-        self.published = range(0)
-        """The steps that the last of them has settled in the latest run."""
         self.finished_run: str | None = None
         """The results of this run, and of all before it, have been read."""
         self._steps, self._backlog_end = Steps(), 0
+        self.has_backlog = False
+        """Its reader has yet to read some results that were published before it began, in whichever run."""
+        self.coming_history: tuple[str, Mapping[str, int]] | None = None
+        """A whole run, and the history that is to be shown once that run has a result."""
         self.legend = Legend()
         self.version = 0
         self.dropped = False
@@ -122,7 +124,7 @@ class Panel:
         if job_ids[-1:] != self.job_ids[-1:]:
             self.interrupted |= self.ended and self.step is not None
             self.finished_run = None
-        self.latest_run, self.job_ids, self._steps, self.published = run, job_ids, steps, published
+        self.latest_run, self.job_ids, self._steps = run, job_ids, steps
 
     def next_step(self, first_step: int) -> int | None:
         """The step whose result is due next, if the job began at `first_step` in its latest run."""
@@ -135,7 +137,7 @@ class Panel:
 
     def is_catching_up(self, first_step: int) -> bool:
         step = self.next_step(first_step)
-        return step is not None and step < self._backlog_end
+        return step is not None and (step < self._backlog_end or (self.has_backlog and self.step is not None))
 
     def record(self, result: Result, drawing: plots.Drawing | None) -> None:
         """`drawing` is that of the result's value, if it has one."""

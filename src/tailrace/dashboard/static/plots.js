@@ -25,8 +25,9 @@ const DRAWERS = {
 
 const SAVED_SIZE = { width: 960, height: 600 };
 
+// A plane's title names its place, which follows a moving window, so its member stands for it.
 const formOf = (plot) =>
-  JSON.stringify([plot.type, plot.kind, plot.title, plot.lines?.map((line) => line.name)]);
+  JSON.stringify([plot.type, plot.kind, plot.member ?? plot.title, plot.lines?.map((line) => line.name)]);
 
 class Tile {
   area = element("div", "area");
@@ -34,6 +35,7 @@ class Tile {
   #tools = element("span", "tools");
   #legend = element("p", "legend");
   #footnote = element("span", "footnote");
+  #heading = element("span");
   #remark = element("span", "remark");
   #unzoom = button("unzoom", "Show the whole plot", () => this.zoomTo(null));
   #lines = [];
@@ -44,11 +46,10 @@ class Tile {
   constructor(figure, plot) {
     this.#figure = figure;
     this.form = formOf(plot);
-    this.title = plot.kind === "waterfall" ? `${plot.title} over time`.trim() : plot.title;
     const caption = element(
       "figcaption",
       "",
-      element("span", "title", this.title, this.#remark),
+      element("span", "title", this.#heading, this.#remark),
       this.#tools,
     );
     this.box = element("figure", plot.kind ?? plot.type.toLowerCase(), caption, this.area, this.#legend);
@@ -62,6 +63,8 @@ class Tile {
 
   show(plot, sheet) {
     this.#shown = [plot, sheet];
+    this.title = plot.kind === "waterfall" ? `${plot.title} over time`.trim() : plot.title;
+    write(this.#heading, this.title);
     this.#drawer.update(plot, sheet);
   }
 

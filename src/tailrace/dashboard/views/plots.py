@@ -74,6 +74,10 @@ class Image(Struct, frozen=True, tag=True):
     marks: list[Mark] = []
     thinned: str = ""
     """As in `Lines`."""
+    plane: list[PlotAxis] = []
+    """If it is one plane of an array with more axes: each further axis, with the plane's one coordinate."""
+    member: str | None = None
+    """That array's title. The page keeps a plane's tile by this, since the plane's own title may move."""
 
 
 class WaterfallImage(Image, frozen=True, kw_only=True):
@@ -134,12 +138,21 @@ class Drawing(NamedTuple):
 
 
 def _shifted(plot: Plot, shift: Mapping[str, float]) -> Plot:
-    moved = {
-        side: structs.replace(axis, values=axis.values + shift[axis.name], is_shifted=True)
-        for side, axis in structs.asdict(plot).items()
-        if isinstance(axis, PlotAxis) and axis.moves and axis.name in shift
-    }
-    return structs.replace(plot, **moved)
+    def moved(axis: PlotAxis) -> PlotAxis:
+        if not (axis.moves and axis.name in shift):
+            return axis
+        return structs.replace(axis, values=axis.values + shift[axis.name], is_shifted=True)
+
+    sides = {side: moved(axis) for side, axis in structs.asdict(plot).items() if isinstance(axis, PlotAxis)}
+    plot = structs.replace(plot, **sides)
+    if isinstance(plot, Image) and plot.member is not None:
+        return _as_plane(plot, plot.member, [moved(axis) for axis in plot.plane])
+    return plot
+
+
+def _as_plane(picture: Image, member: str, plane: list[PlotAxis]) -> Image:
+    places = ", ".join(f"{axis.name} = {coordinate(axis.values[0].item())}" for axis in plane)
+    return structs.replace(picture, title=f"{member} at {places}".strip(), plane=plane, member=member)
 
 
 @np.errstate(all="ignore")
@@ -215,14 +228,12 @@ def _array(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> list[Plot]:
     if array.ndim == 2:
         return [_picture(title, array, axes)]
     middle = tuple(length // 2 for length in array.shape[2:])
-    places = [
-        f"{axis.name} = {coordinate(axis.values[at].item())}"
-        for axis, at in zip(axes[2:], middle, strict=True)
+    plane = [
+        structs.replace(axis, values=axis.values[[at]]) for axis, at in zip(axes[2:], middle, strict=True)
     ]
-    plane = f"{title} at {', '.join(places)}".strip()
     furthest = thinning.through_depth(array)
     return [
-        _picture(plane, array[:, :, *middle], axes),
+        _as_plane(_picture(title, array[:, :, *middle], axes), title, plane),
         _picture(f"{title} extremes".strip(), furthest, axes, array.shape[2:]),
     ]
 

@@ -197,6 +197,8 @@ class Pipeline(Struct, frozen=True):
     """If it is a stream: how many readers share each step."""
     left_out: str = ""
     """Why it gets no step in this leg, although its job does. See `leaving_out` in the scheduler."""
+    first_asked: int = 0
+    """The first step that its analysis asks for. Its own `steps` begin no earlier than its job."""
 
     @property
     def span(self) -> int:

@@ -244,6 +244,7 @@ def _entry(
             readers=len(analysis.shards.spans) if analysis.shards else 0,
             lender=analysis.loan.pipeline if analysis.loan else None,
             ranks=registry.run.size,
+            first_asked=analysis.steps.start,
         )
         for pipeline, analysis in enumerate(spec.analyses, request.job)
     ]
