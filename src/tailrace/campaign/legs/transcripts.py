@@ -14,8 +14,8 @@ from typing import Any, NamedTuple, NoReturn, TypeAlias
 from msgspec.structs import replace
 from zstandard import ZstdCompressor, decompress
 
-from tailrace.campaign.imports.imported_files import ImportedFiles
-from tailrace.campaign.legs import kept_calls, noting
+from tailrace.campaign.identity.sources import own_texts
+from tailrace.campaign.legs import imported_texts, kept_calls, noting
 from tailrace.executor import failures
 from tailrace.executor.copies.tables import Table
 from tailrace.graph import Analysis, VirtualArray, compile_job
@@ -69,7 +69,7 @@ class Transcript:
         read = _sources(analyses.values())
         self._fixed_axes = {(source.layout.name, axis) for source in read for axis in source.fixed_axes}
         self.imports = sorted({name for line in self._lines for name in line.imports})
-        self._files = ImportedFiles(self.imports)
+        self._texts = own_texts(self.imports)
 
     def _with_call(self, line: _Line, again: kept_calls.KeptCall | None) -> _Line:
         if again is None:
@@ -95,7 +95,7 @@ class Transcript:
 
     def install_modules(self) -> None:
         """Makes this process import the analyst's modules as they were when the job began."""
-        self._files.install()
+        imported_texts.install(self._texts)
 
     def replay(self, arrays: Mapping[str, VirtualArray], *, is_strict: bool = False) -> dict[str, Any]:
         """Makes the calls on these arrays, and returns the analyses.
@@ -131,12 +131,8 @@ class Transcript:
         made: dict[_Key, Any] = dict(arrays.items())
         faults: dict[Any, str] = {}
         tables = {number: Table(number, contents) for number, contents in self._tables.items()}
-        changed = self._files.changed()
         for line in self._lines:
             causes = [line.fault, *(faults.get(key[0], "") for key in line.inputs)]
-            causes += [
-                f"it uses {changed[name]} since the job began" for name in line.imports if name in changed
-            ]
             if fault := next(filter(None, causes), ""):
                 faults[line.number] = fault
                 continue

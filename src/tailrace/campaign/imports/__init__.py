@@ -1,1 +1,0 @@
-"""What keeps the modules that workers import as they were when their job began."""
