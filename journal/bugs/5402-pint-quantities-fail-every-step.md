@@ -1,6 +1,8 @@
 # 5402: A function with quantities of a Pint registry fails every step
 
-State: open. Harm: stops. Found among the manual's rough edges, where earlier testers, all models, had left it.
+State: fixed. Harm: stops. Found among the manual's rough edges, where earlier testers, all models, had left it.
+
+[A default registry now travels by name](../values-or-refusal.md), and the test passes. The sections from "Fix" on are history.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # 5627: An operand from an opened file silently takes the file's new values at a redistribution
 
-State: partly fixed. Harm: wrong. Found by the tester `clients`, a model.
+State: fixed. Harm: wrong. Found by the tester `clients`, a model.
+
+[A copy now reads such an array whole, or is refused](../values-or-refusal.md), which ends what was left. The sampling below is deleted.
 
 ## How it showed
 

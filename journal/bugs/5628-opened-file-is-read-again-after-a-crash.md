@@ -1,6 +1,8 @@
 # 5628: A function's array from open_dataset changes its values when a worker crashes
 
-State: partly fixed. Harm: wrong. Found by the tester `clients`, a model.
+State: fixed. Harm: wrong. Found by the tester `clients`, a model.
+
+[A copy now reads such an array whole, or is refused](../values-or-refusal.md), which ends what was left. The sampling below is deleted.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `takeovers`, a model.
 
+The fix below is superseded by [A copy holds values, or is refused](../values-or-refusal.md).
+
 ## How it showed
 
 A dict projects a field of 90 x 90 cells on 20 patterns, `u * xr.open_dataset(path)["eof"][k]`, and sums each over time. The file never changes. At the first redistribution the job ends with "cannot be compiled again", and has 3 results for 6 steps (X3, U1). X4 allows that above 1 MiB, but this job was far below it until now, and nothing warns at `submit`.

@@ -1,6 +1,8 @@
 # 5787: A Pint constant of a cgs registry gives SI base units on the workers (rest of 5402; no regression)
 
-State: open. Harm: wrong. Found by the tester `takeovers`, a model.
+State: fixed. Harm: wrong. Found by the tester `takeovers`, a model.
+
+[Such a registry is now refused with its quantities](../values-or-refusal.md), unless workers import it. The test is `tests/unit/executor/copies/test_quantities.py`, and the sections from "Fix" on are history.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: stops. Found by the tester `takeovers`, a model.
 
+The fix below is superseded by [A copy holds values, or is refused](../values-or-refusal.md).
+
 ## How it showed
 
 An analyst opens a history file in a `with` block, and a function for `apply` uses only its coordinates, `history["x"].values`, which are in memory. The script submits the job and ends. While the job runs, another program opens the file to append a record, as a simulation does, and dies of "NetCDF: HDF error" (U1, and the spirit of S1 and B8). The file has one variable above 8 MiB. language.md now says to leave such an array's file alone, but this function never reads the array.

@@ -18,7 +18,8 @@ def pack_recipe(recipe: Any) -> bytes:
     for called, argument in pairwise(_values_named_in(recipe)):
         if called is import_on_workers and isinstance(argument, ModuleType):
             import_on_workers(argument)
-    return pickle.dumps(Copy([recipe], "the recipe", builds_analyses=True))
+    # Each run reads the files anew, as its calls take their own copies.
+    return pickle.dumps(Copy([recipe], "the recipe", builds_analyses=True, names_files=True))
 
 
 def _values_named_in(recipe: Any) -> Iterator[Any]:

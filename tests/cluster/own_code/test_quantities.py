@@ -2,7 +2,6 @@
 
 import numpy as np
 import pint
-import pytest
 
 import tailrace
 from tests.system import PATIENCE_S
@@ -27,7 +26,6 @@ def test_a_state_and_a_constant_have_the_same_registry(cluster, client):
     assert first_value(cluster, client, lambda x: tailrace.scan(add, {"energy": 0 * joule}, x)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5402")
 def test_so_do_a_constant_and_the_registry_that_a_function_names(cluster, client):
     units = pint.UnitRegistry()
     joule = 1.0 * units.joule

@@ -17,7 +17,6 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 
 from tailrace.executor import bytecode, nested
-from tailrace.executor.copies.installed.lazy_arrays import ROOM_BYTES
 from tailrace.executor.copies.ownership import is_own
 from tailrace.executor.copies.tables import Table
 from tailrace.executor.copies.taking import Copy, refusing
@@ -38,7 +37,7 @@ class OwnCall:
     def __init__(self, call: "partial[Any]") -> None:
         self._module, self._name = call.func.__module__, call.func.__qualname__
         with_holes = nested.split((call.args, call.keywords), VirtualArray)[0]
-        self._arguments = Copy([with_holes], call.func.__name__, builds_analyses=True, lazy_bytes=ROOM_BYTES)
+        self._arguments = Copy([with_holes], call.func.__name__, builds_analyses=True)
 
     def __call__(self, inputs: Sequence[VirtualArray]) -> Any:
         found = attrgetter(self._name)(import_module(self._module))

@@ -22,6 +22,8 @@ import cloudpickle
 from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _make_typevar
 
 from tailrace.executor.copies import caches, compiled, rebuilding, singletons
+from tailrace.executor.copies.installed.lazy_arrays import InFileError
+from tailrace.executor.copies.installed.quantities import Registries, RegistryError
 from tailrace.executor.copies.ownership import (
     IMPORTED_ON_WORKERS,
     import_folder,
@@ -46,6 +48,8 @@ class Holder(NamedTuple):
     is_class: bool = False
 
     def refusal(self, cause: object) -> str:
+        if isinstance(cause, InFileError | RegistryError):  # These have a better way out.
+            return f"{'.'.join(filter(None, (self.module, self.name)))} cannot be copied: {cause}"
         if self.module:
             return (
                 f"{self.module}.{self.name} cannot be copied ({cause}). To have each worker make its own, "
@@ -73,6 +77,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._variables = Variables()
         self._cell_names: dict[int, str] = {}
         self._trial: _Trial | None = None
+        self._registries = Registries(lambda: self._made_by_workers)
         self.holders: list[Holder] = []
         """Those whose contents are being written, with the innermost last."""
 
@@ -92,6 +97,8 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_cell(item)
         if issubclass(kind, ModuleType):
             return self._reduce_module(item)
+        if reduced := self._registries.reduce(item):
+            return reduced
         if callable(item) and (home := importable_from(item)):
             is_analysts = import_folder(vars(home[0])) or marks_of(home[0].__name__)
             return (rebuilding.attribute, home) if is_analysts else NotImplemented

@@ -50,20 +50,19 @@ class Copy:
     """Some values as they are now, with all of the analyst's that they reach. It loads as an `Opened`."""
 
     def __init__(
-        self, values: Sequence[Any], what: str, builds_analyses: bool = False, lazy_bytes: int | None = None
+        self, values: Sequence[Any], what: str, builds_analyses: bool = False, names_files: bool = False
     ) -> None:
         """`what` names the values in an error.
 
         Tasks get coordinates as plain arrays. In a copy that `builds_analyses`, they keep their axes.
-        `lazy_bytes` is the room for the values of `lazy_arrays`. With None, those just name their files.
+        One that `names_files` leaves `lazy_arrays` unread. It suits no call, since a file may change.
         """
-        written = _Writer(values, what, views.SharedMemory(), builds_analyses, lazy_bytes)
+        written = _Writer(values, what, views.SharedMemory(), builds_analyses, names_files)
         if len(written.arrays) > 1 and (shared := views.SharedMemory(written.arrays)).stretches:
-            written = _Writer(values, what, shared, builds_analyses, lazy_bytes)
+            written = _Writer(values, what, shared, builds_analyses, names_files)
         self.data, self.classes = written.file.getvalue(), written.classes
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
-        self.has_lazy_values = bool(written.lazy and written.lazy.has_values)
         self._uncopied = written.uncopied
         self._undefined = set(_undefined(self._functions))
         reach = Reach(written.functions, written.by_name)
@@ -132,10 +131,10 @@ class _Writer(bytecode.Pickler):
         what: str,
         shared: views.SharedMemory,
         keeps_axes: bool,
-        lazy_bytes: int | None,
+        names_files: bool,
     ) -> None:
         self.file, self._shared, self._keeps_axes = io.BytesIO(), shared, keeps_axes
-        self.lazy = None if lazy_bytes is None else LazyArrays(lazy_bytes)
+        self._lazy = None if names_files else LazyArrays(are_operands=keeps_axes)
         self.buffers: list[memoryview] = []
         self.arrays: list[Any] = []
         self.classes: list[type] = []
@@ -151,6 +150,17 @@ class _Writer(bytecode.Pickler):
         with refusing(what, self):
             self.dump([*values, _Postponed()])
             self._refuse_addresses()
+            if self._makes_quantities():
+                self._registries.check_application_registry()
+
+    def _makes_quantities(self) -> bool:
+        """Whether its code may use Pint's application registry, as `pint.Quantity` does."""
+        if (pint := sys.modules.get("pint")) is None:
+            return False
+        makers = "Quantity", "Unit", "get_application_registry"
+        words = {word for function in self.functions for word in names_in(function.__code__).words}
+        is_imported = any(item is getattr(pint, name) for item in self.by_name for name in makers)
+        return is_imported or ("pint" in self.uncopied | words and not words.isdisjoint(makers))
 
     def _refuse_addresses(self) -> None:
         for array in self.arrays if self._integers else ():
@@ -200,7 +210,7 @@ class _Writer(bytecode.Pickler):
         if issubclass(kind, generators.KINDS) and not singletons.name_of(item):
             self.generators.append(item)
         if not issubclass(kind, np.ndarray):
-            return (self.lazy and self.lazy.reduce(item)) or super()._reduce_object(item)
+            return (self._lazy and self._lazy.reduce(item)) or super()._reduce_object(item)
         is_ours = kind.__module__.startswith("tailrace.")
         if is_ours and self._keeps_axes and getattr(item, "dims", None):
             return NotImplemented

@@ -100,7 +100,7 @@ def sparing_classes() -> Iterator[None]:
     before, thread = tokens._normalize_pickle, get_ident()
 
     def normalize(value: Any) -> Any:
-        return Copy([value], "a value").digest if get_ident() == thread else before(value)
+        return Copy([value], "a value", names_files=True).digest if get_ident() == thread else before(value)
 
     tokens._normalize_pickle = normalize
     try:

@@ -1,10 +1,11 @@
 """An array that has not been read yet reaches the workers as it was on the call's line, or not at all."""
 
 import operator
-import pickle
 from types import SimpleNamespace
 
 import dask.array as da
+import h5py
+import netCDF4
 import numpy as np
 import psutil
 import pytest
@@ -14,7 +15,8 @@ from msgspec.structs import replace
 
 from tailrace.campaign.identity.digests import Digests
 from tailrace.campaign.legs import noting, transcripts
-from tailrace.executor.copies.taking import Copy
+from tailrace.executor.copies.installed import lazy_arrays
+from tailrace.executor.copies.taking import Copy, CopyError
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 
@@ -46,15 +48,12 @@ def test_a_function_keeps_its_values_when_the_file_is_written_anew(open_file, tm
 
 
 @pytest.mark.parametrize("open_file", OPENERS)
-def test_one_that_has_no_room_is_read_only_while_its_values_are_the_same(open_file, tmp_path):
+def test_a_call_that_would_read_too_much_is_refused(open_file, tmp_path, monkeypatch):
     write(tmp_path, 1.0)
-    pickled = pickle.dumps(Copy([open_file(tmp_path)], "it", lazy_bytes=0))
-    write(tmp_path, 1.0)
-    assert np.asarray(pickle.loads(pickled).value(0)["w"][:]).sum() == 8
-    write(tmp_path, 100.0)
-    file = pickle.loads(pickled).value(0)
-    with pytest.raises(RuntimeError, match="has changed since the call"):
-        np.asarray(file["w"][:])
+    monkeypatch.setattr(lazy_arrays, "MOST_BYTES", 63)
+    file = open_file(tmp_path)
+    with pytest.raises(CopyError, match=r"file cannot be copied: .* Select what you need"):
+        Copy([lambda: file["w"]], "it")
 
 
 @pytest.mark.parametrize("open_file", OPENERS)
@@ -70,10 +69,73 @@ def test_an_operand_from_an_opened_file_keeps_its_values_in_a_transcript(open_fi
     assert np.sum(sim.values(weighted)) == 8
 
 
-def test_a_function_still_writes_to_the_store_of_a_zarr_array(tmp_path):
-    sim, saved = Simulation({"x": np.ones((1, 8))}), zarr.create_array(tmp_path, shape=8, dtype=float)
-    sim.values(sim["x"].apply(lambda x: saved.__setitem__(..., x) or 0, shape=(), dtype=int))
-    assert saved[:].sum() == 8
+@pytest.mark.parametrize(
+    "open_file", [lambda path: zarr.open_array(path / "w"), lambda path: zarr.open_group(path, mode="r")]
+)
+def test_a_zarr_group_or_a_writable_array_is_refused(open_file, tmp_path):
+    write(tmp_path, 1.0)
+    stored = open_file(tmp_path)
+    with pytest.raises(CopyError, match=r"stored cannot be copied: .*mode='r'.*inside the function"):
+        Copy([lambda: stored], "it")
+
+
+def test_a_zarr_array_in_memory_is_copied():
+    weights = zarr.array(np.ones(8))
+    copy = Copy([weights], "it")
+    weights[:] = 100
+    assert copy.open().value(0)[:].sum() == 8
+
+
+def in_hdf5(path):
+    with h5py.File(path := path / "w.h5", "w") as file:
+        file["w"] = np.ones(8)
+    weights = h5py.File(path, "r+")["w"]
+    return weights, weights, weights.file.close
+
+
+def in_netcdf(path):
+    xr.Dataset({"w": ("x", np.ones(8))}).to_netcdf(path := path / "w.nc")
+    file = netCDF4.Dataset(path, "r+")
+    return file["w"], file["w"], file.close
+
+
+def in_memory_map(path):
+    np.save(path := path / "w.npy", np.ones(8))
+    return np.load(path, mmap_mode="r"), np.load(path, mmap_mode="r+"), tuple
+
+
+def in_writable_zarr(path):
+    write(path, 1.0)
+    return (weights := zarr.open_array(path / "w")), weights, tuple
+
+
+USES = {
+    "operand": operator.mul,
+    "index": lambda x, w: np.where(x > 0, w, 0),
+    "product": lambda x, w: x @ w,
+    "in map": lambda x, w: x.map(lambda step: step * w),
+    "from_array": lambda x, w: x.map(lambda step: step * da.from_array(w)),
+    "variable": lambda x, w: x.apply(lambda step: step * w[:], shape=(8,), dtype=float),
+}
+
+
+@pytest.mark.parametrize("use", USES)
+@pytest.mark.parametrize("open_file", [in_hdf5, in_netcdf, in_memory_map, in_writable_zarr])
+def test_other_arrays_in_files_keep_their_values_or_are_refused(open_file, use, tmp_path):
+    weights, writable, close = open_file(tmp_path)
+    sim = Simulation({"x": np.ones((1, 8))})
+    run = SimpleNamespace(id="run", layouts=sim.layouts)
+    try:
+        weighted = USES[use](noting.noted_arrays(run)["x"], weights)
+        writable[:] = 100
+    except CopyError:
+        assert use not in ("operand", "index", "product")
+        assert open_file is not in_memory_map
+    else:
+        assert np.sum(sim.values(weighted)) == 8
+        assert np.sum(sim.values(transcripts.rebuilt({"it": weighted}, run)["it"])) == 8
+    finally:
+        close()
 
 
 @pytest.mark.parametrize("options", [{}, {"cache": False}, {"chunks": {}}])
@@ -98,21 +160,20 @@ def test_a_change_in_place_lasts_only_as_long_as_it_would_with_the_file(pick, op
     saved = xr.Dataset({"t": (("level", "x"), np.arange(12.0).reshape(3, 4)), "scale": 2.0})
     saved.to_zarr(tmp_path, consolidated=False)
     file = xr.open_dataset(tmp_path, engine="zarr", consolidated=False, **options)
-    copied = Copy([file], "it", lazy_bytes=1000).open().value(0)
+    copied = Copy([file], "it").open().value(0)
     assert [lowered(copied) for _ in range(2)] == [lowered(file) for _ in range(2)]
 
 
 def test_a_zarr_array_keeps_its_name_and_stays_read_only(tmp_path):
     write(tmp_path, 1.0)
-    copied = Copy([zarr.open_group(tmp_path, mode="r")["w"]], "it", lazy_bytes=1000).open().value(0)
+    copied = Copy([zarr.open_group(tmp_path, mode="r")["w"]], "it").open().value(0)
     assert (copied.name, copied.basename, copied.read_only, copied[:].sum()) == ("/w", "w", True, 8)
 
 
-@pytest.mark.parametrize("room_bytes", [0, 1000])
-def test_copying_leaves_the_analysts_array_as_it_was(room_bytes, tmp_path):
+def test_copying_leaves_the_analysts_array_as_it_was(tmp_path):
     write(tmp_path, 1.0)
     before = Digests({}).of(weights := zarr.open_array(tmp_path / "w", mode="r"))
-    Copy([weights], "it", lazy_bytes=room_bytes)
+    Copy([weights], "it")
     assert Digests({}).of(weights) == before
 
 
@@ -126,14 +187,13 @@ def test_many_small_operands_from_a_file_leave_a_job_its_transcript(tmp_path):
     np.testing.assert_array_equal(sim.values(rebuilt["19"]), values[19:])
 
 
-@pytest.mark.parametrize("room_bytes", [0, 1000])
 @pytest.mark.parametrize("is_closed_first", [False, True])
-def test_a_copy_keeps_no_file_open_that_its_function_has_not_read(room_bytes, is_closed_first, tmp_path):
+def test_a_copy_keeps_no_file_open_that_its_function_has_not_read(is_closed_first, tmp_path):
     xr.Dataset({"w": ("x", np.ones(8))}).to_netcdf(path := tmp_path / "history.nc")
     file = xr.open_dataset(path)
     if is_closed_first:
         file.close()
-    copy = Copy([file], "it", lazy_bytes=room_bytes)
+    copy = Copy([file], "it")
     if not is_closed_first:
         file.close()
     loaded = copy.open()
@@ -141,10 +201,9 @@ def test_a_copy_keeps_no_file_open_that_its_function_has_not_read(room_bytes, is
     assert loaded.value(0)["w"].sum() == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 5627 and 5628")
 def test_an_array_of_a_closed_dataset_keeps_its_values(tmp_path):
     xr.Dataset({"w": ("x", np.ones(8))}).to_netcdf(path := tmp_path / "weights.nc")
     (file := xr.open_dataset(path)).close()
-    copy = Copy([file], "it", lazy_bytes=1000)
+    copy = Copy([file], "it")
     xr.Dataset({"w": ("x", np.zeros(8))}).to_netcdf(path)
     assert copy.open().value(0)["w"].sum() == 8

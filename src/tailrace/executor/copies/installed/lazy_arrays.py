@@ -1,54 +1,96 @@
 """The arrays of xarray and Zarr that have yet to be read. Their pickles only name a file, which may change.
 
-So a copy takes their values. One that has no room takes a sample, which the file must then match.
-A Zarr array that is open for writing stays as it is, since a function may save its results in it.
-So does an array of a closed file, since HDF5's lock would keep other programs from writing to that.
+So a copy takes their values, or is refused. The arrays of h5py and netCDF4 have no pickle, and need no code
+here. Nor does a memory map, whose pickle has its values.
 """
 
 import io
 import pickle
-from contextlib import suppress
-from dataclasses import dataclass
+import sys
 from importlib import import_module
 from math import prod
-from typing import Any, NoReturn
+from types import MethodType
+from typing import Any
 
 import numpy as np
 
-from tailrace.executor.copies.tables import number_for
+MOST_BYTES = 256 << 20
+"""The most that one copy reads. A small selection may stand for a dataset that would fill the memory."""
+_XARRAYS_STORE = "xarray.backends.common", "AbstractDataStore"
+_OR_OPEN = "or open the file inside the function, which then sees what it has at each step"
 
-ROOM_BYTES = 8 << 20
-"""For the values in one call's copy. A function may use only a small part of a large dataset."""
-MOST_SAMPLED = 16
-"""So many further arrays are sampled. A series of files has an array for each file and variable."""
-SAMPLE_SIZE = 4096
+
+class InFileError(TypeError):
+    """Its message has the way out."""
 
 
 class LazyArrays:
     """Those of one copy."""
 
-    def __init__(self, room_bytes: int) -> None:
-        self._room_bytes, self._samples_left = room_bytes, MOST_SAMPLED
-        self.has_values = False
+    def __init__(self, are_operands: bool) -> None:
+        """Unlike a function's variables, the operands of Tailrace's own calls are never written to."""
+        self._room_bytes, self._are_operands = MOST_BYTES, are_operands
 
     def reduce(self, item: Any) -> tuple[Any, ...] | None:
-        """None for any other object. It reads a duplicate, since reading fills caches that digests see."""
-        if not (_is_xarrays(item) or _is_zarrs(item)):
-            return None
-        with suppress(Exception):  # Its file cannot be read, which matters only if the function uses it.
-            duplicate, closed_files = _loaded(pickled := pickle.dumps(item))
-            if closed_files:
-                return None
-            if (nbytes := prod(item.shape) * item.dtype.itemsize) <= self._room_bytes:
-                values = _read(duplicate, (slice(None),) * len(item.shape))
-                self._room_bytes, self.has_values = self._room_bytes - nbytes, True
-                return (
-                    (_xarray, (values,)) if _is_xarrays(item) else (_zarr, (item.metadata, item.path, values))
-                )
-            if self._samples_left:
-                self._samples_left -= 1
-                return _unchanged, (pickled, _sample_of(duplicate))
+        """None for an object that has nothing to do with files. Raises InFileError if it cannot be read."""
+        if type(item) is MethodType and item.__name__ == "close" and _is_a(item.__self__, *_XARRAYS_STORE):
+            return _closer, ()  # The copy of a dataset has no file to close.
+        if _is_a(item, "xarray.core.indexing", "CopyOnWriteArray"):
+            # xarray wraps every variable of an opened file in one of these, also inside a Dask graph.
+            is_read = type(item.array).__name__ == "NumpyIndexingAdapter"
+            return None if is_read else (_xarray, (self._values(item),))
+        if _is_in_zarr_store(item):
+            if _is_a(item, "zarr", "Array") and (item.read_only or self._are_operands):
+                return _zarr, (item.metadata, item.path, self._values(item))
+            raise InFileError(
+                "it is a Zarr group, or an array that is open for writing, whose store may change. "
+                f"Use the array of zarr.open_array(path, mode='r'), {_OR_OPEN}"
+            )
+        if _is_a(item, *_XARRAYS_STORE) or _is_a(item, "xarray.backends.common", "BackendArray"):
+            raise InFileError(f"it is a file that xarray has opened. Call .load() on its arrays, {_OR_OPEN}")
         return None
+
+    def _values(self, item: Any) -> Any:
+        self._room_bytes -= prod(item.shape) * item.dtype.itemsize
+        if self._room_bytes < 0:
+            raise InFileError(
+                f"its arrays in files have more than the {MOST_BYTES >> 20} MiB that a call reads. "
+                f"Select what you need and load it first, as in dataset['w'][:100].load(), {_OR_OPEN}"
+            )
+        try:
+            return _read_whole(item)
+        except Exception as error:  # Each library has errors of its own.
+            raise InFileError(
+                f"its array in a file cannot be read: {error}. "
+                f"Load the array while the file is there, {_OR_OPEN}"
+            ) from error
+
+
+def _is_a(item: Any, module: str, name: str) -> bool:
+    kind = getattr(sys.modules.get(module), name, None)
+    return isinstance(kind, type) and issubclass(type(item), kind)
+
+
+def _is_in_zarr_store(item: Any) -> bool:
+    """A store in memory is copied with its values."""
+    is_zarrs = any(_is_a(item, "zarr", name) for name in ("Array", "AsyncArray", "Group", "AsyncGroup"))
+    return is_zarrs and not _is_a(item.store, "zarr.storage", "MemoryStore")
+
+
+def _read_whole(item: Any) -> Any:
+    """It reads a duplicate, since reading fills caches that digests see.
+
+    A file that was closed is closed again, or HDF5's lock would keep other programs from writing to it.
+    """
+    duplicate, closed_files = _loaded(pickle.dumps(item))
+    whole = (slice(None),) * len(item.shape)
+    try:
+        if _is_a(item, "zarr", "Array"):
+            return np.asarray(duplicate[whole])
+        return np.array(duplicate[import_module("xarray.core.indexing").BasicIndexer(whole)].get_duck_array())
+    finally:
+        for file in closed_files:
+            file.close()
 
 
 def _loaded(pickled: bytes) -> tuple[Any, list[Any]]:
@@ -60,54 +102,13 @@ def _loaded(pickled: bytes) -> tuple[Any, list[Any]]:
     return item, [file for file in files if file._key not in file._cache]
 
 
-def _is_xarrays(item: Any) -> bool:
-    """xarray wraps every variable of an opened file in one of these, also inside a Dask graph."""
-    kind = type(item)
-    if (kind.__name__, kind.__module__) != ("CopyOnWriteArray", "xarray.core.indexing"):
-        return False
-    return type(item.array).__name__ != "NumpyIndexingAdapter"
-
-
-def _is_zarrs(item: Any) -> bool:
-    kind = type(item)
-    return (kind.__name__, kind.__module__) == ("Array", "zarr.core.array") and item.read_only
-
-
-def _read(item: Any, key: tuple[slice, ...]) -> Any:
-    if not _is_xarrays(item):
-        return np.asarray(item[key])
-    from xarray.core.indexing import BasicIndexer
-
-    return np.asarray(item[BasicIndexer(key)].get_duck_array())
-
-
-def _sample_of(item: Any) -> int:
-    """A digest of a box in its middle, since its edges are often blank."""
-    side = int(SAMPLE_SIZE ** (1 / max(1, len(item.shape))))
-    values = _read(item, tuple(slice(length // 2, length // 2 + side) for length in item.shape))
-    return number_for(repr(values.tolist()).encode())
-
-
-def _unchanged(pickled: bytes, sample: int) -> Any:
-    item, found = pickle.loads(pickled), sample
-    duplicate, closed_files = _loaded(pickled)
-    with suppress(Exception):  # A function that uses it will say so.
-        found = _sample_of(duplicate)
-    for file in closed_files:
-        file.close()
-    if found == sample:
-        return item
-    changed = _Changed(item.shape, item.dtype, len(item.shape))
-    return _lazy_variable(changed) if _is_xarrays(item) else changed
-
-
-def _lazy_variable(source: Any) -> Any:
-    indexing = import_module("xarray.core.indexing")
-    return indexing.CopyOnWriteArray(indexing.LazilyIndexedArray(source))
+def _closer() -> Any:
+    return tuple  # Calling it does nothing.
 
 
 def _xarray(values: Any) -> Any:
-    return _lazy_variable(values.view(_LikeFile))
+    indexing = import_module("xarray.core.indexing")
+    return indexing.CopyOnWriteArray(indexing.LazilyIndexedArray(values.view(_LikeFile)))
 
 
 class _LikeFile(np.ndarray[Any, Any]):
@@ -115,23 +116,6 @@ class _LikeFile(np.ndarray[Any, Any]):
 
     def __getitem__(self, key: Any) -> Any:
         return np.array(self.view(np.ndarray)[key])
-
-
-@dataclass
-class _Changed:
-    """Stands for an array whose values are gone. Only the code that asks for them fails."""
-
-    shape: tuple[int, ...]
-    dtype: np.dtype[Any]
-    ndim: int
-
-    def __getitem__(self, *_: object, **__: object) -> NoReturn:
-        raise RuntimeError(
-            f"the file of an array of shape {self.shape} has changed since the call was written. "
-            "Put the file back, or load the array before the call"
-        )
-
-    __array__ = __array_function__ = __getitem__
 
 
 def _zarr(metadata: Any, path: str, values: Any) -> Any:
