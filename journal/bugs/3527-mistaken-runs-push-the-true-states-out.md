@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by `tests.promises.campaign`, with the seed 750017. It came in after 0.6.0.
 
+Superseded: [the states of other lines of runs are no longer ranked](../places-for-states.md).
+
 ## How it showed
 
 A recipe ran without a directory. For the second time on that cluster a run forgot its `first_step`, and the right restart followed, from the last checkpoint but one.

@@ -1,6 +1,8 @@
 # 5324: Mistaken runs push the true state out of memory
 
-State: partly fixed. Harm: lost. Found by the lead, a model, among the manual's known issues.
+State: fixed. Harm: lost. Found by the lead, a model, among the manual's known issues.
+
+Superseded: [a marked state is no longer pushed out](../places-for-states.md). The tests are in `tests/unit/campaign/test_side_states.py`. The rest describes 0.7.0.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `restarts`, a model.
 
+Superseded: [the states of other lines of runs are no longer ranked](../places-for-states.md).
+
 ## How it showed
 
 There is no directory. A try puts 3 steps, and production 0 to 9. Three batch jobs count from 0, with the times 10 to 19, 20 to 29 and 30 to 39. The right restart at step 10 finds production, but its state is gone (G7, K6). The manual and the cost of 5324 allow that only without `time=`.

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `restarts`, a model.
 
+Superseded: [the states of other lines of runs are no longer ranked](../places-for-states.md).
+
 ## How it showed
 
 There is no directory. A run named `spin-up` puts the times 0 to 9. The members A to D each count their steps from 0, and their time from 10. A's restart at step 10 starts afresh, since its state is gone from memory (G7, K4). Memory does keep three side states, as the manual says, but one is now the spin-up's.

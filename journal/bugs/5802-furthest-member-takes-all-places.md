@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `chains`, a model.
 
+Superseded: [the states of other lines of runs are no longer ranked](../places-for-states.md).
+
 ## How it showed
 
 There is no directory. Three unnamed members each have their own even time step, and put steps 0 to 9. The first goes on to 32, and the second to 19. The third's restart at 10 finds its run, but starts afresh: its state is gone (G7, K4). Nobody made a mistake, two side states were needed, and the manual promises three.

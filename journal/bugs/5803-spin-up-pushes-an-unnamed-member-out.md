@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `chains`, a model.
 
+Superseded: [the states of other lines of runs are no longer ranked](../places-for-states.md).
+
 ## How it showed
 
 This is 5715 without names. There is no directory. A spin-up puts the times 0 to 9. Four members count their steps from 0 and their time from 10, with the time steps 2, 3, 4 and 5. The first one's restart at 10 finds its run, but starts afresh, since the spin-up's state has its place (G7, K4).

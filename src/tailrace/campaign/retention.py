@@ -26,7 +26,8 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     The last states of an analysis that was changed or removed neither count nor go.
     """
     states = _with_shared_checkpoints(history.snapshots)
-    protected = set(side_states.wanted_on_disk(History(history.segments, states)))
+    completed = History(history.segments, states)
+    protected = {*side_states.wanted_on_disk(completed), *_before_first_times(completed)}
     useful = protected.union(_without_passed_ends(states))
     states = [state for state in states if state in useful]
     stops = snapshots.surviving(history.segments)
@@ -72,6 +73,27 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
         if not places[place]:
             del places[place]
     return [state for state in states if state not in gone]
+
+
+def _before_first_times(history: History) -> list[Snapshot]:
+    """The states that runs of the latest's ancestry would have gone on from, had their first steps fitted.
+
+    Such a state is the parent's last checkpoint before the run's first time, if the run gave a first step
+    that lies before that checkpoint or after the parent's end. It stays, so that the step can be corrected.
+    """
+    stops, found = snapshots.surviving(history.segments), []
+    ends = {segment.run: segment.end for segment in history.segments}
+    marked = [state for state in history.snapshots if state.is_checkpoint and state.times.last is not None]
+    marked.sort(key=lambda state: (state.state_version, state.step))
+    for run in (run for run in history.segments if run.run in stops and run.clock.times):
+        first = run.clock.times[0]
+        last = {s.analysis: s for s in marked if s.run == run.follows and (s.times.last or 0) <= first.time}
+        found += [
+            state
+            for state in last.values()
+            if state.state_version >= first.step or ends.get(state.run, 0) < run.first_step
+        ]
+    return found
 
 
 def _with_shared_checkpoints(states: list[Snapshot]) -> list[Snapshot]:

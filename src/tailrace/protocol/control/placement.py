@@ -180,6 +180,8 @@ class Pipeline(Struct, frozen=True):
     room: Room | None = None
     """The room that was granted for its captures, if it makes any."""
     past: RestoreSource | None = None
+    checkpoint_places: int = 0
+    """At how many checkpoints its state stays in memory, beside the states of other lines of runs."""
     lender: int | None = None
     """The pipeline whose state it borrows. The two have the same coordinators, which hold some of that."""
     resume: Watermark = Watermark()
@@ -204,6 +206,11 @@ class Pipeline(Struct, frozen=True):
     def span(self) -> int:
         """How many steps it needs at once, to fill a time window or to keep its callers busy."""
         return max(self.stretch, self.concurrent + 1 if self.concurrent > 1 else 1)
+
+    @property
+    def lacks_place(self) -> bool:
+        """Whether its scans cannot go back to any checkpoint of its run, unless a place comes free."""
+        return bool(self.past and self.past.signature.shapes) and not self.checkpoint_places
 
     @property
     def consumer(self) -> str:

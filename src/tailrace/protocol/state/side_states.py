@@ -1,78 +1,175 @@
-"""The states outside the latest run's ancestry that a later restart may still want.
+"""The states outside the latest run's line, which a later restart may still want.
 
-Memory has room for a few of them, and a directory keeps them all.
+A *line* is a run with the runs of its own name that it has gone on from. A line's new checkpoints take the
+places of its own older ones, and of no others. So the marked checkpoints of other lines stay in memory until
+they are saved or forgotten, and the latest line has the places that are left, which may be none.
+All other states stay only while a place is free.
 """
 
-from collections.abc import Sequence, Set
+from collections.abc import Iterable, Sequence, Set
 from itertools import takewhile
-from operator import attrgetter, itemgetter
+from operator import attrgetter
+from typing import NamedTuple
 
-from tailrace.protocol.state import legs, parents
+from msgspec.structs import replace
+
+from tailrace.protocol.state import lineage, parents
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
-    Clock,
     History,
     Segment,
     Snapshot,
     furthest,
-    surviving,
     surviving_in,
     surviving_states,
 )
 
+ALL_VERSIONS = 5
+"""An analysis has places for this many states beside its latest, or for one if its states are large."""
+NO_PLACE = (
+    "cannot be restarted from this run's checkpoints, since those of earlier runs fill its memory. "
+    "Submit it with --keep, or free a place with job.save(path) or job.forget(run)"
+)
 
-def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Snapshot]:
-    """The states that stay in memory: those at the analysis' last checkpoints, and its latest.
-
-    With room for all checkpoints, as many side states stay. The states that were rolled back have what is
-    left of that room, until there may be another checkpoint in their place.
-    """
-    segments = list(history.segments)
-    while len(segments) > 1 and segments[-1].unserved:  # Such a run has made no state that needs the room.
-        segments.pop()
-    own = [state for state in history.snapshots if state.analysis == analysis]
-    history = History(segments, own)
-    alive = surviving_states(history, analysis)
-    kept = furthest(alive, checkpoints)
-    others = _ascending([state for state in history.snapshots if state not in alive])
-    if checkpoints < KEPT_CHECKPOINTS or not others:
-        return kept
-    marks = Clock().merge(Clock(tuple(state.step for state in alive if state.is_checkpoint)))
-    rolled_back = furthest((s for s in others if not marks.may_have_checkpoint(s.step)), checkpoints)
-    side_states = [state for state in (*wanted(history), *reversed(rolled_back)) if state not in kept]
-    ids = list(dict.fromkeys(state.id for state in side_states))[: checkpoints + 1]
-    return [state for state in side_states if state.id in ids] + kept
+StateId = tuple[int, int]
 
 
-def wanted(history: History) -> list[Snapshot]:
-    """The side states, those first that are likeliest to be asked for."""
-    # The analyst may yet adopt one of an orphan's candidates.
-    stops = surviving(history.segments)
-    orphans = [s.run for s in reversed(history.segments) if s.is_orphan and not s.follows]
+class _Shares(NamedTuple):
+    """How an analysis' places are shared out."""
+
+    checkpoints: int
+    """The places of the latest run's line."""
+    side_states: list[Snapshot]
+    """The states in the other places."""
+
+
+def unheard_marks(history: History) -> list[Snapshot]:
+    """An analysis hears of a checkpoint with its next step. These are the entries of those that had none."""
+    known = {(state.analysis, state.run, state.step) for state in history.snapshots if state.is_checkpoint}
+    marks = {run.run: run.clock.checkpoints for run in history.segments}
     return [
-        *(state for run in orphans if run in stops for state in candidates_of(history, run)),
-        *_true_origins(history),
-        *_forgotten_origins(history),
-        *_last_states(history, _heads(history.segments)),
-        *(state for run in orphans if run not in stops for state in candidates_of(history, run)),
+        replace(state, step=step, is_checkpoint=True)
+        for state in history.snapshots
+        for step in marks.get(state.run, ())
+        if state.is_exact_for(step) and (state.analysis, state.run, step) not in known
     ]
 
 
-def wanted_on_disk(history: History) -> list[Snapshot]:
-    """The side states, and the last states of each run that the simulation may yet return to.
+def checkpoint_places(history: History, analysis: str, checkpoints: int, saved: Set[StateId]) -> int:
+    """At how many checkpoints the latest run keeps the analysis' state. Alone it would be `checkpoints`."""
+    return _shared_out(_of_analysis(history, analysis), checkpoints, saved).checkpoints
 
-    Those are the latest run of each name, even if another has gone on from it, and each run that a trial has
-    rolled back. A rollback may be a trial until it has come as far as the run that it supersedes.
+
+def worth_keeping(
+    history: History, analysis: str, checkpoints: int, saved: Set[StateId] = frozenset()
+) -> list[Snapshot]:
+    """The analysis' states that stay in memory. Those with an id among the `saved` are on disk too."""
+    history = _of_analysis(history, analysis)
+    if not history.segments:
+        return []
+    latest, shares = history.segments[-1], _shared_out(history, checkpoints, saved)
+    own = _marked(_line(history, latest.run), shares.checkpoints)
+    kept = [*shares.side_states, *own, *surviving_states(history, analysis)[-1:]]
+    if lineage.has_added_steps(history, latest):
+        return kept
+    # A run that has made no state needs no place, so it displaces nothing.
+    ids = {state.id for state in kept}
+    rest = _ascending(state for state in history.snapshots if state.id not in ids)
+    return _first([*kept, *reversed(rest)], _places(checkpoints) + 1)
+
+
+def _places(checkpoints: int) -> int:
+    return ALL_VERSIONS if checkpoints == KEPT_CHECKPOINTS else 1
+
+
+def _shared_out(history: History, checkpoints: int, saved: Set[StateId]) -> _Shares:
+    own = _line(history, history.segments[-1].run) if history.segments else []
+    others = [state for state in history.snapshots if state.held and state not in own]
+    if not (others := _latest_of_lines(history, others, checkpoints)):
+        return _Shares(checkpoints, [])
+    places, order = _places(checkpoints), {run.run: place for place, run in enumerate(history.segments)}
+    unsaved = [state for state in others if state.id not in saved]
+    marked = [*_marked(own, 1), *(state for state in unsaved if state.is_checkpoint)]
+    # The oldest lines come first, in case the analysis has fewer places than it had.
+    marked.sort(key=lambda state: min(order.get(run, 0) for run in _runs_in_line(history, state.run)))
+    offered = [state for state in unsaved if _fits_an_orphan(state, history.segments)]
+    owed = [state for state in _first([*marked, *offered], places) if state not in own]
+    checkpoints = min(checkpoints, places - len({state.id for state in owed}))
+    spare = sorted(others, key=lambda state: (state in unsaved, order.get(state.run, -1), state.step))
+    return _Shares(checkpoints, _first([*owed, *reversed(spare)], places - checkpoints))
+
+
+def _fits_an_orphan(state: Snapshot, segments: Sequence[Segment]) -> bool:
+    """Whether a later run has restarted at its step, and the analyst has yet to say from which run."""
+    later = takewhile(lambda run: run.run != state.run, reversed(segments))
+    orphans = (run for run in later if run.is_orphan and not (run.follows or run.is_forgotten))
+    return any(state.is_exact_for(run.first_step) for run in orphans)
+
+
+def _of_analysis(history: History, analysis: str) -> History:
+    return History(history.segments, [state for state in history.snapshots if state.analysis == analysis])
+
+
+def _runs_in_line(history: History, run: str) -> dict[str, int]:
+    """As `surviving_in`. A forgotten run is in the line of each run that has gone on from it."""
+    by_run = {segment.run: segment for segment in history.segments}
+    if run not in by_run:
+        return {run: 0}
+    return {
+        earlier: stop
+        for earlier, stop in surviving_in(history.segments, run).items()
+        if by_run[earlier].simulation == by_run[run].simulation or by_run[earlier].is_forgotten
+    }
+
+
+def _line(history: History, run: str) -> list[Snapshot]:
+    """The states of the line that ends with this run, the furthest last."""
+    stops = _runs_in_line(history, run)
+    return _ascending(state for state in history.snapshots if state.state_version < stops.get(state.run, 0))
+
+
+def _latest_of_lines(history: History, states: list[Snapshot], checkpoints: int) -> list[Snapshot]:
+    """Leaves out the states that their own line has left behind. The furthest come first."""
+    lines = (_line(history, run) for run in dict.fromkeys(state.run for state in states))
+    passed = [state for line in lines for state in line if state not in furthest(line, checkpoints)]
+    return _ascending(state for state in states if state not in passed)[::-1]
+
+
+def _marked(ascending: list[Snapshot], count: int) -> list[Snapshot]:
+    """The states at the last few checkpoints."""
+    return furthest(ascending, count)[:-1] if count else []
+
+
+def _first(states: list[Snapshot], count: int) -> list[Snapshot]:
+    """As many as fit into this many places. Entries with one id share a place."""
+    ids = list(dict.fromkeys(state.id for state in states))[:count]
+    return [state for state in dict.fromkeys(states) if state.id in ids]
+
+
+def wanted_on_disk(history: History) -> list[Snapshot]:
+    """The candidates of each orphan, and the last states of each run that the simulation may yet return to.
+
+    Those are the latest run of each name in each tree, even if another has gone on from it, and each run
+    that was rolled back, until a later one has come as far.
     """
     segments, root_of = history.segments, parents.roots(history.segments)
-    runs = _latest_by_name(segments)
+    runs = set({(root_of[segment.run], segment.simulation): segment.run for segment in segments}.values())
     furthest_later: dict[tuple[str, str], int] = {}
     for segment in reversed(segments):
         simulation = root_of[segment.run], segment.simulation
         if segment.last_restart > furthest_later.get(simulation, 0):
             runs.add(segment.run)
         furthest_later[simulation] = max(segment.end, furthest_later.get(simulation, 0))
-    return [*wanted(history), *_last_states(history, runs - {segment.run for segment in segments[-1:]})]
+    orphans = (segment.run for segment in segments if segment.is_orphan and not segment.follows)
+    wanted = [state for run in orphans for state in candidates_of(history, run)]
+    for run in runs - {segment.run for segment in segments[-1:]}:
+        stops = surviving_in(segments, run)
+        own = _ascending(
+            state for state in history.snapshots if state.state_version < stops.get(state.run, 0)
+        )
+        for analysis in {state.analysis for state in own}:
+            wanted += furthest((state for state in own if state.analysis == analysis), KEPT_CHECKPOINTS)
+    return wanted
 
 
 def candidates_of(history: History, run: str) -> list[Snapshot]:
@@ -95,97 +192,5 @@ def candidates_of(history: History, run: str) -> list[Snapshot]:
     return sorted(found, key=lambda state: earlier[state.run])
 
 
-def _latest_by_name(segments: Sequence[Segment]) -> set[str]:
-    """The latest run of each name in each tree."""
-    root_of = parents.roots(segments)
-    return set({(root_of[s.run], s.simulation): s.run for s in segments}.values())
-
-
-def _heads(segments: Sequence[Segment]) -> set[str]:
-    """The latest run of every other tree and name, unless another has gone on from its last checkpoint."""
-    last_restarts = {segment.run: segment.last_restart for segment in segments}
-    continued = {s.follows for s in segments if s.first_step >= last_restarts.get(s.follows, 0)}
-    return _latest_by_name(segments) - continued - {segment.run for segment in segments[-1:]}
-
-
-def _last_states(history: History, heads: Set[str]) -> list[Snapshot]:
-    """The last states in the ancestry of each of these runs. Their last checkpoints come first."""
-    segments = history.segments
-    ranked: list[tuple[float, Snapshot]] = []
-    for head in (segment.run for segment in reversed(segments) if segment.run in heads):
-        stops = surviving_in(segments, head)
-        own = _ascending(
-            [state for state in history.snapshots if state.state_version < stops.get(state.run, 0)]
-        )
-        for analysis in dict.fromkeys(state.analysis for state in own):
-            *marked, end = furthest((state for state in own if state.analysis == analysis), KEPT_CHECKPOINTS)
-            ranked += enumerate([*marked[-1:], end, *marked[:-1]])
-            # A run that was never restarted may itself be the mistake, so it leaves the others a place.
-            if _is_furthest(segments, head, heads):
-                # Unless the others may be mistakes, each of them first keeps its last checkpoint.
-                rank = -1 if _may_be_forgotten(segments, head) else 0.5
-                ranked += [
-                    (rank, state)
-                    for state in (end, *reversed(marked))
-                    if state.is_checkpoint or len(stops) > 1
-                ]
-    return [*{id(state): state for _, state in sorted(ranked, key=lambda pair: pair[0])}.values()]
-
-
-def _is_furthest(segments: Sequence[Segment], run: str, heads: Set[str]) -> bool:
-    """Whether a run has come further than its namesakes among the heads."""
-    own = next(segment for segment in segments if segment.run == run)
-    ends = [s.end for s in segments if s.run in heads and s is not own and s.simulation == own.simulation]
-    return own.end > max(ends, default=own.end)
-
-
-def _may_be_forgotten(segments: Sequence[Segment], run: str) -> bool:
-    """Whether a later namesake that counts from 0 may have been meant to go on from that run."""
-    old, *later = segments[[segment.run for segment in segments].index(run) :]
-    return any(not new.first_step and new.simulation == old.simulation for new in later)
-
-
-def _true_origins(history: History) -> list[Snapshot]:
-    """The states that runs of the latest's ancestry should have gone on from, to judge by their times.
-
-    Such a state is the parent's last checkpoint before the run's first time, if the run gave a first step
-    that lies before that checkpoint or after the parent's end.
-    """
-    stops, found = surviving(history.segments), []
-    ends = {segment.run: segment.end for segment in history.segments}
-    marked = _ascending([s for s in history.snapshots if s.is_checkpoint and s.times.last is not None])
-    for segment in (s for s in history.segments if s.run in stops and s.clock.times):
-        first = segment.clock.times[0]
-        last = {
-            s.analysis: s for s in marked if s.run == segment.follows and (s.times.last or 0) <= first.time
-        }
-        found += [
-            state
-            for state in last.values()
-            if state.state_version >= first.step or ends.get(state.run, 0) < segment.first_step
-        ]
-    return found
-
-
-def _forgotten_origins(history: History) -> list[Snapshot]:
-    """The states that the latest runs should have gone on from, if only their steps count from 0."""
-    latest = takewhile(
-        lambda run: not run.first_step or legs.is_later_leg(run.run), reversed(history.segments)
-    )
-    for run in (run for run in latest if run.clock.times and not run.first_step):
-        first = run.clock.times[0]
-        namesakes = {other.run for other in history.segments if other.simulation == run.simulation}
-        passed = [
-            (last, state)
-            for state in history.snapshots
-            if (began := state.times.first) is not None and (last := state.times.last) is not None
-            if began < last <= first.time and state.state_version > first.step and state.run in namesakes
-        ]
-        if passed:
-            nearest = {state.analysis: state for _, state in sorted(passed, key=itemgetter(0))}
-            return [state for state in nearest.values() if _may_be_forgotten(history.segments, state.run)]
-    return []
-
-
-def _ascending(states: list[Snapshot]) -> list[Snapshot]:
+def _ascending(states: Iterable[Snapshot]) -> list[Snapshot]:
     return sorted(states, key=attrgetter("state_version", "step"))

@@ -22,6 +22,10 @@ from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 
+def _saved(campaign: Campaign) -> set[tuple[int, int]]:
+    return set(campaign.saved_states)
+
+
 class Histories:
     def __init__(self, registry: JobRegistry) -> None:
         self._registry = registry
@@ -179,21 +183,32 @@ class Histories:
         jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
         latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
         kept = self._over_gaps(campaign.history.snapshots, campaign)
-        # A leg that had no program counts as served here, once a state has been carried across it.
-        crossed = {state.run for state in kept}
-        served = History(
-            [replace(leg, unserved=False) if leg.run in crossed else leg for leg in whole.segments],
-            whole.snapshots,
-        )
+        marked = side_states.unheard_marks(History(whole.segments, kept))
+        kept, whole = [*kept, *marked], History(whole.segments, [*marked, *whole.snapshots])
         # If the latest run's parent is ruled out, that run has superseded none of the states.
         for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             idle = {name for span in campaign.spans if span.job == job.id for name in span.left_out}
             worthy = [
-                s for n, past in pasts.items() for s in side_states.worth_keeping(served, n, past.checkpoints)
+                state
+                for name, past in pasts.items()
+                for state in side_states.worth_keeping(whole, name, past.checkpoints, _saved(campaign))
             ]
             kept = [state for state in dict.fromkeys(kept) if state in worthy or state.analysis in idle]
         return lineage.without_forgotten(History(whole.segments, kept))
+
+    def grant_places(self) -> None:
+        """Tells the present run's pipelines at how many checkpoints they may keep their states."""
+        table = self._registry.table
+        for job in self._registry.own_jobs():
+            if (campaign := table.campaigns.get(job.campaign)) is None:
+                continue
+            history, saved, pipelines = campaign.history, _saved(campaign), list(job.pipelines)
+            for index, pipeline in enumerate(pipelines):
+                if past := pipeline.past:
+                    places = side_states.checkpoint_places(history, pipeline.name, past.checkpoints, saved)
+                    pipelines[index] = replace(pipeline, checkpoint_places=places)
+            table.put_pipelines(job.id, pipelines)
 
     def take_final_states(self) -> None:
         """Moves the states of the jobs that have ended into their campaigns' histories.

@@ -247,6 +247,7 @@ class Campaigns:
         may_wait = self._may_wait(ticks)
         self._start_next(run, placement, ticks)
         self._histories.note_run()
+        self._histories.grant_places()
         unfinished = {job.id for job in registry.unfinished() if not job.is_peek}
         has_job_ended, self._unfinished = bool(self._unfinished - unfinished), unfinished
         if registry.open_run:

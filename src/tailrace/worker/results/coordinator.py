@@ -19,6 +19,7 @@ from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Tu
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
 from tailrace.protocol.restarts import import_pins, reads
+from tailrace.protocol.state import legs, side_states
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
@@ -217,6 +218,8 @@ class Coordinator:
             if self._follows_clock and (has_gone_back or ended.is_behind):
                 watermark = clocks.after_failure(watermark, step)
             watermark = self._with_state_version(watermark, state_version, time)
+        if state_version == step and self._written.since is None and self._must_tell_of_no_place():
+            watermark = replace(watermark, remark=joined_remarks(watermark.remark, side_states.NO_PLACE))
         if watermark.state_version is not None:
             watermark = _noting_failure(watermark, step)
         if self._past and state_version == step:
@@ -270,6 +273,12 @@ class Coordinator:
         return replace(
             watermark, since=past.origin.since, times=times, coverage=past.covering(watermark.coverage)
         )
+
+    def _must_tell_of_no_place(self) -> bool:
+        """A state that comes from an earlier leg has said so already."""
+        pipeline = self._view.pipelines[self._pipeline.id]
+        origin, run = pipeline.past and pipeline.past.origin, self._view.placement.job_with(pipeline).run
+        return pipeline.lacks_place and not (origin and legs.is_other_leg(origin.run, run))
 
     def _noting_warm_up(self, watermark: Watermark, ended: m.Ended) -> Watermark:
         """Leaves the step out, if the scans' lags have lost their past and are filling up again.
@@ -331,8 +340,9 @@ class Coordinator:
 
         The step's timestamp lists the checkpoints.
         """
-        past, state_version, noted = self._pipeline.past, watermark.state_version, watermark.checkpoints
-        if past is None or state_version is None or state_version == FORFEIT:
+        places = self._view.pipelines[self._pipeline.id].checkpoint_places
+        state_version, noted = watermark.state_version, watermark.checkpoints
+        if not places or state_version is None or state_version == FORFEIT:
             return watermark
         first = max(state_version, noted[-1].step if noted else 0)
         named = self._timestamps[step].checkpoints if step in self._timestamps else ()
@@ -340,7 +350,7 @@ class Coordinator:
         marked = [
             Checkpoint(step + 1, state_version, *state) for step in named if first <= step < watermark.step
         ]
-        return replace(watermark, checkpoints=(*noted, *marked)[-past.checkpoints :]) if marked else watermark
+        return replace(watermark, checkpoints=(*noted, *marked)[-places:]) if marked else watermark
 
     def _refusal_of(self, shift: shifts.Shift) -> str:
         layouts = self._view.run_of(self._pipeline).layouts.values()
