@@ -1,5 +1,7 @@
 # A job keeps its first build
 
+**Superseded by [traced once](traced-once.md),** except for rules 2 to 4. The code that this entry describes is in release 0.7.0.
+
 A job is built again for each leg. Bugs 5162 to 5164 and 5167 came from building it out of the files and objects of that moment.
 
 ## The rules

@@ -1,6 +1,6 @@
 # 5634: With another release of Dask on the analyst's side, a dict's plainest scan fails after a redistribution
 
-State: partly fixed. Harm: lost. Found by the tester `clients`, a model.
+State: fixed. Harm: lost. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -25,3 +25,8 @@ Of the other 73, four still failed: two weighted means of xarray and one other f
 ## What did not work
 
 Under another release we could accept any function that reads nothing and builds the same twice. We did not build that: as [5621](5621-einsum-fails-after-a-redistribution.md) says, it would turn some failures into wrong values.
+
+## The fix in 0.8.0
+
+The sections above describe 0.7.0. A worker no longer traces the function, so its Dask builds nothing. Another `std` stands in for the second release in the test, and we did not install one. See [traced once](../traced-once.md).
+The test is `test_a_worker_may_have_a_release_of_dask_that_builds_other_tasks` in `tests/unit/campaign/test_transcripts.py`.

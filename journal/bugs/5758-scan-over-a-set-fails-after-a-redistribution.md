@@ -1,6 +1,6 @@
 # 5758: A dict's scan over a set of names fails after a redistribution
 
-State: partly fixed. Harm: lost. Found by the tester `borders`, a model.
+State: fixed. Harm: lost. Found by the tester `borders`, a model.
 
 ## How it showed
 
@@ -22,3 +22,8 @@ A sum or a stack over a set of names still fails in later legs, which we confirm
 
 `test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py` now has two such scans.
 The rest is an expected failure in `test_nor_does_it_matter_to_a_sum_or_a_stack_over_a_set`, whose control has equal seeds.
+
+## The fix in 0.8.0
+
+The sections above describe 0.7.0. Later legs keep the first tasks, whatever order the set had. See [traced once](../traced-once.md).
+The test is `test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py`.

@@ -17,7 +17,7 @@ The guess was right. A window notices failed steps by its own gap, so it had bee
 
 ## Test
 
-The analysis `swing` of `test_no_state_or_lag_mixes_the_values_of_other_blocks` in `tests/cluster/client/test_rebuilt_jobs.py`.
+The analysis `swing` of `test_no_state_or_lag_mixes_the_values_of_other_blocks_at_a_restart` in `tests/cluster/client/test_rebuilt_jobs.py`.
 
 ## Cost
 

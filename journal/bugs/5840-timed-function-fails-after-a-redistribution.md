@@ -1,6 +1,6 @@
 # 5840: A dict's map that times itself and its blocks with one class fails after a redistribution
 
-State: open. Harm: lost. Found by the tester `last`, a model.
+State: fixed. Harm: lost. Found by the tester `last`, a model.
 
 ## How it showed
 
@@ -19,3 +19,8 @@ Undoing the fix of 5629 would bring back a wrong `ok`, which is worse than steps
 ## Test
 
 `tests/known/cases/leads/timed_function_fails_after_a_redistribution.py`, as an expected failure.
+
+## The fix in 0.8.0
+
+The sections above describe 0.7.0. Later legs keep the first tasks and the first copy of the class, and compare nothing. See [traced once](../traced-once.md).
+The test is `test_a_function_may_time_itself_and_its_blocks_with_one_class` in `tests/unit/campaign/test_transcripts.py`.

@@ -7,6 +7,8 @@ from collections import defaultdict
 from functools import partial
 from itertools import pairwise
 
+import dask
+import dask.array as da
 import numpy as np
 import pytest
 
@@ -14,6 +16,7 @@ import tailrace
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
 from tests.cluster.client.test_legs import LENGTH, no_job_is_left, rank, running_sum
 from tests.cluster.commands import Command
+from tests.unit.harness import Simulation
 
 __all__ = ["no_job_is_left", "rank"]
 
@@ -295,6 +298,56 @@ def test_a_restart_on_a_later_legs_blocks_knows_that_the_state_is_of_the_first_l
     (result,) = job.runs()[-1].results("sum", timeout=60)
     assert (result.value, result.since) == (4, 4)
     assert "values for each of the simulation's blocks" in result.reason
+
+
+def test_a_partial_state_keeps_the_blocks_of_the_run_before_in_every_leg(cluster, client, rank):
+    def analyses(arrays):
+        return {"sum": tailrace.scan(lambda total, u: (total + u + 1,) * 2, da.zeros_like, arrays["u"])[:, 0]}
+
+    rank.cut_at(2)
+    rank.redistribute(client)
+    job = client.submit(analyses)
+    rank.put(2)
+    rank.bridge.close()
+    rank.cut_at(5)
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=rank.blocks, first_step=2) as rank.bridge:
+        rank.put()
+        rank.cut_at()
+        rank.redistribute()
+        rank.put()
+    (result,) = job.runs()[-1].results("sum", timeout=60)
+    assert (result.value, result.since, result.reason) == (10, 0, "")
+
+
+@pytest.mark.parametrize("is_dict", [False, True])
+def test_objects_in_a_state_and_noise_go_on_as_in_a_single_leg(client, rank, is_dict):
+    class Tally:
+        total = 0
+
+        def add(self, u):
+            self.total += u[0] + 1
+            return self
+
+        @property
+        def doubled(self):
+            return 2 * self.total
+
+    def analyses(arrays):
+        u, rng = arrays["u"], tailrace.noise(1)
+        tallies = tailrace.scan(lambda old, step: (dask.delayed(Tally.add)(old, step),) * 2, Tally(), u)
+        return {
+            "sum": u.apply(
+                lambda old, step: (old.add(step), old.total), shape=(), dtype=float, state=Tally()
+            ),
+            "scanned": tallies.apply(lambda tally: tally.doubled, shape=(), dtype=float),
+            "noisy": u.map_blocks(lambda block: rng.random(block.shape))[:, -1],
+        }
+
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, partial(rank.cut_at, 3), partial(rank.cut_at, 1, 5), rank.cut_at)
+    assert (values(job, "sum"), values(job, "scanned")) == ([1, 3, 6, 10], [2, 6, 12, 20])
+    one_leg = Simulation({"u": np.zeros((4, LENGTH))}, (1,))
+    assert values(job, "noisy") == one_leg.values(analyses({"u": one_leg["u"]})["noisy"])
 
 
 @pytest.mark.parametrize("needs_two_blocks", [False, True])

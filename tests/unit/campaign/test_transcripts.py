@@ -1,11 +1,13 @@
 """A job's analyses mean the same on other blocks, and no analyst's code is traced again for those."""
 
+import contextlib
 import copy
 import importlib
 import os
 import pickle
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -173,6 +175,21 @@ def test_an_elementwise_function_is_not_tried_again_and_follows_the_new_blocks(t
     assert not (tmp_path / "calls").exists()
     assert (later.expression.edges, later.dtype) == (sim["phi"].expression.edges, "f4")
     np.testing.assert_allclose(sim.values(later), PHI + RADIUS, 1e-6)
+
+
+def test_a_function_may_time_itself_and_its_blocks_with_one_class():
+    class Timer(contextlib.ContextDecorator):
+        seconds = 0.0
+
+        def __enter__(self):
+            self.began = time.perf_counter()
+
+        def __exit__(self, *exception):
+            Timer.seconds += time.perf_counter() - self.began
+
+    heat = Timer()(lambda block: 2 * block)
+    sim, later = in_next_leg(lambda phi: phi.map(Timer()(lambda step: step.map_blocks(heat))))
+    np.testing.assert_allclose(sim.values(later), 2 * PHI)
 
 
 def test_map_blocks_keeps_its_first_chunks():

@@ -141,8 +141,7 @@ class Subscription:
             await self.directory.present_placement()
         if campaign and campaign.state != "finished":
             raise self._cancelled()
-        ended = self.finished and self.finished.pipelines[0].ended
-        if self.finished and ended and self.finished.aborted == endings.left_behind(ended.end):
+        if self.finished and self.finished.aborted == endings.LEFT_BEHIND:
             raise JobRefused(
                 f"the ranks redistributed their blocks while stream {self.name!r} was still on its way to "
                 "the workers: open it again"

@@ -40,12 +40,10 @@ def unstated_step(step: int) -> str:
     )
 
 
-def left_behind(step: int) -> str:
-    """The reason of a job that ends at a redistribution, although its run goes on."""
-    return (
-        f"the ranks redistributed their blocks before step {step}, "
-        "while this job was still on its way to the workers: submit it again"
-    )
+LEFT_BEHIND = (
+    "the ranks redistributed their blocks while this job was on its way to the workers: submit it again"
+)
+"""The reason of a job that ends at a redistribution, although its run goes on."""
 
 
 def refused_from(step: int, refusal: str) -> str:

@@ -2,6 +2,7 @@
 
 from typing import TypeAlias
 
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state import legs
@@ -159,7 +160,7 @@ class RequestHandler:
         if job is None:
             refusal = submit(registry, request, packed, placement)
             return m.Answer(refusal) if refusal else None
-        if job.is_over and not job.campaign and not job.has_served and self._has_missed_its_leg(job):
+        if job.is_over and job.aborted == endings.LEFT_BEHIND:
             registry.discard(job.id)  # The client builds it for the new blocks, and submits that.
             return m.Answer(job.aborted)
         if (progress := self._progress_since(job)) is None or registry.may_yet_be_blocked(job):
@@ -172,10 +173,6 @@ class RequestHandler:
         # A silent rank delays the job's first step, but need not keep the analyst waiting.
         is_rank_silent = self._has_waited_long(link) or progress.contracts.adopted < job.revision
         return m.Answer() if is_rank_silent else None
-
-    def _has_missed_its_leg(self, job: JobEntry) -> bool:
-        run = self._registry.run
-        return bool(job.aborted and run and legs.is_other_leg(job.run, run.id))
 
     def _has_waited_long(self, link: Link) -> bool:
         ticks = self._machine.ticks

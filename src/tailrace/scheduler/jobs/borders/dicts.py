@@ -33,7 +33,7 @@ def hand_over(registry: JobRegistry) -> None:
             if recipe and any(attempt.run == job.run and attempt.error for attempt in recipe.attempts):
                 undo(registry, job.name, recipe.id)
         else:
-            registry.leave_behind(job, endings.left_behind(end))
+            registry.leave_behind(job, endings.LEFT_BEHIND)
 
 
 def _make_recipe(registry: JobRegistry, job: JobEntry, is_being_replaced: bool) -> None:
