@@ -24,4 +24,4 @@ In 0.7.0 this held only for a function that changed none of its variables.
 
 ## Cost
 
-A function that keeps noise in its variables loses that when it gets a fresh copy, and its results say so.
+A function that keeps noise in its variables loses that when it gets a fresh copy, and its results [say so](../fresh-copies.md).

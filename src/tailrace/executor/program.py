@@ -224,13 +224,15 @@ def load(
     partitions: Iterable[int],
     open_shared: Callable[[bytes], Any] | None = None,
     tables: Mapping[int, Payload] = {},
+    copies: list[Opened] | None = None,
 ) -> Iterator[tuple[int, Record]]:
     """With `open_shared`, tasks get what it makes of the pickle of a function or a constant.
 
     `tables` has the contents of those tables that came apart from the program.
+    The copies of the analyst's code that it opens are added to `copies`.
     """
     program = msgpack.decode(packed, type=Program)
-    open_page = page_opener(program, open_shared, tables)
+    open_page = page_opener(program, open_shared, tables, copies)
     for number, own in groupby(partitions, lambda partition: partition // program.width):
         if number in program.pages:
             for partition, record in open_page(number).records(list(own)):
@@ -241,13 +243,17 @@ def page_opener(
     program: Program,
     open_shared: Callable[[bytes], Any] | None = None,
     tables: Mapping[int, Payload] = {},
+    copies: list[Opened] | None = None,
 ) -> Callable[[int], Page]:
     """Returns a function that opens a page by its number. What several pages share is opened once."""
 
     @cache
     def fetch(number: int) -> Any:
         pickled = program.shared[number]
-        return open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
+        value = open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
+        if copies is not None and type(value) is Opened:
+            copies.append(value)
+        return value
 
     by_number = {number: Table(number, contents) for number, contents in {**program.tables, **tables}.items()}
     lookups = {_shared.__name__: fetch, _table.__name__: by_number.__getitem__}

@@ -16,7 +16,9 @@ from typing import Any, Literal, Protocol, TypeAlias
 import numpy as np
 
 from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
+from tailrace.executor.copies.opened import Opened
 from tailrace.executor.own_code import noise
+from tailrace.executor.own_code.changes import Changes
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
@@ -34,7 +36,7 @@ from tailrace.executor.program import (
 from tailrace.executor.reads.imports import ImportChangedError, ImportReads
 from tailrace.executor.reads.watcher import TaskReads
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.control import steering
+from tailrace.protocol.control import fresh_copies, steering
 from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
 from tailrace.protocol.restarts import import_pins
 from tailrace.protocol.state_machine import Payload
@@ -78,6 +80,8 @@ REQUEST = -3
 """Likewise: the number and the inputs of a task that a caller is to run. See `remote_calls`."""
 IMPORTS = -4
 """Likewise: what the imports behind those values have read. See `protocol.restarts.import_pins`."""
+COPIES = -5
+"""Likewise: the copies of functions behind those values. See `protocol.control.fresh_copies`."""
 LEAST_SPENT_TICKS = 0.1
 """Less is not worth sending."""
 
@@ -132,6 +136,8 @@ class _Step:
     remark: str = ""
     imports: bytes = b""
     """What the imports of the executors that have worked on it so far have read."""
+    copies: fresh_copies.Copies | None = None
+    """Those that other executors have called for it."""
     spent_ticks: float = 0
     """The longest chain of work that has led to here, on any workers. Waiting for inputs does not count."""
 
@@ -185,7 +191,7 @@ class Runner:
             case Table(number):
                 self._tables[number] = payload
             case Load():
-                self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
+                self._take_load(message, payload)
 
     def take(self) -> Emitted:
         emitted, self._emitted = self._emitted, []
@@ -240,6 +246,8 @@ class Runner:
     def _reset(self, load: Load) -> None:
         self._load = load
         self._usable = False
+        self._copies: list[Opened] = []
+        self._changes = Changes()
         self._external: list[_Task] = []
         self._sources: list[_Task] = []
         self._remote: dict[int, _Task] = {}
@@ -266,6 +274,10 @@ class Runner:
         self._waiting: dict[_Arrival, list[tuple[int, _Task]]] = {}
         self._retained = Retain(0, [])
 
+    def _take_load(self, load: Load, payload: Payload) -> None:
+        self._reads.observe(bool(load.observed_tasks), self._install, load, payload)
+        self._changes = Changes(self._copies)
+
     def _install(self, load: Load, payload: Payload) -> None:
         self._reset(load)
         primaries = load.primaries
@@ -273,7 +285,7 @@ class Runner:
         own = [COORDINATOR] if load.is_caller else [n for n in partitions if primaries[n] == load.worker]
         tasks = {}
         try:
-            for partition, record in program.load(payload, own, tables=self._tables):
+            for partition, record in program.load(payload, own, tables=self._tables, copies=self._copies):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:
@@ -364,6 +376,7 @@ class Runner:
 
     def _begin(self, step: _Step, window: list[int]) -> None:
         step.window = window
+        self._changes.begin(step.number)
         step.ready += self._sources
         for task in reversed(self._external):
             arrival = self._needs(step, task)
@@ -408,6 +421,8 @@ class Runner:
                     step.spent_ticks = max(step.spent_ticks, value)
                 elif number == READS:
                     self._reads.add(value)
+                elif number == COPIES:
+                    step.copies = fresh_copies.together(step.copies, fresh_copies.Copies(*value))
                 elif number == REQUEST:
                     self._take_request(step, *value)
                 elif number not in step.received:
@@ -448,6 +463,8 @@ class Runner:
             values[IMPORTS] = imports
         if step.spent_ticks >= LEAST_SPENT_TICKS:
             values[SPENT] = step.spent_ticks
+        if copies := fresh_copies.together(step.copies, self._changes.report()):
+            values[COPIES] = tuple(copies)
         if self._reads.packed:
             values[READS] = self._reads.packed
         packed = packing.pack(values, "a value that goes to another worker")
@@ -606,7 +623,17 @@ class Runner:
         self, step: _Step, status: Literal["ok", "warmup"], reason: str, numbers: steering.Numbers | None
     ) -> Outcome:
         imports, reads = self._rest_on_own_imports(step), self._reads.packed
-        return Outcome(self._load.epoch, step.number, status, reason, numbers, reads=reads, imports=imports)
+        copies = fresh_copies.together(step.copies, self._changes.report())
+        return Outcome(
+            self._load.epoch,
+            step.number,
+            status,
+            reason,
+            numbers,
+            reads=reads,
+            imports=imports,
+            copies=copies,
+        )
 
 
 def _rest_on(step: _Step, imports: bytes) -> None:

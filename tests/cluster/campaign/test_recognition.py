@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.protocol.control import fresh_copies
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.commands import Command, run
 from tests.cluster.own_code_samples import LOOKUPS_FOLDER, RECIPE_FOLDER, RESTART, batch_job
@@ -185,7 +186,8 @@ def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, rel
     redefined = {name for name, table in recorded.items() if len(set(table.definition.values)) > 1}
     assert redefined == {name for name, (_, since) in expected.items() if since}
     assert ("taken to be unchanged" in rows["file_beside"].reason.item()) == (release == "0.6.0")
-    assert not rows["counter"].reason.item()
+    assert not rows["constant"].reason.item() and not rows["subfolder_cache"].reason.item()
+    assert rows["counter"].reason.item() == fresh_copies.REMARK.format(step=RESTART)
     assert (rows["sum"].value, rows["versioned"].value, rows["lagged"].value) == (14, 14, 36)
     mean = 19 / 6
     assert rows["file_beside"].value.item() == pytest.approx(3 * (9 if release == "format-4" else mean))

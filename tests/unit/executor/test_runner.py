@@ -15,6 +15,7 @@ import pytest
 from tailrace import map_chunks, scan, time_average, without_copies
 from tailrace.executor import outcomes, packing, pieces
 from tailrace.executor.runner import Runner
+from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import COORDINATOR, Read, Timestamp
 from tailrace.protocol.wire.tasks import (
     Arrived,
@@ -33,6 +34,7 @@ from tests.unit.harness import STATIC_STEP, Simulation
 DATA = np.arange(4 * 6.0).reshape(4, 6)
 SIM = Simulation({"x": DATA}, (2,))
 X = SIM["x"]
+UNCHANGED = Copies(0, have_changed=False)
 
 
 class Driver:
@@ -57,8 +59,8 @@ class Driver:
         return [message for message, _ in emitted]
 
 
-def done(step, status="ok"):
-    return [Outcome(7, step, status), Finished(7, step)]
+def done(step, status="ok", copies=None):
+    return [Outcome(7, step, status, copies=copies), Finished(7, step)]
 
 
 def test_a_later_step_does_not_wait_for_an_earlier_one_and_the_earliest_runs_first():
@@ -75,11 +77,11 @@ def test_later_steps_wait_for_the_commit_of_a_large_result_but_earlier_ones_do_n
     driver = Driver(X.map(dask.delayed(lambda x: np.zeros(1 << 20))))
     for step in (1, 2, 3):
         driver.pieces(step)
-    assert driver.tell(*(Begin(step, []) for step in range(4))) == done(1)
+    assert driver.tell(*(Begin(step, []) for step in range(4))) == done(1, copies=UNCHANGED)
     driver.pieces(0)
-    assert driver.tell() == done(0)
+    assert driver.tell() == done(0, copies=UNCHANGED)
     assert driver.tell(Retain(1, [])) == []
-    assert driver.tell(Retain(2, [])) == done(2)
+    assert driver.tell(Retain(2, [])) == done(2, copies=UNCHANGED)
 
 
 @pytest.mark.parametrize(("room", "steps"), [({"result_bytes": 8 << 20}, 4), ({"spare_bytes": 20 << 20}, 3)])
@@ -88,7 +90,7 @@ def test_large_results_hold_no_step_back_while_there_is_room_for_them(room, step
     for step in range(4):
         driver.pieces(step)
     emitted = driver.tell(*(Begin(step, []) for step in range(4)))
-    assert emitted == [message for step in range(steps) for message in done(step)]
+    assert emitted == [message for step in range(steps) for message in done(step, copies=UNCHANGED)]
 
 
 def test_later_steps_wait_too_after_a_value_for_another_worker_that_is_far_above_its_estimate():
@@ -263,7 +265,11 @@ def test_a_failure_ends_its_step_alone():
     driver.pieces(1)
     driver.pieces(2)
     outcome, *rest = driver.tell(Begin(1, []), Begin(2, []))
-    assert (outcome.step, outcome.status, rest) == (1, "failed", [Finished(7, 1), *done(2)])
+    assert (outcome.step, outcome.status, rest) == (
+        1,
+        "failed",
+        [Finished(7, 1), *done(2, copies=Copies(1, False))],
+    )
 
 
 def test_a_value_that_cannot_travel_fails_its_step():

@@ -130,7 +130,8 @@ class Section:
         status, reason = record.status, record.reason
         try:
             if status == "ok" and sharers:
-                status, reason, value = pickle.loads(value)[sharers.index(self.analysis)]
+                status, own_reason, value = pickle.loads(value)[sharers.index(self.analysis)]
+                reason = own_reason or reason
             loaded = pickle.loads(value) if status == "ok" else None
         except Exception as error:  # A value that cannot be loaded here must not bar the way to later ones.
             if is_strict:
@@ -143,7 +144,7 @@ class Section:
                 loaded = event and value_of(self, event)
             except CaptureLost as error:
                 status, loaded, reason = "lost", None, str(error)
-        since = record.watermark.since if status == "ok" else None
+        since = record.watermark.first_covered if status == "ok" else None
         result = Result(steps[0], record.time, status, loaded, reason, self.run, since, dict(record.shift))
         self.step = steps[0] + 1
         return result

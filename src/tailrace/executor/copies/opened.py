@@ -37,6 +37,9 @@ class Opened:
         """This call's options of libraries. While it runs, those that they have replaced."""
         self.modules: dict[str, ModuleType] = {}
         """The copies of imported modules, by name."""
+        self.calls = 0
+        self._namespaces: list[ModuleType] = []
+        """The copies of all modules and scripts."""
         self._classes: dict[str, type] = {}
         """By the key that cloudpickle has given the original."""
         self._hidden: dict[str, ModuleType | None] = {}
@@ -81,6 +84,12 @@ class Opened:
     def value(self, number: int) -> Any:
         return self.values[number]
 
+    def variables(self) -> list[Any]:
+        """All that its functions can change is reached from these."""
+        namespaces = (vars(owner) for owner in (*self._namespaces, *self._classes.values()))
+        named = [item for names in namespaces for item in names.items() if not _is_pythons(*item)]
+        return [self.values, named, self._fortran]
+
     @contextmanager
     def entered(self) -> Iterator[None]:
         """In this block, an import of one of the analyst's modules gives the copy."""
@@ -96,6 +105,7 @@ class Opened:
 
     def call(self, function: Callable[..., Any], constants: int, /, *arguments: Any) -> Any:
         """The first `constants` arguments are this call's own. The others may come from other calls."""
+        self.calls += 1
         if self._classes:
             arguments = (*arguments[:constants], *map(self._adopted, arguments[constants:]))
         with self.entered():
@@ -127,6 +137,7 @@ class Opened:
         self, header: dict[str, Any], reasons: dict[str, str], is_imported: bool, wraps_compiled_code: bool
     ) -> ModuleType:
         module = rebuilding.new_module(header, reasons, is_imported, wraps_compiled_code)
+        self._namespaces.append(module)
         if not is_imported:
             return module
         if folder := import_folder(header):
@@ -181,6 +192,10 @@ class Opened:
             if any(new is not old for new, old in zip(own, kept, strict=True)):
                 return _Joiner(io.BytesIO(file.getvalue()), own).load()
         return value
+
+
+def _is_pythons(name: str, value: Any) -> bool:
+    return name.startswith("__") and name.endswith("__") and not isinstance(value, FunctionType)
 
 
 def arrays_in(value: Any) -> list[Any]:

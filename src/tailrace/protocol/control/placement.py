@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, Steps, Timestamp
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
@@ -97,11 +98,21 @@ class Watermark(Struct, frozen=True, array_like=True):
     coverage: Coverage = Coverage()
     imports: bytes = b""
     """What its executors' imports have read in this run. See `import_pins`."""
+    copies: Copies | None = None
+    """Those of its analyst's functions, once one has been called."""
+
+    @property
+    def first_covered(self) -> int | None:
+        """A value's `since`. That of a scan comes first, since the scan has forgotten nothing."""
+        return self.copies.since if self.since is None and self.copies else self.since
 
     def after_value(self, reason: str) -> tuple["Watermark", str]:
         """The watermark once a value has been published, and that value's reason with the remarks."""
         parts = [reason, self.remark and f"the analysis {self.remark}", *self.coverage.remarks]
-        return replace(self, remark=""), "; ".join(filter(None, parts))
+        copies = self.copies
+        if copies and copies.remark:
+            parts, copies = [*parts, copies.remark], copies._replace(were_announced=True)
+        return replace(self, remark="", copies=copies), "; ".join(filter(None, parts))
 
     @property
     def state_versions(self) -> set[int]:

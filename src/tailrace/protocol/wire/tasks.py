@@ -8,6 +8,7 @@ The first one counts. Only a state's blobs have a fixed place: right before its 
 from typing import Literal, TypeAlias
 
 from tailrace.protocol.arrays.shifts import Shift
+from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
@@ -41,11 +42,6 @@ class Load(Message):
     """Whether this executor makes such calls, and nothing else."""
     name: str = ""
     """The analysis' name, which the process takes, so that `top` and `perf` tell the executors apart."""
-    has_earlier_steps: bool = False
-    """Whether the job has had steps in this run before this load, in any leg."""
-    has_earlier_runs: bool = False
-    has_missed_epoch: bool = False
-    """Whether steps may have run in an epoch that this executor has not loaded."""
 
 
 class Pins(Message):
@@ -151,6 +147,8 @@ class Outcome(Message):
     """What the observed tasks of all partitions have read so far, packed as in `restarts.reads`."""
     imports: bytes = b""
     """What the imports of the step's executors have read. See `restarts.import_pins`."""
+    copies: Copies | None = None
+    """Those of the analyst's functions that the step's executors have called."""
 
 
 class Finished(Message):

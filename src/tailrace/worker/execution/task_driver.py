@@ -12,12 +12,12 @@ from math import ceil
 from typing import NamedTuple
 
 from tailrace.protocol.control import clocks, memory
+from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, ResultStatus, Timestamp
 from tailrace.protocol.control.placement import PEEK_PRIORITY, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.control.step_timings import OVERRAN
-from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Link, Machine, Message, Payload
 from tailrace.protocol.wire import blobs, tasks
 from tailrace.protocol.wire import messages as m
@@ -266,6 +266,7 @@ class TaskDriver:
                     message.is_behind,
                     message.reads,
                     message.imports,
+                    message.copies,
                 )
             case tasks.Finished():
                 if not self.is_caller:  # It may be asked for another call of the same step.
@@ -427,24 +428,12 @@ class TaskDriver:
                 view.placement.callers(self._pipeline),
                 self.is_caller,
                 analysis.spec.name,
-                *self._earlier_work(),
-                any(self._loaded_in < epoch < view.epoch for epoch, _ in self._pipeline.fences),
             )
             self._machine.send(self.link, load, program)
         for step, values in self._values.items():
             for payload in values:
                 self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
         self.follow_run_state()
-
-    def _earlier_work(self) -> tuple[bool, bool]:
-        """Whether the job has had steps in this run, and whether it has had other runs."""
-        placement, cursor = self._view.placement, self._view.cursor(self._pipeline.id)
-        job = placement.job_with(self._pipeline)
-        campaign = placement.campaign(job.campaign)
-        others = [span.run for span in campaign.spans if span.job and span.run != job.run] if campaign else []
-        has_committed = cursor and max(cursor.watermark.step, self._pipeline.resume.step) > cursor.first
-        has_other_leg = any(legs.is_same_run(run, job.run) for run in others)
-        return bool(has_committed or self._finished or has_other_leg), bool(others)
 
     def _break(self, error: str) -> None:
         """Stops the executor after an error in loading."""
@@ -537,6 +526,7 @@ class TaskDriver:
         is_behind: bool = False,
         reads: bytes = b"",
         imports: bytes = b"",
+        copies: Copies | None = None,
     ) -> None:
         if not self.has_work:  # No step depends on an executor that is only kept for later.
             return
@@ -551,6 +541,7 @@ class TaskDriver:
             is_behind=is_behind,
             reads=reads,
             imports=imports,
+            copies=copies,
         )
         self._tell(self._view.me, ended, payload)
 

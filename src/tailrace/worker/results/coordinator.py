@@ -13,7 +13,7 @@ from math import isfinite
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import shifts
-from tailrace.protocol.control import clocks
+from tailrace.protocol.control import clocks, fresh_copies
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Turn, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
@@ -206,6 +206,9 @@ class Coordinator:
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
         if ended.imports:
             watermark = replace(watermark, imports=import_pins.merged(watermark.imports, ended.imports))
+        if ended.copies:
+            known = watermark.copies or self._first_copies(ended.copies.first_step)
+            watermark = replace(watermark, copies=fresh_copies.after_step(known, ended.copies))
         if self._has_scans and state_version == step:
             watermark = self._with_past(watermark)
             if ended.status == "warmup" and self._states.lags_feed_scans:
@@ -234,6 +237,23 @@ class Coordinator:
         self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None, shift)
         self._services.tell(self._view.me, m.NextState(self._pipeline.id, self._written), b"")
         return True
+
+    def _first_copies(self, first_step: int) -> fresh_copies.Copies:
+        """Whether the job's first copies follow others, and whether earlier legs or runs saw those change."""
+        placement = self._view.placement
+        job = placement.job_with(self._pipeline)
+        campaign = placement.campaign(job.campaign)
+        has_earlier_steps = campaign is not None and self._view.run_of(self._pipeline).first_step > 0
+        own_jobs = {span.job for span in campaign.spans} if campaign else set()
+        earlier = (
+            pipeline.resume.copies
+            for other in placement.jobs
+            if other.id in own_jobs
+            for name, pipeline in other.by_name().items()
+            if name in (self._pipeline.sharers or [self._pipeline.name])
+        )
+        have_changed = any(copies and copies.have_changed for copies in earlier)
+        return fresh_copies.Copies(first_step, have_changed, has_earlier_steps or job.replaces is not None)
 
     def _turns(self, step: int, cursor: Cursor) -> tuple[Turn, ...]:
         """The watermark's turns after the step, which ends the lease of the earliest step that it lags to."""

@@ -3,6 +3,7 @@
 from enum import IntEnum
 from typing import TypeAlias
 
+from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
@@ -86,7 +87,8 @@ class Ended(Message):
     is_behind: bool = False
     reads: bytes = b""
     imports: bytes = b""
-    """These four are as in `tasks.Outcome`."""
+    copies: Copies | None = None
+    """These five are as in `tasks.Outcome`."""
 
 
 class NextState(Message):

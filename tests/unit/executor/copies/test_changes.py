@@ -1,0 +1,92 @@
+"""Which functions count as changing their own variables, and what their results then say."""
+
+import numpy as np
+import pytest
+
+from tailrace.executor.runner import Runner
+from tailrace.graph import compile_job
+from tailrace.protocol.control import fresh_copies
+from tailrace.protocol.control.fresh_copies import Copies
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.wire import tasks
+from tests.unit.executor.copies.travel import script
+from tests.unit.harness import Simulation
+
+SIM = Simulation({"x": np.zeros((3, 8))}, (4,))
+HEAD = "import collections, functools, itertools, threading, numpy as np, scipy.stats, tailrace\n"
+CHANGING = [
+    "seen = []\ndef f(_): seen.append(1); return 0",
+    "n = 0\ndef f(_): global n; n += 1; return 0",
+    "def f(_, total=np.zeros(1 << 18)): total[-1] += 1; return 0",
+    "def f(_): f.n = getattr(f, 'n', 0) + 1; return 0",
+    "def make(n=0):\n def f(_): nonlocal n; n += 1; return 0\n return f\nf = make()",
+    "class F:\n n = 0\n def __call__(self, _): F.n += 1; return 0\nf = F()",
+    "class F:\n n = 0\n def on(self, _): self.n += 1; return 0\nf = F().on",
+    "class F:\n __slots__ = 'n'\n def __call__(self, _): self.n = 1; return 0\nf = F()",
+    "class F:\n n = 0\n __getstate__ = lambda _: {}\n def on(self, _): self.n += 1; return 0\nf = F().on",
+    "f = functools.partial(lambda recent, t: recent.append(t) or 0, collections.deque(maxlen=2))",
+    "lock, seen = threading.Lock(), {0: set()}\ndef f(t):\n with lock: seen[0].add(t)\n return 0",
+    "left = None\ndef f(_): global left; left = left or (n for n in range(9)); return next(left)",
+]
+UNCHANGING = [
+    "def f(t): return t",
+    "table = np.arange(1 << 18)\ndef f(t): own = table.copy(); own += 1; return own[0]",
+    "@functools.cache\ndef g(t): return t\ndef f(t): return g(float(t))",
+    "rng = tailrace.noise()\ndef f(_): return rng.random()",
+    "d = scipy.stats.norm()\ndef f(_): return d.rvs() + np.random.random()",
+    "lock = threading.Lock()\ndef f(t):\n import wave\n with lock: return t",
+    "class F:\n @property\n def n(self): return 1\n def __call__(self, _): return self.n\nf = F()",
+]
+
+
+def reports(function, steps):
+    """What one executor says of its copies on each of the steps."""
+    x = SIM["x"].time.apply(function, shape=(), dtype=float)
+    runner, emitted = Runner(), []
+    runner.receive(
+        tasks.Load(0, 0, [0, 0], -1), compile_job("job", {"x": x}, None).analyses[0].program.pack()
+    )
+    for step in steps:
+        runner.receive(tasks.Begin(step, []))
+    for step in steps:
+        runner.receive(Timestamp(step, step))
+        while runner.next_step() is not None:
+            emitted += runner.work()
+    return [said.reason or said.copies for said, _ in emitted if isinstance(said, tasks.Outcome)]
+
+
+@pytest.mark.parametrize("text", CHANGING + UNCHANGING)
+@pytest.mark.parametrize("is_in_module", [False, True])
+def test_a_change_is_seen_wherever_the_function_keeps_it(text, is_in_module, module):
+    function = module(HEAD + text).f if is_in_module else script(HEAD + text)["f"]
+    assert reports(function, [4, 5]) == [Copies(4, text in CHANGING)] * 2
+
+
+def test_a_change_counts_from_the_step_that_makes_it():
+    alarms = []
+    said = reports(lambda time: time == 1 and bool(alarms.append(time)), range(3))
+    assert [copies.have_changed for copies in said] == [False, True, True]
+
+
+def test_a_change_on_any_worker_reaches_the_result():
+    seen, data = [], np.zeros((2, 8))
+    data[1, 0] = 1
+    sim = Simulation({"x": data}, (4,))
+    x = sim["x"].map_blocks(lambda block: seen.extend(block[block > 0]) or block, dtype=float)
+    sim.run(x.sum(axis=1), workers=4, primaries=[0, 1, 2, 3, 3])
+    assert sim.last_run.outcomes[1][0].copies == Copies(0, True)
+
+
+@pytest.mark.parametrize(
+    ("known", "behind_step", "since"),
+    [
+        (Copies(0, True), Copies(0, True), None),
+        (Copies(0, False), Copies(6, False), None),
+        (Copies(0, True), Copies(6, False), 6),
+        (Copies(6, False, follow_others=True), Copies(6, True), 6),
+        (Copies(6, True, follow_others=True, were_announced=True), Copies(9, False), 9),
+    ],
+)
+def test_a_fresh_copy_is_announced_if_it_or_an_earlier_one_has_changed(known, behind_step, since):
+    after = fresh_copies.after_step(known, behind_step)
+    assert (after.since, "state=" in after.remark) == (since, since is not None)
