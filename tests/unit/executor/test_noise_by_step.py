@@ -98,6 +98,11 @@ def test_a_method_or_an_argument_serves_as_well_as_a_variable():
         np.testing.assert_array_equal(SIM.values(x), expected)
 
 
+def test_a_function_that_belongs_to_no_module_gets_noise_too():
+    f = eval("lambda block: rng.random(block.shape)", {"rng": tailrace.noise(1)})
+    assert_all_differ(SIM.values(SIM["x"].map_blocks(f)))
+
+
 def test_delayed_calls_get_numbers_of_their_own():
     rng = tailrace.noise(1)
     draw = dask.delayed(lambda _: rng.random())

@@ -52,6 +52,11 @@ def needs_copies(value: Any) -> bool:
     return _holds_foreign_code(value, (np.ufunc, ModuleType, _WithoutCopies))
 
 
+def _module_of(code: Any) -> str:
+    """A built-in method names none, and neither does a function that the analyst has made with `exec`."""
+    return str(code.__module__ or ("__main__" if isinstance(code, FunctionType) else "builtins"))
+
+
 def _is_trusted(module: str, ours: tuple[str, ...]) -> bool:
     is_library = module.partition(".")[0] in _LIBRARIES and not module.startswith("numpy.random")
     return is_library or module.startswith(ours)
@@ -67,6 +72,6 @@ def _holds_foreign_code(value: Any, passed_over: tuple[type, ...], ours: tuple[s
             return True
         if not isinstance(item, type | FunctionType | BuiltinFunctionType):
             stack += [type(item), *gc.get_referents(item)]
-        elif not _is_trusted(item.__module__ or "builtins", ours):
+        elif not _is_trusted(_module_of(item), ours):
             return True
     return False
