@@ -94,7 +94,6 @@ class Bridge:
     _may_repeat = False
     """As in `Join`. A simulation that gives `first_step` itself knows where it has restarted."""
     _first_time: float | None = None
-    _first_lead: int | None = None
 
     def __init__(
         self,
@@ -152,7 +151,6 @@ class Bridge:
                 place=place,
                 may_repeat=self._may_repeat,
                 first_time=self._first_time,
-                first_lead=self._first_lead,
             ),
             blocks,
         )

@@ -25,7 +25,6 @@ from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state import legs
-from tailrace.protocol.state.snapshots import Moment, OutputBeat
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -57,9 +56,8 @@ class Rank(Machine):
         """The first step of each of its declarations: that of the bridge, and one for each redistribution."""
         self.checkpoints: tuple[int, ...] = ()
         """The last two steps that were put as checkpoints."""
-        self.extras: tuple[Moment, ...] = ()
-        self.beat: OutputBeat | None = None
-        """These two are as in `Clock`."""
+        self.irregular_step: int | None = None
+        """As in `Clock`."""
         self.promise = Promise(join.first_step)
         self.outbox = Outbox(self._ship)
         self.statics = Statics(blocks)
@@ -276,7 +274,8 @@ class Rank(Machine):
         if not self._end_put(step):
             return
         if self.join.rank == 0:
-            timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked, shift)
+            key = m.Key(m.Kind.TIMESTAMP, step, 0)
+            timestamp = m.TimestampCopy(key, time, marked, shift, is_irregular=step == self.irregular_step)
             tiles = [(timestamp, b""), *tiles]
         self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
         if self.session and (tiles or step not in self.session.schedule.uncommitted):
@@ -401,8 +400,6 @@ class Rank(Machine):
             failure,
             self.stall_s,
             self._awaits_commit,
-            self.extras,
-            self.beat,
         )
 
     @property

@@ -24,7 +24,6 @@ from tailrace.protocol.state.snapshots import (
     Clock,
     History,
     Moment,
-    OutputBeat,
     Segment,
     Signature,
     Snapshot,
@@ -38,8 +37,6 @@ _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
 """The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
-_MOMENTS = ("times", "extras")
-"""The fields of a run's clock that list steps with their times."""
 
 
 class Parts(NamedTuple):
@@ -70,8 +67,9 @@ class _Run(Struct):
     is_orphan: bool = False
     is_dismissed: bool | UnsetType = UNSET
     """Format 6 sets this for a run that was closed without a step, and for some others."""
-    extras: tuple[tuple[int, float], ...] = ()
-    beat: tuple[int, int] | None = None
+    irregular_step: int | None = None
+    extras: tuple[tuple[int, float], ...] | UnsetType = UNSET
+    """Format 6 lists the engine's irregular outputs, each with the step that it would have had."""
 
 
 class _Identity(Struct):
@@ -183,7 +181,10 @@ def encode_history(history: History) -> bytes:
             _Run,
             run,
             is_dismissed=UNSET,
-            **{name: getattr(run.clock, name) for name in ("checkpoints", "beat", *_MOMENTS)},
+            checkpoints=run.clock.checkpoints,
+            times=run.clock.times,
+            irregular_step=run.clock.irregular_step,
+            extras=UNSET,
         )
         for run in history.segments
     ]
@@ -207,7 +208,9 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
         Segment(
-            **_fields_of(run, "has_ended", "is_dismissed", "checkpoints", "beat", *_MOMENTS),
+            **_fields_of(
+                run, "has_ended", "is_dismissed", "checkpoints", "times", "irregular_step", "extras"
+            ),
             clock=_clock(run),
             has_ended=run.has_ended or (run.is_dismissed is True and run.end == run.first_step),
         )
@@ -246,8 +249,9 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
 
 
 def _clock(run: _Run) -> Clock:
-    moments: dict[str, Any] = {name: tuple(map(Moment._make, getattr(run, name))) for name in _MOMENTS}
-    return Clock(run.checkpoints, beat=OutputBeat(*run.beat) if run.beat else None, **moments)
+    listed = (step for step, time in run.times[-1:] if (step, time) in (run.extras or ()))
+    irregular_step = next(listed, run.irregular_step)
+    return Clock(run.checkpoints, tuple(map(Moment._make, run.times)), irregular_step=irregular_step)
 
 
 def _remark(state: _State) -> str:

@@ -68,12 +68,15 @@ STORIES = {
         [25, 35, 45, 55],
     ),
     "a restart at a multiple off the beat": (100, [[41, 51, 60], [60, 61, 64, 69], [71]], [41, 51, 61, 71]),
+    "a short run between two outputs": (100, [[5, 15, 25], [25, 27, 30], [30, 35]], [5, 15, 25, 35]),
     "a stop in a pause": (100, [[10, 20, 57], [57, 60, 70]], [10, 20, 60, 70]),
     "a last output that is irregular": (50, [[0, 10, 14, 17]], [0, 10, 17]),
 }
 """The interval of the checkpoints, the iterations of each run, and those that must count in the end."""
 NEW_BEATS = {"the same with a new beat": [25, 50]}
 """The `FirstOutput` of each run, where a code counts its outputs from its restart."""
+WITH_TWO_PARENTS = {"a stop soon after a rollback"}
+"""Either earlier run may have written the last one's checkpoint, so the analyst has the first forgotten."""
 
 
 @pytest.mark.parametrize("story", STORIES)
@@ -81,6 +84,8 @@ def test_each_regular_output_counts_once(story, write, client):
     checkpoint_interval, runs, counted = STORIES[story]
     with submitted(client, recipe, story.replace(" ", "-")) as job:
         for iterations, first_output in zip(runs, NEW_BEATS.get(story, repeat(counted[1])), strict=False):
+            if story in WITH_TWO_PARENTS and iterations is runs[-1]:
+                job.forget(job.runs()[0].run)
             write(iterations, CheckpointInterval=checkpoint_interval, FirstOutput=first_output)
             results = [result for result in published(job.latest())["sum"] if result.status != "skipped"]
     assert results[-1].value == sum(counted)

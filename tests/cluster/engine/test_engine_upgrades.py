@@ -30,7 +30,11 @@ def test_states_go_on_from_the_release_that_guessed_the_beat(iterations, write, 
     job = client.submit(recipe, name="sample", resume=ROOT / "tests/unit/samples/beat-states-6")
     try:
         write(iterations, FirstOutput=25, CheckpointInterval=40)
+        published(job.latest())
+        write(
+            [75], FirstOutput=25, CheckpointInterval=40
+        )  # The sample's run is no second parent of this one.
         result = published(job.latest())["sum"][-1]
-        assert (result.step, result.value, result.since, result.reason) == (7, sum(range(25, 66, 10)), 3, "")
+        assert (result.step, result.value, result.since, result.reason) == (8, sum(range(25, 76, 10)), 3, "")
     finally:
         job.cancel()

@@ -16,7 +16,6 @@ from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
-from tailrace.protocol.state.snapshots import Moment, OutputBeat
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
 
@@ -39,8 +38,6 @@ class SolverState(NamedTuple):
     failure: str
     stall_s: float
     awaits_commit: bool
-    extras: tuple[Moment, ...]
-    beat: OutputBeat | None
 
 
 class RunSession:
@@ -254,8 +251,6 @@ class RunSession:
             self._admitted_before,
             self.buffers.slots if self.buffers.contract.largest.particles else MOST_STEPS,
             self._room_votes(solver.position),
-            solver.extras,
-            solver.beat,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)

@@ -34,6 +34,11 @@ class EngineBridge(Bridge):
         if step not in machine.checkpoints:
             machine.checkpoints = (*machine.checkpoints[-1:], step)
 
+    def mark_irregular(self) -> None:
+        """Says that the next step is the run's last, and that a restart begins with that same step."""
+        self.mark_step_before()
+        self._machine.irregular_step = self.position
+
     def redistribute_and_skip(self, arrays: dict[str, Any], steps: int) -> None:
         """A redistribution voids the ranks' votes, so steps that pass right after it are never admitted."""
         with self._step_lock, self._lock:

@@ -132,7 +132,7 @@ class Feed:
             (iteration, step), self._held = self._held, None
             self.is_flowing &= self.bridge.has_cluster
             self._go_to(step, iteration)
-            self.bridge.mark_step_before()
+            self.bridge.mark_irregular()
             self._put(step, is_patient=True, is_checkpoint=False)
 
     def _leave_out_held(self) -> None:

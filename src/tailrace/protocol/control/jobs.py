@@ -66,8 +66,9 @@ class Timestamp(Message):
     step: int
     time: float
     checkpoints: tuple[int, ...] = ()
-    """As in `TimestampCopy`."""
     shift: Shift = ()
+    is_irregular: bool = False
+    """These three are as in `TimestampCopy`."""
 
 
 class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):

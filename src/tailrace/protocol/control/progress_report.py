@@ -11,7 +11,7 @@ from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.room_votes import RoomVotes
 from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
-from tailrace.protocol.state.snapshots import Clock, Moment, OutputBeat
+from tailrace.protocol.state.snapshots import Clock
 from tailrace.protocol.state_machine import Message
 
 NO_REVISION = -1
@@ -226,10 +226,6 @@ class ProgressReport(Message):
     """The run's checkpoints and times. Only the root reports them."""
     serial: int = FOREVER
     """The serial of the latest run state that every worker has, and that no fault can therefore undo."""
-    extras: tuple[Moment, ...] = ()
-    """Rank 0's `Clock.extras`. No timestamp can carry those, since the run may have no further step."""
-    beat: OutputBeat | None = None
-    """Rank 0's `Clock.beat`."""
 
     @property
     def present(self) -> bool:
@@ -254,8 +250,6 @@ class ProgressReport(Message):
             timings=self.timings.merge(other.timings),
             clock=self.clock or other.clock,
             serial=min(self.serial, other.serial),
-            extras=self.extras or other.extras,
-            beat=self.beat or other.beat,
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:

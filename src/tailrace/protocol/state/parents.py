@@ -78,6 +78,8 @@ class _WholeRun:
         self.clock = reduce(Clock.merge, (part.clock for part in parts))
         self.end = max(*(part.end for part in parts), *self.clock.checkpoints, 0)
         self.has_ended = parts[-1].has_ended
+        if self.clock.irregular_step is not None:
+            self.end, self.has_ended = self.clock.irregular_step, True
         self.has_put_nothing = self.has_ended and self.end == self.first_step
         self.last_checkpoint = max(1, self.first_step, *self.clock.checkpoints)
 

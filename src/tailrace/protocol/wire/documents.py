@@ -68,8 +68,6 @@ class Run(Struct, frozen=True):
     """As in `Join`."""
     first_time: float | None = None
     """As in `Join`."""
-    first_lead: int | None = None
-    """As in `Join`."""
     launch_id: str = ""
     """As in `Join`. Another start of the simulation may have the same, unlike `launch`."""
     follows: str = ""

@@ -144,11 +144,7 @@ class Histories:
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress, run_state = self._registry.admission.progress, self._registry.admission.run_state
-        clock = (
-            replace(progress.clock or Clock(), extras=progress.extras, beat=progress.beat)
-            if reached and progress
-            else Clock()
-        )
+        clock = progress.clock if reached and progress and progress.clock else Clock()
         segments = [
             replace(
                 segment,

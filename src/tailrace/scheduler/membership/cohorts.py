@@ -161,7 +161,6 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         redistributions=ordered[0].redistributions,
         may_repeat=ordered[0].may_repeat and not ordered[0].cohort,
         first_time=ordered[0].first_time,
-        first_lead=ordered[0].first_lead,
         launch_id=ordered[0].launch_id,
         follows=ordered[0].follows,
     )

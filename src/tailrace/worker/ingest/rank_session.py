@@ -189,6 +189,4 @@ def count_votes(
             any(not sessions[rank].was_cut_off for rank in disconnected),
         ),
         stall_s=max([0.0, *{status.stall_s for status in known}]),
-        extras=sessions[0].status.extras if 0 in sessions and sessions[0].status else (),
-        beat=sessions[0].status.beat if 0 in sessions and sessions[0].status else None,
     )

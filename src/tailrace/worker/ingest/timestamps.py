@@ -12,7 +12,7 @@ from tailrace.protocol.wire.messages import TimestampCopy
 
 
 def timestamp_of(copy: TimestampCopy) -> Timestamp:
-    return Timestamp(copy.key.step, copy.time, copy.checkpoints, copy.shift)
+    return Timestamp(copy.key.step, copy.time, copy.checkpoints, copy.shift, copy.is_irregular)
 
 
 class Timestamps:
@@ -36,7 +36,9 @@ class Timestamps:
     def add(self, timestamp: Timestamp) -> None:
         self._by_step[timestamp.step] = timestamp
         times = (Moment(timestamp.step, timestamp.time),) if isfinite(timestamp.time) else ()
-        clock = self.clock.merge(Clock(tuple(step + 1 for step in timestamp.checkpoints), times))
+        checkpoints = tuple(step + 1 for step in timestamp.checkpoints)
+        irregular_step = timestamp.step if timestamp.is_irregular else None
+        clock = self.clock.merge(Clock(checkpoints, times, irregular_step=irregular_step))
         self.clock = replace(clock, is_blank=not clock.times)
 
     def clear(self, *, new_run: bool) -> None:

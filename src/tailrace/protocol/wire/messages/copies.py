@@ -100,6 +100,8 @@ class TimestampCopy(Copy):
     checkpoints: tuple[int, ...] = ()
     """The last two steps up to this one that were put as checkpoints."""
     shift: Shift = ()
+    is_irregular: bool = False
+    """Whether the step is the one of `Clock.irregular_step`."""
 
 
 class EndMarkerCopy(Copy):

@@ -60,8 +60,6 @@ class Join(Message):
     """Its cohort before, until an admitted step or an abort shows that the latest run was no false start."""
     first_time: float | None = None
     """With `may_repeat`: the simulation's time at its first output."""
-    first_lead: int | None = None
-    """With `may_repeat`: the `OutputBeat.lead` of that output. None if it may well begin a new beat."""
 
 
 class Directions(Message):

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.room_votes import RoomVotes
-from tailrace.protocol.state.snapshots import Moment, OutputBeat
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.bounds import (
     RankNumber,
@@ -110,8 +109,6 @@ class RankStatus(Message):
     slots: Annotated[int, Meta(ge=1)] = MOST_STEPS
     room: RoomVotes | None = None
     """None if the rank declares no particles."""
-    extras: tuple[Moment, ...] = ()
-    beat: OutputBeat | None = None
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -122,7 +119,7 @@ class RankStatus(Message):
             return True
         return any(
             getattr(self, name) != getattr(told, name)
-            for name in ("position", "low", "adopted", "phase", "slots", "room", "extras")
+            for name in ("position", "low", "adopted", "phase", "slots", "room")
         )
 
     def only_moves_on_from(self, told: "RankStatus") -> bool:
