@@ -84,4 +84,5 @@ def _with_past(pipeline: Pipeline, analysis: AnalysisSpec) -> Pipeline:
     if not (analysis.states.slots or analysis.states.history):
         return pipeline
     signature = signature_of(analysis.states)
-    return replace(pipeline, past=RestoreSource(signature, pipeline.id, checkpoints=1, note=""))
+    past = RestoreSource(signature, pipeline.id, checkpoints=1, note="")
+    return replace(pipeline, past=past, checkpoint_places=past.checkpoints)
