@@ -146,10 +146,15 @@ class Feed:
     def _is_checkpoint(self, iteration: int) -> bool:
         return self._settings.has_checkpoint(iteration, iteration + (self._settings.interval or 1))
 
+    def _number_of(self, iteration: int) -> int:
+        """The step of the output at this iteration. Without an interval, every output is the next step."""
+        if not self._settings.interval:
+            return self.bridge.position
+        return self._step_offset + self._settings.step_at(iteration)
+
     def _go_to(self, step: Step, iteration: int) -> bool:
         """Brings the bridge to the output's step and blocks. Returns whether that has begun a new leg."""
-        number = self._step_offset + self._settings.step_at(iteration)
-        skipped_steps = number - self.bridge.position if self._settings.interval else 0
+        skipped_steps = self._number_of(iteration) - self.bridge.position
         may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
         self._regular_iteration = iteration
         if may_have_moved:
@@ -172,7 +177,14 @@ class Feed:
         }
         if self._dropped.isdisjoint(arrays):
             # The program never sees the receipt, so it would gain nothing by waiting for it.
-            receipt = bridge.put(arrays, step.time, False, shift=self._shift(step), checkpoint=is_checkpoint)
+            receipt = bridge.put(
+                arrays,
+                step.time,
+                False,
+                shift=self._shift(step),
+                checkpoint=is_checkpoint,
+                step=self._number_of(self._regular_iteration),
+            )
             self.is_flowing = receipt.status != "skipped" and bridge.has_cluster
         else:  # The output came after a pause, so its values were sorted out for another step.
             bridge.give_up_step(is_checkpoint)
