@@ -49,7 +49,7 @@ def print_results(
     with suppress(ClusterStopped), FeedShell(client.directory, feed) as shell:
         shell.look()
         for section in [section for section in feed.sections if section.analysis not in ("", *reading)]:
-            if section.run in watch.earlier_runs:
+            if section.run in watch.earlier_runs or not section.pipeline:
                 feed.finish(section)
         for analysis in reading if start and start < 0 else ():
             shell.count_back(analysis, -(start or 0))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tailrace.client import deadlines
 from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
+from tailrace.client.feed import listings
 from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.job import Job
 from tailrace.errors import ClusterError, JobRefused
@@ -47,8 +48,8 @@ class Patience:
 
 def is_lender_coming(placement: Placement, leg: str, name: str | None) -> bool:
     """Whether a job of that name, or any job, goes on in this leg and has yet to get its program for it."""
-    present = (span for job in placement.campaigns if name in (None, job.name) for span in job.spans[-1:])
-    return legs.is_later_leg(leg) and any(span.run == leg and span.is_awaited for span in present)
+    named = (job for job in listings.recipes(placement) if name in (None, job.name))
+    return legs.is_later_leg(leg) and any(job.compiling_for == leg for job in named)
 
 
 class CompiledPeek:

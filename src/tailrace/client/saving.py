@@ -16,6 +16,7 @@ from tailrace.campaign import files, retention
 from tailrace.campaign.file_formats import Parts
 from tailrace.client import resumed_states
 from tailrace.client.directory import Directory
+from tailrace.client.feed import listings
 from tailrace.errors import ClusterError
 from tailrace.net.waiting import logger
 from tailrace.protocol import paths
@@ -124,8 +125,7 @@ async def _try_to_save(
     path = lock.directory
     before = await _on_disk(files.read_history, path)
     await directory.describe()
-    listed = (entry for entry in directory.placement.campaigns if entry.id == campaign)
-    source = next((entry.saved for entry in listed), "")
+    source = listing.saved if (listing := listings.find(directory.placement, campaign)) else ""
     unread: list[OSError] = []
     elsewhere, damage = await _on_disk(_earlier_save, source, path, unread)
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)

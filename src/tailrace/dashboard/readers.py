@@ -113,8 +113,9 @@ class PanelReader:
                     self._board.miss(panel, section.run, steps)
             case events.Overtaken(section, before) if section.pipeline:
                 with self._lock:
-                    if (first := panel.first_unread(section.run)) and first < before:
-                        panel.miss(section.run, range(first, before))
+                    first = panel.first_unread(section.run)
+                    if first and (unread := section.steps.between(first, before)):
+                        panel.miss(section.run, unread)
             case events.Superseded(section, stops):
                 with self._lock:
                     self._board.expect_history(panel, section.run, stops)

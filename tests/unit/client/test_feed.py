@@ -145,6 +145,19 @@ def test_a_hung_run_hides_no_later_one_and_its_results_come_late():
     assert reader.hear(10, [1]) == ["a:1 ok late"]
 
 
+def test_a_program_that_gives_results_again_holds_back_the_later_ones_again():
+    reader = Reader()
+    reader.see([recipe(Span(0, "a", 0, 3, 10), Span(1, "b", 3, job=20))], program(10, "a"), program(20, "b"))
+    reader.hear(10)
+    assert reader.hear(10, [0]) == ["a:0 ok"] and reader.polled == [10]
+
+
+def test_runs_keep_their_order_although_the_history_has_forgotten_the_first():
+    job = recipe(Span(0, "a", 0, 2, 10), Span(1, "b", 2, job=20), segments=[Segment("b", 2, 2)])
+    (reader := Reader()).feed.see(placed([job], program(20, "b")))
+    assert [section.run for section in reader.feed.sections] == ["a", "b"]
+
+
 def test_skipped_steps_do_not_overtake_a_slow_program():
     reader = Reader()
     reader.see([recipe(Span(0, "a", 0, 1, 10), Span(1, "a+1", 1, 2))], program(10, "a"))

@@ -53,7 +53,7 @@ class Section:
     is_complete: bool = False
     """Whether nothing is left to fetch."""
     is_idle: bool = False
-    """Whether a poll of it has come to nothing. Later sections are then read beside it."""
+    """Whether its last poll has come to nothing. Later sections are then read beside it."""
     is_late: bool = False
     """Whether a later section of its analysis has already given something."""
     backlog_end: int | None = None
@@ -89,7 +89,7 @@ class Section:
         """Takes the answer to a poll for the step `fetched`, with the whole of its values."""
         if self.is_complete:
             return
-        self.is_idle |= not answer.is_news(self.fetched)
+        self.is_idle = not answer.is_news(self.fetched)
         self.step = max(self.step, answer.step)
         self.backlog_end = answer.latest if self.backlog_end is None else self.backlog_end
         if 0 <= answer.step < answer.oldest:

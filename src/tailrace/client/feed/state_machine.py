@@ -125,9 +125,8 @@ class JobFeed:
             job.listing, job.was_sought = listing, True
         if self._follows_name:
             self._follow_successors(placement)
-        for listing in reversed(self.listings):  # The latest job has the longest history.
-            for run in (*(segment.run for segment in listing.history.segments), listing.latest_run):
-                self._runs.setdefault(legs.whole_run(run), len(self._runs))
+        for span in (span for listing in self.listings for span in listing.spans):
+            self._runs.setdefault(legs.whole_run(span.run), len(self._runs))
         for section in self.sections:
             if section.pipeline and not section.is_complete:
                 self._update(section)
@@ -199,9 +198,8 @@ class JobFeed:
                 break
             if section.is_done:
                 self.sections.remove(section)
-                self.wants_placement |= section.pipeline is not None and section is self._latest_beside(
-                    section
-                )
+                if section.pipeline and section is self._jobs[section.job].latest[section.analysis]:
+                    self.wants_placement = True
                 if section.refusal:
                     return events.Refused(section.job, section.run, section.refusal.reason)
                 continue
@@ -230,11 +228,7 @@ class JobFeed:
         return section.analysis if self._joins_jobs else (section.job, section.analysis)
 
     def _order(self, section: Section) -> tuple[int, int, int]:
-        run = self._runs.setdefault(legs.whole_run(section.run), len(self._runs))
-        return run, self._jobs[section.job].place, section.number
-
-    def _latest_beside(self, section: Section) -> Section:
-        return self._jobs[section.job].latest[section.analysis]
+        return self._runs[legs.whole_run(section.run)], self._jobs[section.job].place, section.number
 
     def _due(self) -> list[Section]:
         """The first section of each track, and each later program before which all programs are idle.
@@ -367,7 +361,11 @@ class JobFeed:
             )
             return section
         # Only a program can tell which steps the analysis asks for, so a run without any has no results.
-        section.program, section.is_complete = listing.program_with(analysis, span.run), True
+        # An earlier program has started, whereas a later one may yet be withdrawn.
+        earlier = last.program if last and last.program and last.program.id in listing.programs else None
+        is_own = earlier and legs.is_same_run(earlier.run, span.run)
+        section.program = earlier if is_own else listing.program_with(analysis, span.run)
+        section.is_complete = True
         if not span.is_closed or (section.why_skipped and not section.program):
             return None
         if example := section.program or listing.program_with(analysis):

@@ -5,7 +5,7 @@ of each run. Its *chain* has a `Span` for each such leg, which says what steps t
 program gives them. Only `scheduler/jobs/borders/spans.py` writes the spans, and nobody guesses them.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -29,15 +29,6 @@ class Chain(NamedTuple):
     def of_run(self, leg: str) -> list[Span]:
         """The spans of the whole run that the leg belongs to."""
         return [span for span in self.spans if legs.is_same_run(span.run, leg)]
-
-    def gaps(self) -> Iterator[tuple[int, Span]]:
-        """Each span without a program that follows one in the same run, with the id of that program."""
-        served: Span | None = None
-        for span in self.spans:
-            if span.job:
-                served = span
-            elif served and legs.is_same_run(served.run, span.run):
-                yield served.job, span
 
     def goes_on_in(self, leg: str) -> bool:
         """Whether the job may still get steps of the run that the leg belongs to."""
