@@ -15,3 +15,9 @@ target_link_libraries(drift_cpp PRIVATE MPI::MPI_CXX Tailrace::tailrace)
 
 add_executable(drift_fortran drift.f90)
 target_link_libraries(drift_fortran PRIVATE MPI::MPI_Fortran Tailrace::fortran)
+
+add_executable(restart_c restart.c)
+target_link_libraries(restart_c PRIVATE MPI::MPI_C Tailrace::tailrace m)
+
+add_executable(restart_fortran restart.f90)
+target_link_libraries(restart_fortran PRIVATE MPI::MPI_Fortran Tailrace::fortran)

@@ -25,11 +25,14 @@ first = NX * comm.rank // comm.size
 rows = NX * (comm.rank + 1) // comm.size - first
 x, y = np.ogrid[first : first + rows, :NY]
 
-# The field is a function of the step, so a step's number is all that this checkpoint needs.
-first_step = comm.bcast(int(CHECKPOINT.read_text()) if CHECKPOINT.exists() else 0)
+# The field is a function of the step, so this checkpoint has only a step and the id of the run that wrote it.
+saved_step, _, follows = comm.bcast(CHECKPOINT.read_text() if CHECKPOINT.exists() else "0").partition(" ")
+first_step = int(saved_step)
 
 block = tailrace.Block(global_shape=(NX, NY), start=(first, 0), shape=(rows, NY), dtype="float64")
-with tailrace.Bridge(address, comm=comm, arrays={"phi": block}, first_step=first_step) as bridge:
+with tailrace.Bridge(
+    address, comm=comm, arrays={"phi": block}, first_step=first_step, follows=follows
+) as bridge:
     bridge.wait_for_analysis(timeout=120)
     for step in range(first_step, steps):
         time.sleep(0.05)  # Stands in for a real solver's work.
@@ -39,7 +42,7 @@ with tailrace.Bridge(address, comm=comm, arrays={"phi": block}, first_step=first
         bridge.put({"phi": phi}, time=0.1 * step, checkpoint=checkpoint)
         if checkpoint and comm.rank == 0:
             draft = CHECKPOINT.with_suffix(".partial")
-            draft.write_text(str(step + 1))
+            draft.write_text(f"{step + 1} {bridge.id}")
             draft.replace(CHECKPOINT)
         if stopping:
             if comm.rank == 0:

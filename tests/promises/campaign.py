@@ -83,7 +83,14 @@ class Campaign(ExitStack):
 
     def launch(self, number: int, first_step: int, name: str) -> Segment:
         holds_gil, blocks = self.chance.random() < 0.4, self.chance.choice([1, 1, 3])
-        plan = Plan(number, first_step, self.chance.choice(SPLITS), holds_gil, blocks)
+        plan = Plan(
+            number,
+            first_step,
+            self.chance.choice(SPLITS),
+            holds_gil,
+            blocks,
+            chain.id_in_checkpoint(self.segments, first_step),
+        )
         segment = Segment(plan, self.directory / name)
         segment.guard_priority = self.guard_priority
         segment.directory.mkdir()

@@ -39,6 +39,23 @@ def test_compiled_ranks(built, language):
     check_drift("mpiexec", "-n", "3", built / f"drift_{language}", env=BARE)
 
 
+@pytest.mark.parametrize("language", ["c", "fortran"])
+def test_compiled_ranks_say_which_run_they_follow(built, tmp_path, language):
+    """Two runs write a checkpoint for step 10, so only its id tells which one the third goes on from."""
+
+    def recipe(arrays):
+        return {"mean": tailrace.time_average(arrays["phi"].mean(axis=1))}
+
+    with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:
+        job = client.submit(recipe, "wave")
+        for folder, steps in ("kept", "10"), ("other", "10"), ("kept", "12"):
+            (tmp_path / folder).mkdir(exist_ok=True)
+            command = "mpiexec", "-n", "2", built / f"restart_{language}", cluster.address, steps
+            run(*command, env=BARE, cwd=tmp_path / folder)
+        first, _, restart = job.campaign().history.segments
+        assert (restart.first_step, restart.follows) == (10, first.run)
+
+
 def test_steering_halts_a_fortran_run_that_blows_up(built):
     with tailrace.LocalCluster(workers=1) as cluster:
         command = ("mpiexec", "-n", "3", built / "drift_fortran", cluster.address, "1200", "2")

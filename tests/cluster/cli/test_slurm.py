@@ -89,7 +89,7 @@ def start_chain(slurm, folder, *options, steps=100_000, **variables):
 
 def wait_for_recorded_steps(folder):
     """Waits until a step that the simulation has yet to reach has a recorded value."""
-    step = 20 + (int(path.read_text()) if (path := folder / "checkpoint.txt").exists() else 0)
+    step = 20 + (int(path.read_text().split()[0]) if (path := folder / "checkpoint.txt").exists() else 0)
 
     def has_value():
         data = (folder / "kept" / "recording.json").exists() and tailrace.open_results(folder / "kept")

@@ -87,6 +87,7 @@ def rank_names(address, code):
         "step": 0,
         "steps": 2,
         "restart_step": 0,
+        "restart_id": None,
         "t": 0.5,
         "block_a": tailrace.Block((2, 4), (0, 0), (1, 4), "float64"),
         "a": np.zeros((1, 4)),

@@ -15,6 +15,7 @@ from tests.checker.models import SKETCH_TOLERANCE
 from tests.checker.ranks import PUT_TIMEOUT_S
 from tests.promises.harness.restarting import (
     CHECKPOINT_EVERY,
+    ID_FILE,
     PATTERNS,
     PERIOD_S,
     Plan,
@@ -119,6 +120,12 @@ class Segment:
         """A lag counts a lost step too, although it reaches across a skipped one."""
         counted = ("ok", "warmup", "lost") if analysis == "rise" else ("ok", "warmup")
         return [result.step for result in self.results[analysis] if result.status in counted]
+
+
+def id_in_checkpoint(segments: list[Segment], first_step: int) -> str:
+    """That of the run which wrote the checkpoint for a restart at this step. Step 0 has none."""
+    earlier = [segment for segment in segments if segment.plan.first_step < first_step]
+    return (earlier[-1].directory / ID_FILE).read_text() if earlier else ""
 
 
 def history(segments: list[Segment], analysis: str, last_step: int) -> list[tuple[int, int]]:

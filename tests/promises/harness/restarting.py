@@ -26,6 +26,8 @@ PATTERNS = 3
 CHECKPOINT_EVERY, BURST_EVERY = 10, 13
 PERIOD_S = 0.15
 PROCESSES = 2
+ID_FILE = "id"
+"""It lies beside the logs, and has what a real simulation would store in its checkpoints."""
 
 
 class Plan(Struct, frozen=True):
@@ -35,6 +37,7 @@ class Plan(Struct, frozen=True):
     holds_gil: bool = False
     blocks: int = 1
     """Each rank's share is cut into this many strips, which are dealt out among the ranks."""
+    follows: str = ""
 
     @property
     def size(self) -> int:
@@ -98,8 +101,17 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
         ]
         arrays = dict.fromkeys(("phi", "psi", "chi"), blocks)
         bridges[rank] = tailrace.Bridge(
-            address, rank=rank, size=plan.size, arrays=arrays, first_step=plan.first_step, launch="restarting"
+            address,
+            rank=rank,
+            size=plan.size,
+            arrays=arrays,
+            first_step=plan.first_step,
+            follows=plan.follows,
+            launch="restarting",
         )
+
+    if 0 in bridges:
+        log.with_name(ID_FILE).write_text(bridges[0].id)
 
     def write(entries: list[Told]) -> None:
         with log.open("ab") as file:

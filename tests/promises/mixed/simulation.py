@@ -49,11 +49,13 @@ class Simulation(ExitStack):
         super().__init__()
         self.run, self.next_step = Run(len(commands), first_step), first_step
         self._record, self._chance, self._leg = record, random.Random(seed), -1
+        parents = [run.id for run in record.runs if run.first_step < first_step]
+        environment = ENVIRONMENT | {"TAILRACE_FOLLOWS": "".join(parents[-1:])}
         record.runs.append(self.run)
         self.ranks = []
         for rank, command in enumerate(commands):
             numbers = map(str, (rank, len(commands), first_step, record.repeats * data.PATTERN))
-            process = running(*command, address, *numbers, env=ENVIRONMENT, cwd=ROOT)
+            process = running(*command, address, *numbers, env=environment, cwd=ROOT)
             self.ranks.append(self.enter_context(process))
 
     def declare(self) -> None:

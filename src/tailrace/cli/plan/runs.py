@@ -17,7 +17,7 @@ from tailrace.protocol.arrays.declaration import Block, Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.messages.bounds import MAX_RANKS, SIMULATION_VARIABLE
+from tailrace.protocol.wire.messages.bounds import FOLLOWS_VARIABLE, MAX_RANKS, SIMULATION_VARIABLE
 from tailrace.recording import declarations
 from tailrace.recording.manifest import STATES
 
@@ -51,14 +51,16 @@ def imagined_run(
         buffer_bytes = buffer_bytes if size == len(buffer_bytes) else [None] * size
     elif arrays:
         raise UsageError("--array needs --ranks, which says how the arrays are divided")
+    name = os.environ.get(SIMULATION_VARIABLE, "")
     return Run(
         "planned",
         layouts,
         [""] * len(buffer_bytes),
         buffer_bytes,
         put_timeout_s or before.put_timeout_s,
-        first_step=_restart_step(kept) if kept and first_step is None else first_step or 0,
-        simulation=os.environ.get(SIMULATION_VARIABLE, ""),
+        first_step=_restart_step(kept, name) if kept and first_step is None else first_step or 0,
+        simulation=name,
+        follows=os.environ.get(FOLLOWS_VARIABLE, "").strip(),
     )
 
 
@@ -120,9 +122,11 @@ def _on_grid(layout: Layout, grid: tuple[int, ...]) -> Layout:
     return replace(layout, blocks=Decomposition.of(blocks.items()))
 
 
-def _restart_step(kept: Path) -> int:
-    """The step after the latest run's last checkpoint, or after its end if it has marked none."""
+def _restart_step(kept: Path, simulation: str) -> int:
+    """The step after the last checkpoint of the simulation's latest run, or after its end if it marked none."""
     segments = lineage.without_strangers(files.read_history(kept.expanduser() / STATES).segments)
+    segments = [run for run in segments if run.end > run.first_step and not run.is_forgotten]
+    segments = [run for run in segments if run.simulation == simulation] or segments
     if not (own := [leg for leg in segments if legs.is_same_run(leg.run, segments[-1].run)]):
         return 0
     marked = (step for leg in own for step in leg.clock.checkpoints if step > own[0].first_step)
