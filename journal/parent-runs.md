@@ -1,5 +1,7 @@
 # Which run a restart follows
 
+Superseded by [stated-parents.md](stated-parents.md), except for `adopt` and the limits within which a time goes on.
+
 ## The problem
 
 Two members of a scan took turns under one recipe. The restart of the first got the second's state, and averaged 50.5 for 1, although both had names and times.

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: wrong. Found by the operator tester.
 
+The choice of a parent that is described here has been [replaced](../stated-parents.md).
+
 ## How it showed
 
 A run forgot `first_step=10`, and marked a checkpoint for step 10 itself. The right restart went on from that run's state: 155 for 55. That happened without `time=`, and with it if the time step shrank or the first time repeated the checkpoint's.

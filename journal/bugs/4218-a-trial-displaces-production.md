@@ -2,6 +2,8 @@
 
 State: fixed. Harm: wrong. Found by the tester `operator`, a model.
 
+The choice of a parent that is described here has been [replaced](../stated-parents.md).
+
 ## How it showed
 
 Production ran to step 39. A trial put the steps 10 to 12, or none, and closed. The restart at 40 followed the trial: 3159 for 861.

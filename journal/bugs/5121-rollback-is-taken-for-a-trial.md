@@ -2,6 +2,8 @@
 
 State: fixed. Harm: wrong. Found by the tester `campaigns`, a model.
 
+The choice of a parent that is described here has been [replaced](../stated-parents.md).
+
 ## How it showed
 
 A run put steps 0 to 39 and blew up at 15. The simulation went back to 10, and that batch job closed after step 19. The next, 20 to 29, had no cluster. The restart at 30 then gave `ok` 15,000,465, with `since` 0 and no `reason`. The rollback's good rows were hidden, and the blown-up ones came back (K3, K4, K6: it "never guesses").

@@ -1,6 +1,9 @@
 # 5322: A return to an abandoned run follows the rollback
 
-State: partly fixed. Harm: wrong. Found by the lead, a model, among the manual's known issues.
+State: fixed. Harm: wrong. Found by the lead, a model, among the manual's known issues.
+
+Since 0.8.0 [a restart names its parent](../stated-parents.md), or starts afresh where two runs can be it. `test_no_time_chooses_between_two_candidates` in `tests/unit/campaign/test_parents.py` has the stories.
+The rest of this entry tells of the earlier fix, which is deleted.
 
 ## How it showed
 

@@ -1,6 +1,9 @@
 # 5323: An unnamed member of a scan follows another
 
-State: partly fixed. Harm: wrong. Found by the lead, a model, among the manual's known issues.
+State: fixed. Harm: wrong. Found by the lead, a model, among the manual's known issues.
+
+Since 0.8.0 [a restart names its parent](../stated-parents.md), or starts afresh where two runs can be it. `test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py` has the stories.
+The rest of this entry tells of the earlier fix, which is deleted.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `campaigns`, a model.
 
+The choice of a parent that is described here has been [replaced](../stated-parents.md).
+
 ## How it showed
 
 Production puts steps 0 to 29. A run opens with `first_step=10`, waits for the analyses, and closes before its first `put`, as when the wrong checkpoint is noticed in time. The restart at 30 starts afresh, and all 30 earlier rows stay hidden. Both states that the reason offers are production's own (G7, K4).

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `restarts`, a model.
 
+The choice of a parent that is described here has been [replaced](../stated-parents.md).
+
 ## How it showed
 
 Time steps are adaptive, there are no names, and each batch job marks one checkpoint, at its end. A simulation puts steps 0 to 29, and 30 to 59. A second one in the same directory puts 0 to 19, and restarts at 20. Only it has a checkpoint there, yet the restart starts afresh, since its time "fits another run too" (G7, K4, K6). The manual brings back only a run that "marks no checkpoints", and 5323 says that a mark avoids this.

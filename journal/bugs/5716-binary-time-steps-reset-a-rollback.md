@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the tester `restarts`, a model.
 
+The choice of a parent that is described here has been [replaced](../stated-parents.md).
+
 ## How it showed
 
 Each step takes 1/1024 or 2/1024, as in a code with block time steps. A run puts steps 0 to 29, and the rollback 10 to 19, with two short steps more. Its ordinary restart at 20 starts afresh (G7, K4). This is the manual's own procedure after a blow-up.

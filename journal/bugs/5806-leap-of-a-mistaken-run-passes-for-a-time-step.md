@@ -2,6 +2,8 @@
 
 State: fixed. Harm: wrong. Found by the tester `chains`, a model.
 
+The choice of a parent that is described here has been [replaced](../stated-parents.md).
+
 ## How it showed
 
 This is the story of 5671 with another first time. Production puts 1 at the steps and times 0 to 29. The next job goes on from there, but says `first_step=20`, and puts 100 at the times 30 to 39. The right restart at 30 first repeats the checkpoint's time, 29, or takes half a time step, to 29.5. Its sum is `ok` 1021 for 31, with `since=0` and no `reason` (G7, K6).

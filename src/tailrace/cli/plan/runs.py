@@ -123,7 +123,7 @@ def _on_grid(layout: Layout, grid: tuple[int, ...]) -> Layout:
 
 
 def _restart_step(kept: Path, simulation: str) -> int:
-    """The step after the last checkpoint of the simulation's latest run, or after its end if it marked none."""
+    """The step after the last checkpoint of the simulation's latest run, or else after that run's end."""
     segments = lineage.without_strangers(files.read_history(kept.expanduser() / STATES).segments)
     segments = [run for run in segments if run.end > run.first_step and not run.is_forgotten]
     segments = [run for run in segments if run.simulation == simulation] or segments
