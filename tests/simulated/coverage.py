@@ -69,9 +69,9 @@ class Checkpoint(NamedTuple):
 
 
 class UnevenRun(Run):
-    def __init__(self, world, name, origin):
+    def __init__(self, world, name, origin, follows):
         first_step = len(origin.weights)
-        super().__init__(world, name, first_step, 0.3, origin.time - first_step)
+        super().__init__(world, name, first_step, 0.3, origin.time - first_step, follows=follows)
         self.moments = {first_step: (origin.time, origin.time_step)}
         """By step: its time, and the time step that has led there."""
 
@@ -105,7 +105,7 @@ class JudgedCampaign:
         """The checkpoints that the latest run may have written after its last save."""
         self.stops = []
         """For each earlier run: how far it has come, or 0 if that was not saved."""
-        self.edition = Edition()
+        self.edition, self.runs, self.is_parent_stated = Edition(), [], False
 
     def play(self):
         with mock.patch.object(campaign, "recipe", recipe):
@@ -129,7 +129,12 @@ class JudgedCampaign:
         played, world, rng = self.played, self.played.world, self.played.rng
         latest = max(self.disk, key=lambda step: (self.disk[step].run, step))
         first_step = rng.choice([latest, max(self.disk), rng.choice(sorted(self.disk)[1:] or [0])])
-        run = UnevenRun(world, f"run{number}", origin := self.disk[first_step])
+        origin = self.disk[first_step]
+        self.is_parent_stated = first_step > 0 and (self.seed + number) % 2 == 0
+        run = UnevenRun(
+            world, f"run{number}", origin, self.runs[origin.run].id if self.is_parent_stated else ""
+        )
+        self.runs.append(run)
         self._clear_up(first_step, origin)
         run.stop = first_step + rng.choice([1, 3, 9, 14, 25])
         assert world.run(120, run.is_admitted)
@@ -207,7 +212,7 @@ class JudgedCampaign:
     def _judge_continuity(self, name, got, run, origin):
         """A restart from a saved checkpoint loses nothing, unless the analysis is edited.
 
-        It may start afresh if a later run has stopped short of it, as that may have gone on unrecorded.
+        One that does not name its parent may start afresh if another run may have come that far.
         Its first value must then name a state to adopt.
         """
         known = self.listed[name]
@@ -215,7 +220,15 @@ class JudgedCampaign:
         earlier = [known[weight] for weight in saved if weight in known]
         if earlier and name != "sliced":
             before, now = earlier[-1], known[run.weights[got.step]]
-            is_undecided = any(stop < len(origin.weights) <= now[0] for stop in self.stops[origin.run + 1 :])
+            step = len(origin.weights)
+            is_undecided = (
+                not self.is_parent_stated
+                and any(
+                    number != origin.run and other.first_step < step and not 0 < stop < step
+                    for number, (other, stop) in enumerate(zip(self.runs, self.stops, strict=False))
+                )
+                and step <= now[0]
+            )
             if now[: len(before)] != before:
                 story = name, got.step, got.reason
                 assert is_undecided, ("it has lost steps", *story)

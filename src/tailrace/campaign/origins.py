@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.restarts import adoption, repeats
+from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History, Signature, Snapshot, usable
 from tailrace.protocol.wire.campaign_messages import Compile
@@ -19,7 +20,7 @@ def history_with(run: Run, order: Compile) -> History:
     earlier = History(order.runs, order.earlier)
     # Ranks that have outlived a cluster are past all states so far.
     is_past = run.is_sequel and not lineage.lacks_restart(earlier.segments, run.launch, run.first_step)
-    segment = lineage.new_segment(run, FOREVER if is_past else repeats.first_new_step(run, earlier))
+    segment = new_segment(run, FOREVER if is_past else repeats.first_new_step(run, earlier))
     return lineage.with_run(earlier, segment)
 
 

@@ -21,6 +21,7 @@ from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
 from tailrace.net import loops
 from tailrace.protocol import paths
+from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import History, Segment
@@ -206,7 +207,7 @@ def note_run(client: Client, directory: Path, timeout_s: float) -> None:
         return
     with saving.take_directory(states) as lock:
         history = files.await_history(states)
-        segments = lineage.merged_segments(history, [lineage.new_segment(run, run.first_step)])
+        segments = lineage.merged_segments(history, [new_segment(run, run.first_step)])
         files.write_history(lock, History(segments, history.snapshots))
 
 

@@ -52,7 +52,7 @@ def test_compiled_ranks_say_which_run_they_follow(built, tmp_path, language):
             (tmp_path / folder).mkdir(exist_ok=True)
             command = "mpiexec", "-n", "2", built / f"restart_{language}", cluster.address, steps
             run(*command, env=BARE, cwd=tmp_path / folder)
-        first, _, restart = job.campaign().history.segments
+        first, _, restart = job.present_listing().history.segments
         assert (restart.first_step, restart.follows) == (10, first.run)
 
 

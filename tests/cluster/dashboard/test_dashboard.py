@@ -487,7 +487,7 @@ def simulated(live, first_step, values, shape=(2, 2), clock_from=None):
         yield
 
 
-def test_the_page_follows_a_rollback_at_once_and_takes_back_a_forgotten_first_step(live, page):
+def test_the_page_follows_a_rollback_at_once_and_takes_back_a_forgotten_first_step(live, page, monkeypatch):
     page.goto(link(live.url, live.cluster.token))
     live.client.submit(
         lambda sim: {"hot": tailrace.alert(sim["phi"][::5], above=1), "x": sim["phi"][:, 0, 0]}
@@ -498,8 +498,10 @@ def test_the_page_follows_a_rollback_at_once_and_takes_back_a_forgotten_first_st
     with simulated(live, 7, [0]):  # The alert has no step in this run.
         expect(stretches).to_have_text(["0"])
         expect(page.locator("#alarm.bad")).to_have_count(0)
+    rollback = live.client.status().run.id
     with simulated(live, 0, [0], clock_from=8):
         expect(page.locator("#alerts-note")).to_have_text("None has fired.")
+    monkeypatch.setenv("TAILRACE_FOLLOWS", rollback)
     with simulated(live, 8, [0, 0, 0.5]):
         expect(card(page, "hot").locator(".when")).to_contain_text("step 10")
         expect(stretches).to_have_text(["0"])

@@ -22,7 +22,7 @@ def test_a_value_covers_just_the_steps_that_it_says(seed, tmp_path):
     [
         (Coverage, "without", lambda self, steps: self, "hides a gap"),
         (Coverage, "with_last_gap_up_to", lambda self, step: self, "hides a gap"),
-        (parents, "_rivalries", lambda *_: [], "another run's step"),
+        (parents, "candidates", lambda earlier, new: [run.run for run in earlier[-1:]], "another run's step"),
     ],
 )
 def test_a_planted_bug_is_found(monkeypatch, tmp_path_factory, owner, name, bug, verdict):

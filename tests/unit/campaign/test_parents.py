@@ -63,15 +63,12 @@ LEGS = [ran("a", 0, 12, (10,), has_ended=False), ran("a+1", 12, 25, (20,), "a")]
             "",
             id="a restart's mark",
         ),
+        pytest.param([BLOW_UP[0], ran("b", 20, 45, (30, 40), "a")], 42, "", id="an unmarked one after that"),
         pytest.param(
-            [ran("a", 0, 30, (30,)), ran("d", 30, 60, (60,), "a"), ran("b", 0, 20, (20,))],
-            20,
-            "b",
-            id="one mark for each batch job",
+            [ran("a", 0, 58, (30,)), ran("b", 30, 55, (55,), "a")], 55, "b", id="one mark for each batch job"
         ),
         pytest.param(LEGS, 10, "a", id="a first leg"),
         pytest.param(LEGS, 20, "a+1", id="a later leg"),
-        pytest.param([*LEGS, ran("b", 10, 12, (12,), "a")], 12, "b", id="the end of a leg is no checkpoint"),
     ],
 )
 def test_a_restart_follows_its_only_candidate(runs, first_step, follows):

@@ -7,6 +7,7 @@ exactly the time that it has now. If there are states from just before it too, t
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History, usable
 from tailrace.protocol.wire.documents import Run
@@ -21,7 +22,7 @@ def first_new_step(run: Run, history: History) -> int:
             return segment.first_step
 
     def restarted_at(step: int) -> History:
-        segment = lineage.new_segment(run, step)
+        segment = new_segment(run, step)
         return lineage.with_run(history, segment)
 
     def analyses_that_go_on(step: int) -> set[str]:

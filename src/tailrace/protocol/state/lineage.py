@@ -4,35 +4,14 @@ A run and those before it are its ancestry, and only their steps count towards i
 `parents` decides each link. The lists of a cluster and of a directory may each lack some runs.
 """
 
-import hashlib
 from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
 from tailrace.protocol.state import legs, parents, run_times
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving
-from tailrace.protocol.wire.documents import Run
 
 RECENT_SEGMENTS = 256
-
-
-def new_segment(run: Run, first_step: int) -> Segment:
-    """A run as it forms."""
-    arrays = sorted(
-        # The shape of particles is the number of ranks, which a restart may change.
-        (name, (), "particles") if layout.columns else (name, layout.shape, layout.dtype)
-        for name, layout in run.layouts.items()
-    )
-    return Segment(
-        run.id,
-        first_step,
-        first_step,
-        arrays=hashlib.sha256(repr(arrays).encode()).hexdigest()[:16],
-        unserved=True,
-        launch=run.launch,
-        simulation=run.simulation,
-        stated_parent=run.follows,
-    )
 
 
 def has_added_steps(history: History, segment: Segment) -> bool:

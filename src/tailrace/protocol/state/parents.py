@@ -29,21 +29,23 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
         for run in _whole_runs(earlier)
         if run.first_step < step <= limits[run.parts[0].run] and not run.has_put_nothing
     ]
-    # A run is over once a later one has begun at or after its last checkpoint, even if nobody saw it end.
+    # The others have been left for good: a later run has begun at or after their last checkpoint.
     last_ones = [
         run
         for place, run in enumerate(runs)
         if not any(later.first_step >= run.last_checkpoint for later in runs[place + 1 :])
     ]
     marking = _marking_runs(earlier)
-    with_checkpoint = [
-        run
-        for run in runs
-        if (step <= run.end and (run.parts[0].run not in marking or run.may_have_checkpoint(step)))
-        or (step > run.end and not run.has_ended and run in last_ones)
-    ]
-    # Otherwise the checkpoint is one that the cluster never heard of, and any line of runs may lead to it.
-    return [_part_before(run.parts, step) for run in with_checkpoint or last_ones]
+
+    def may_have_checkpoint(run: _WholeRun) -> bool:
+        if run in last_ones:
+            return step <= run.end or not run.has_ended
+        has_no_mark = run.parts[0].run in marking and run.has_timestamp_before(step)
+        return step == run.end or (step < run.end and not has_no_mark)
+
+    found = [*filter(may_have_checkpoint, runs)]
+    # Without any, the checkpoint is one that the cluster never heard of, and any line of runs may lead to it.
+    return [_part_before(run.parts, step) for run in found or last_ones]
 
 
 def parts_named(segments: Sequence[Segment], name: str) -> list[Segment]:
@@ -75,22 +77,19 @@ class _WholeRun:
     def __init__(self, parts: list[Segment]) -> None:
         self.parts = parts
         self.first_step = parts[0].first_step
-        self.clock = reduce(Clock.merge, (part.clock for part in parts))
-        self.end = max(*(part.end for part in parts), *self.clock.checkpoints, 0)
+        clock = reduce(Clock.merge, (part.clock for part in parts))
+        self.end = max([*(part.end for part in parts), *clock.checkpoints])
         self.has_ended = parts[-1].has_ended
-        if self.clock.irregular_step is not None:
-            self.end, self.has_ended = self.clock.irregular_step, True
+        if clock.irregular_step is not None:
+            self.end, self.has_ended = clock.irregular_step, True
         self.has_put_nothing = self.has_ended and self.end == self.first_step
-        self.last_checkpoint = max(1, self.first_step, *self.clock.checkpoints)
+        self.last_checkpoint = max(1, self.first_step, *clock.checkpoints)
 
-    def may_have_checkpoint(self, step: int) -> bool:
-        """Marks come with the timestamps, so nothing is known of the steps after the last of those."""
-        is_heard = any(
-            part.first_step < step <= moment.step + 1
-            for part in self.parts
-            for moment in part.clock.times[-1:]
+    def has_timestamp_before(self, step: int) -> bool:
+        """Marks come with the timestamps, so without one nothing shows whether the step before was marked."""
+        return any(
+            part.first_step < step <= last.step + 1 for part in self.parts for last in part.clock.times[-1:]
         )
-        return step == self.end or self.clock.may_have_checkpoint(step) or not is_heard
 
 
 def _start_of(part: Segment) -> str:

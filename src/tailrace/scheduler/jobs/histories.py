@@ -16,6 +16,7 @@ from tailrace.protocol.control.placement import (
     Pipeline,
     Watermark,
 )
+from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage, side_states
 from tailrace.protocol.state.snapshots import Clock, History, Snapshot
 from tailrace.scheduler.jobs import restore_sources
@@ -54,7 +55,7 @@ class Histories:
             return
         for campaign in [c for c in self._registry.table.campaigns.values() if self._must_note(c, run.id)]:
             if all(segment.run != run.id for segment in campaign.history.segments):
-                segment = lineage.new_segment(run, first_step)
+                segment = new_segment(run, first_step)
                 history = lineage.with_run(self.with_live_states(campaign, 0), segment)
                 history = History(
                     lineage.recent(history.segments, campaign.runs_in_use()), campaign.history.snapshots

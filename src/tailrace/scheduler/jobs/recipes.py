@@ -20,6 +20,7 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.restarts import adoption, repeats
+from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import legs, lineage, parents
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Payload
@@ -467,7 +468,7 @@ class Campaigns:
         )
         if run.may_repeat:
             began = first_step = repeats.first_new_step(run, known)
-        segment = lineage.new_segment(run, began)
+        segment = new_segment(run, began)
         is_outdated = run.is_sequel and lineage.was_restarted(known, segment, run.first_step)
         history = known if is_outdated else lineage.with_run(known, segment)
         # Compiling again may give another program, which a worker that was away must not take for the first.

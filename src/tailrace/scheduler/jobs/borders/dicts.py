@@ -9,7 +9,8 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import AnalysisSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline
 from tailrace.protocol.restarts.dicts import signature_of
-from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.restarts.segments import new_segment
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History, RestoreSource
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.replacements import has_been_cut_short, undo
@@ -40,7 +41,7 @@ def _make_recipe(registry: JobRegistry, job: JobEntry, is_being_replaced: bool) 
     """One that is being replaced returns if its replacement is refused."""
     run, spec = registry.run, registry.specs[job.id]
     assert run
-    segment = lineage.new_segment(run, run.first_step)
+    segment = new_segment(run, run.first_step)
     campaign = Campaign(
         job.id,
         job.name,
