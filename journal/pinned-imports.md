@@ -33,5 +33,5 @@ The hash is taken after the import, so a write during a long import would have p
 
 - A real edit costs the steps until it is undone. That includes a key that the module never uses, and a file that it keeps open.
 - The pins date from an analysis' first committed step. If a leg ends before an analysis without state has committed any, and the file changes just then, that leg's steps have the old contents and later ones the new.
-- If the edited file makes the import raise, the analysis cannot be loaded, as before.
+- If the edited file makes the import raise, the analysis cannot be loaded, as before. That heals too, but the steps that were promised meanwhile fail: six further ones, in one run.
 - Each executor reads such a file through once to hash it, now also for dicts and for analyses without state.

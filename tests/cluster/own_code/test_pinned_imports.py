@@ -6,7 +6,6 @@ import sys
 import threading
 from functools import partial
 
-import numpy as np
 import psutil
 import pytest
 
@@ -116,12 +115,15 @@ def test_a_file_that_is_written_during_an_import_is_not_taken_for_what_that_has_
     assert sums[1:] == [100, 200]
 
 
-def test_two_workers_that_disagree_give_no_value(cluster, client, model, table):
-    module = model()
+@pytest.mark.parametrize("has_pins", [True, False])
+def test_two_workers_that_disagree_give_no_value(cluster, client, model, table, has_pins):
+    module = model(
+        f"{READ}\nwith open(TABLE.with_name('importers'), 'a') as log: print(os.getpid(), file=log)"
+    )
     ranks = [Rank(cluster, n, 2) for n in range(2)]
     with ranks[0].bridge, ranks[1].bridge:
         u = client.array("u", timeout=60)
-        gains = u.map_blocks(lambda block: module.heat(block), chunks=(2,), dtype=int)
+        gains = u.map_blocks(lambda block: module.heat(block)[:1], chunks=(1,), dtype=int)
         results = client.submit({"gains": gains + 0}).results("gains", timeout=60)
 
         def step():
@@ -129,10 +131,13 @@ def test_two_workers_that_disagree_give_no_value(cluster, client, model, table):
                 own.put()
             return next(results)
 
-        first = step().value
-        assert first[1] != first[3]
+        if has_pins:
+            assert step().value.tolist() == [1, 1]
+        _, *executors = table.with_name("importers").read_text().split()
+        assert len(executors) == 2
         table.write_text("100")
-        psutil.Process(int(first[3])).kill()
+        psutil.Process(int(executors[0])).kill()
         assert str(table) in step().reason
-        table.write_text("1")
-        assert np.array_equal(step().value[::2], [1, 1])
+        if has_pins:
+            table.write_text("1")
+            assert step().value.tolist() == [1, 1]
