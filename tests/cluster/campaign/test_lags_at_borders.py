@@ -109,7 +109,7 @@ def test_a_lost_step_costs_a_small_lag_only_the_value_that_needs_it(cluster, cli
         for rank, bridge in enumerate(bridges):
             dtype = float if (rank, step) == (careless_rank, 2) else "int64"
             with suppress(TypeError):
-                bridge.put({"u": np.full(1, step, dtype)}, time=float(step))
+                bridge.put({"u": np.full(1, step, dtype)}, time=float(step), step=step)
     list(ThreadPoolExecutor().map(tailrace.Bridge.close, bridges))
     statuses = [result.status for result in job.results("rate", timeout=30)]
     assert statuses == ["warmup", "ok", "lost", "warmup", "ok", "ok"]
