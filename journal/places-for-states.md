@@ -46,4 +46,7 @@ Each rollback without a directory leaves one abandoned state behind. After the f
 We also deleted the rule that keeps a parent's checkpoint on disk when a restart's time does not fit its `first_step`. Under a tight `--keep-states`, the true state was then thinned out in four cases of
 `test_a_wrong_first_step_does_not_thin_out_the_true_state`. That rule only keeps more, and takes no place from anybody, so it now lives in `campaign/retention.py`.
 
+Places that follow the saves were not enough under `--keep`. Of five members with large states that ran back to back, two were told that they had no place, and one ended before the save of the member before it.
+So a recorded job that would have no place now waits for that save, within the 30 s that a run's first step waits for any recipe.
+
 The first version looked only at `Snapshot.is_checkpoint`. An analysis of `x[::10]` hears of a mark with its next step, so its state for a run's last checkpoint was not owed. Counting that state beside the line's two others gave a line three places. So the scheduler now lists it as a checkpoint (`unheard_marks`).

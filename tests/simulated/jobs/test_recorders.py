@@ -1,9 +1,11 @@
 """A campaign whose recorder is away until its results fill their room."""
 
+import asyncio
 from statistics import mean
 
 import pytest
 
+from tailrace.client import saving
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded
@@ -214,3 +216,33 @@ def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_
     tell(campaign, Operator(world, Follow(job.campaign, [])))
     world.run(8, stay_far_behind)
     assert not admission.run_state.cursors[slow].held
+
+
+def test_a_run_that_would_have_no_place_waits_until_the_earlier_states_are_saved(monkeypatch, tmp_path):
+    def play(name):
+        run = Run(world, name, 0, 0.2, simulation=name)
+        run.stop = 5
+        assert world.run(20, run.is_admitted)
+        run.put()
+        assert world.run(20, lambda: run.position == run.stop)
+        run.end(killed=False)
+        assert world.run(20, lambda: not campaign._unfinished())
+
+    def save():
+        asyncio.run(saving.save(campaign.directory, recipe, "edge", tmp_path, None, keeps=True))
+
+    monkeypatch.setattr("tailrace.campaign.recipes.COPIES", 1 << 40)  # So every state counts as large.
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose(Edition())
+    recipe = max(campaign.editions)
+    save()
+    tell(campaign, Operator(world, Follow(recipe, [recipe])))
+    play("first")
+    second = Run(world, "second", 0, 0.2, simulation="second")
+    assert not world.run(10, second.is_admitted)
+    save()
+    assert world.run(10, second.is_admitted)
+    assert {pipeline.checkpoint_places for job in campaign.placement.fed() for pipeline in job.pipelines} == {
+        1
+    }

@@ -207,6 +207,16 @@ class Histories:
                     pipelines[index] = replace(pipeline, checkpoint_places=places)
             table.put_pipelines(job.id, pipelines)
 
+    def would_lack_place(self, campaign: Campaign) -> bool:
+        """Whether a scan of the recipe's last job would have no place in the campaign's latest run."""
+        jobs = [*filter(None, (self._registry.jobs.get(attempt.job) for attempt in campaign.attempts))]
+        return any(
+            not side_states.checkpoint_places(campaign.history, n.name, n.past.checkpoints, _saved(campaign))
+            for job in jobs[-1:]
+            for n in job.pipelines
+            if n.past and n.past.signature.shapes
+        )
+
     def take_final_states(self) -> None:
         """Moves the states of the jobs that have ended into their campaigns' histories.
 

@@ -274,6 +274,7 @@ class Campaigns:
             if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
                 is_behind = self._is_catching_up(campaign) or dicts.is_unread(registry, campaign)
                 is_behind |= self._may_wait(ticks) and tenants.are_unsettled(registry, campaign.id, run)
+                is_behind |= self._may_wait(ticks) and self._awaits_save(campaign, run)
                 if (
                     self._histories.first_step() is None
                     or is_behind
@@ -289,6 +290,11 @@ class Campaigns:
 
     def _may_wait(self, ticks: int) -> bool:
         return all(ticks - since < COMPILE_WAIT_TICKS for since in self._wanted_since.values())
+
+    def _awaits_save(self, campaign: Campaign, run: str) -> bool:
+        """Whether its recorder has yet to save the states whose places a new run needs for its own."""
+        is_recorded = bool(campaign.recorded) and campaign.is_kept
+        return is_recorded and not legs.is_later_leg(run) and self._histories.would_lack_place(campaign)
 
     def _awaits_turn(self, campaign: Campaign, run: str, ticks: int) -> bool:
         """An incumbent starts before its replacement. If it is too late for that, it must not replace it."""
