@@ -8,6 +8,11 @@ from tailrace.scheduler.leadership.folder import LogFolder
 NO_SPACE = OSError(28, "No space left on device")
 LOG_EPOCHS = 1 << 24
 """More epochs than a simulated log ever uses."""
+LOG_FAULTS = ["is_full", "is_over_quota", "paused"]
+
+
+def set_log_fault(world, fault, is_on):
+    setattr(world.files if fault == "paused" else world.folder, fault, is_on)
 
 
 class MemoryFolder(LogFolder):

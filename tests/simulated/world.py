@@ -211,6 +211,10 @@ class World:
         self.now = end
         return until()
 
+    def stop(self):
+        """Nothing that was to come will happen."""
+        self._events.clear()
+
     def start(self, name, machine):
         node = self.nodes[name] = Node(self, name, machine)
         self.after(self.rng.uniform(0, TICK_S), self._tick, node)
@@ -280,7 +284,13 @@ class World:
         self.held.add(end)
 
     def release(self, end):
+        """TCP begins again with one packet at a time, so the receiver may act between two old messages."""
         self.held.discard(end)
+        backlog, end.inbox, due = end.inbox, deque(), self.now
+        for was_due, item in backlog:
+            due = max(was_due, due + self._delay())
+            end.inbox.append((due, item))
+        end.due = max(end.due, due)
         self.after(0, self._deliver, end)
 
     def wall_off(self, nodes):

@@ -5,17 +5,12 @@ import pytest
 from tailrace.errors import ClusterError
 from tailrace.scheduler.leadership import log
 from tests.simulated.campaign import Edition
+from tests.simulated.folder import LOG_FAULTS, set_log_fault
 from tests.simulated.recovery.test_joining import are_connected, launch, settled
 from tests.simulated.redistribution import MovingRun, Redistributions
 from tests.simulated.scenario import Cluster
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
-
-FAULTS = ["is_full", "is_over_quota", "paused"]
-
-
-def set_fault(world, fault, is_on):
-    setattr(world.files if fault == "paused" else world.folder, fault, is_on)
 
 
 def begun(seed):
@@ -39,25 +34,25 @@ def close_and_check(story, run):
     story.check(run, last_step)
 
 
-@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("fault", LOG_FAULTS)
 def test_a_run_redistributes_and_closes_and_the_next_begins(fault):
     story, run = begun(0)
-    set_fault(story.world, fault, True)
+    set_log_fault(story.world, fault, True)
     take_legs(story, run, 3)
     close_and_check(story, run)
     assert story.world.run(30, MovingRun(story.world, "next", run.position, 0.1).is_admitted)
 
 
-@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("fault", LOG_FAULTS)
 @pytest.mark.parametrize("change", [1, -1])
 def test_a_worker_that_waits_to_join_or_retire_holds_up_no_leg(fault, change):
     story, run = begun(0)
     world, cluster, workers = story.world, story.cluster, len(story.cluster.workers)
-    set_fault(world, fault, True)
+    set_log_fault(world, fault, True)
     cluster.add_worker() if change > 0 else cluster.retire(cluster.workers[0])
     world.run(3)
     take_legs(story, run, 2)
-    set_fault(world, fault, False)
+    set_log_fault(world, fault, False)
     assert world.run(10, lambda: len(story.placement.members) == workers + change)
     close_and_check(story, run)
 
@@ -73,10 +68,10 @@ def test_a_joiner_that_lowers_the_default_limits_on_its_machine_holds_up_no_leg(
     close_and_check(story, run)
 
 
-@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("fault", LOG_FAULTS)
 def test_a_retiring_worker_waits_for_the_log_between_runs_unless_all_others_retire_too(fault):
     world, cluster = settled(workers=3)
-    set_fault(world, fault, True)
+    set_log_fault(world, fault, True)
     cluster.retire(cluster.workers[2])
     for name in "first", "second":
         world.run(30)
@@ -172,10 +167,10 @@ class WithAFailingLog(Redistributions):
     """Each of its faults comes while the log is out of order."""
 
     def _plan_fault(self, run):
-        set_fault(self.world, fault := self.rng.choice(FAULTS), True)
+        set_log_fault(self.world, fault := self.rng.choice(LOG_FAULTS), True)
         self.cluster.restart_scheduler = self._restart_once_there_is_room
         self.world.run(self.rng.choice([0, 3.5]))
-        self.world.after(self.rng.uniform(0.3, 6), set_fault, self.world, fault, False)
+        self.world.after(self.rng.uniform(0.3, 6), set_log_fault, self.world, fault, False)
         super()._plan_fault(run)
 
     def _restart_once_there_is_room(self):
