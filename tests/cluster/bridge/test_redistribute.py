@@ -350,7 +350,7 @@ def test_the_legs_of_finished_dicts_do_not_push_each_other_out(cluster, client):
         assert_array_equal(values(published(job)["peak"]), PHI.max(axis=(1, 2)))
 
 
-def test_a_dict_with_a_large_constant_says_that_it_cannot_go_on(cluster, client):
+def test_a_dict_with_a_large_constant_goes_on(cluster, client):
     table = np.random.default_rng(0).random(1 << 18)
     with simulation(cluster) as ranks:
         job = client.submit({"x": client.array("phi").apply(lambda _: table[0], shape=(), dtype=float)})
@@ -358,8 +358,8 @@ def test_a_dict_with_a_large_constant_says_that_it_cannot_go_on(cluster, client)
         ranks.put(2)
         ranks.redistribute(1)
         ranks.put(1)
-        assert values(published(job)["x"]) == [table[0]] * 2
-        assert "redistributed their blocks before step 2" in job.aborted
+    assert values(published(job)["x"]) == [table[0]] * 3
+    assert not job.aborted
 
 
 def test_the_run_never_seems_to_end_and_keeps_its_steering_values(cluster, client, recipe):

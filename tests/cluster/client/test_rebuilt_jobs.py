@@ -393,5 +393,5 @@ def test_nor_does_one_whose_index_picks_among_the_old_blocks_alone(cluster, clie
         first = arrays["u"].map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)[:, 0]
         return {"sum": running_sum(first), "change": first - first.lag(1)}
 
-    found = by_run(cluster, client, analyses, [[4], [], [4], []])
-    assert (found["sum"], found["change"]) == ([4, 8, 4, 8], ["warmup"] * 4)
+    found = by_run(cluster, client, analyses, [[4], [], [2]])
+    assert (found["sum"], found["change"]) == ([4, 8, 2], ["warmup"] * 3)
