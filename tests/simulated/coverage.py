@@ -97,6 +97,8 @@ class JudgedCampaign:
         """By first step. A run overwrites the checkpoints of earlier ones."""
         self.unused = {name: set() for name in STRIDES}
         """The weights of the steps whose own results say that they were not used."""
+        self.lost = set()
+        """The weights of those that were lost to the analysis with a lag."""
         self.listed = {name: {} for name in STRIDES}
         """By a step's weight: the steps that its value has listed."""
         self.saved = {}
@@ -192,8 +194,16 @@ class JudgedCampaign:
                     if got.status == "ok":
                         self._judge_value(name, got, reader.since[got.step], origin.weights | run.weights)
                         self._judge_continuity(name, got, run, origin)
-                    elif got.status != "warmup":
+                    elif got.status != "warmup" or self._lags_a_lost_step(
+                        name, got.step, origin.weights | run.weights
+                    ):
                         self.unused[name].add(run.weights[got.step])
+                    if (name, got.status) == ("lagged", "lost"):
+                        self.lost.add(run.weights[got.step])
+
+    def _lags_a_lost_step(self, name, step, weights):
+        """Such a step is `warmup`, as in a run that never stopped. No other warm-up excuses a gap."""
+        return name == "lagged" and weights.get(step - LAG) in self.lost
 
     def _judge_value(self, name, got, since, weights):
         """It has each step of its own past once, but for those that it names and those that were not used."""
