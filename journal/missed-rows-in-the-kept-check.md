@@ -39,3 +39,5 @@ So one early gap of 300 to 400 rows, which is two or three runs without a row, w
 
 The new check asks whether some of the missed weights add up to the change of the value. It holds the reachable sums as the bits of one integer, and only up to the sum that was left out, which is usually 0.
 It accepts exactly the same values, and agreed with the old one on 9,200 random cases, of which 4,205 were sums. The limit, the workload and the seed are unchanged.
+
+With the new check and today's code, the same seed passed its 16 runs in 349 s, on four cores of a busy machine. At most 95 rows were missed at once.
