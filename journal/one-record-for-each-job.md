@@ -1,5 +1,7 @@
 # One record for each job
 
+> How readers follow the spans is superseded by [one feed](one-feed.md).
+
 [Redistribution](redistribution.md) made each leg a run of its own, so every job ended and was made again. Testers found 45 bugs in that, numbered from 4101, and most needed no fault.
 Nobody recorded which steps a job owed. The reader of a recipe, the reader of a dict, streams, peeks, the recorder and the dashboard each guessed it from
 the attempts, the history's segments, the list of jobs and whether a run was open. Each guess was wrong at some border.

@@ -120,6 +120,7 @@ class PanelReader:
                 with self._lock:
                     self._board.expect_history(panel, section.run, stops)
             case events.Began():
+                panel.finished_run = None  # A job that was refused for one leg goes on in the next.
                 self._open_programs()
             case None:
                 self._note_end()

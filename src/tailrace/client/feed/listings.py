@@ -175,6 +175,17 @@ class Listing:
             for own in self._campaign.attempts
         }
 
+    @property
+    def last_compiled(self) -> JobEntry | None:
+        """The program of the last of `compiled_runs`, even if it was cancelled before it started."""
+        attempts = self._campaign.attempts
+        return self._placement.job(attempts[-1].job) if attempts else self._only_program
+
+    @property
+    def awaits_present_run(self) -> bool:
+        """Whether it has yet to be compiled for the placement's run or leg, or is to be compiled again."""
+        return bool(self._placement.run) and self._campaign.awaits(self._placement.run)
+
     def may_succeed(self, earlier: "Listing") -> bool:
         """Whether it is of that recipe's line, and has not been retired before it."""
         return self.line == earlier.line and self._campaign.revision >= earlier._campaign.revision
@@ -203,7 +214,11 @@ def recipes(placement: Placement) -> list[Listing]:
     return [Listing(placement, campaign) for campaign in placement.campaigns]
 
 
-def submitted(placement: Placement) -> list[Listing]:
-    """What analysts have submitted, without peeks. The last of a name counts."""
+def submitted(placement: Placement, with_peeks: bool = False) -> list[Listing]:
+    """What analysts have submitted. The last of a name counts."""
     listed = placement.listed()
-    return [Listing(placement, job) for job in listed if isinstance(job, Campaign) or not job.is_peek]
+    return [
+        Listing(placement, job)
+        for job in listed
+        if with_peeks or isinstance(job, Campaign) or not job.is_peek
+    ]

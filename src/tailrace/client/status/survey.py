@@ -11,10 +11,12 @@ from typing import Literal
 from msgspec.structs import replace
 
 from tailrace.client.directory import Directory
+from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing
 from tailrace.client.status.diagnosis import Measurements, steps_behind
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.failure_groups import failure_groups, with_both_copies, worst_loss
-from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import (
     AnalysisStatus,
@@ -79,12 +81,8 @@ class Survey:
         diagnosis = measured.diagnose(run_state)
         bottleneck = run_state.bottleneck if placement.fed() else ""
         bottleneck = bottleneck or (diagnosis.finding if diagnosis else "")
-        jobs = [
-            _campaign(job, placement, run_state, measured)
-            if isinstance(job, Campaign)
-            else _job(job, run_state, measured)
-            for job in placement.listed()
-        ]
+        submitted = listings.submitted(placement, with_peeks=True)
+        jobs = [_submitted(listing, run_state, measured) for listing in submitted]
         workers = _workers(placement, stats)
         silent = _silent(absent or [], workers, current)
         return Status(
@@ -279,23 +277,19 @@ def _job(job: JobEntry, run_state: RunState, measured: Measurements) -> JobStatu
     return JobStatus(job.name, job.run, state, first, *figures, analyses, job.priority, job.id)
 
 
-def _campaign(
-    campaign: Campaign, placement: Placement, run_state: RunState, measured: Measurements
-) -> JobStatus:
-    """Returns the status of the campaign's latest job, under the campaign's own id."""
-    status = JobStatus(campaign.name, "", "waiting", None, 0, 0.0, [], campaign.priority, campaign.id)
-    for attempt in campaign.attempts[-1:]:
-        if attempt.error:
-            status = replace(status, run=attempt.run, state="refused", reason=attempt.error)
-        for job in (job for job in placement.jobs if job.id == attempt.job):
-            status = replace(_job(job, run_state, measured), id=campaign.id)
-    if not campaign.is_active:
-        return (
-            status
-            if status.state in ("running", "finished") or (status.reason and campaign.state == "replaced")
-            else replace(status, state="cancelled", reason="")
-        )
-    if campaign.awaits(placement.run) and placement.run and not run_state.has_ended:
+def _submitted(listing: Listing, run_state: RunState, measured: Measurements) -> JobStatus:
+    """Returns the status of the job's latest program, under the job's own id."""
+    status = JobStatus(listing.name, "", "waiting", None, 0, 0.0, [], listing.priority, listing.id)
+    if program := listing.last_compiled:
+        status = replace(_job(program, run_state, measured), id=listing.id)
+    elif refusal := next(reversed(listing.compiled_runs.values()), None):
+        status = replace(status, run=refusal.run, state="refused", reason=refusal.reason)
+    if listing.is_one_program:
+        return status
+    if not listing.is_active:
+        stands = status.state in ("running", "finished") or (status.reason and listing.is_replaced)
+        return status if stands else replace(status, state="cancelled", reason="")
+    if listing.awaits_present_run and not run_state.has_ended:
         return replace(status, state="starting", reason="")
     return replace(status, state="waiting") if status.state in ("finished", "cancelled") else status
 
