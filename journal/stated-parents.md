@@ -23,23 +23,23 @@ The new rule followed no wrong run, with or without ids.
 | Crashes and requeues | 0% | 0.1% | 0.2% | 0% |
 | Killed clusters | 0% | 0% | 1.4% | 0% |
 | A trial, and then a return | 32% | 18% | 32% | 0% |
-| An unnamed scan | 0.2% | 80% | 91% | 0% |
-| A forgotten `first_step` | 0% | 4% | 14% | 0% |
-| A blow-up | 0% | 0% | 60% | 0% |
+| An unnamed scan | 0.2% | 80% | 93% | 0% |
+| A forgotten `first_step` | 0% | 4% | 34% | 0% |
+| A blow-up | 0% | 0% | 62% | 0% |
 | A blow-up, and a new name | 0% | 0% | 33% | 0% |
 
 The last two rows are the price. The model has no `forget`, which is the way out for a code that cannot store the id.
 
 ## The options
 
-All that are rejected here were rejected on paper, or by a test that existed.
+Unless figures are given, these were rejected on paper, or by a test that existed.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | No run is known to have a checkpoint at the step. | The runs that no later one has gone on from are the candidates. | Starting afresh, as in the study. The manual promises that a chain goes on over a batch job that no cluster saw, and names the gap. |
 | A run put steps, but the recipe was refused for it. | It hides nothing and pushes nothing out, but is a candidate where it may have a checkpoint. | Ignoring it. A rollback with a typing error in its recipe would bring the blow-up back in silence, as in 311. |
 | Nobody saw a run end. | It is a candidate beyond its known end, until a later run begins at or after its last mark. | Preferring a run that is known to have reached the step. That would save most of the 1.4%, and is the guess of 5121. |
-| The latest run has passed the step without a mark there. | It is a candidate all the same. | Going by the marks, as in the study. After a blow-up, a restart from an unmarked checkpoint would then follow the abandoned run, whose early marks are forgotten. |
+| The latest run has passed the step without a mark there. | It is a candidate all the same. | Going by the marks, as in the study. After a blow-up, a restart from an unmarked checkpoint would then follow the abandoned run, whose early marks are forgotten. That was built first, and started afresh less often: 14% after a forgotten `first_step`, 60% after a blow-up, and 91% in an unnamed scan. |
 | An aborted run | Its end is known. | Treating it as unknown. Ctrl-C after a forgotten `first_step` would then always cost a `forget`. |
 | `adopt` at an undecided restart | It links that run, and no more. | Dismissing the other candidates, as 0.7.0 did. In an unnamed scan the next member then follows the adopted one. |
 | `forget` of a run that another has gone on from | The shared steps stay. | Dropping the whole run. A rollback that is requeued before its first checkpoint would have no candidate. |
