@@ -5,6 +5,22 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [late-messages.md](late-messages.md) | What may come late on an old link? |
+| [launch-ids.md](launch-ids.md) | Which ranks belong together, also under nested launchers? |
+| [stated-steps.md](stated-steps.md) | Which step is the put after a refused one? |
+| [stated-parents.md](stated-parents.md) | Which run does a restart follow, and which results does it hide? It supersedes `parent-runs.md`. |
+| [places-for-states.md](places-for-states.md) | Whose states does memory keep? |
+| [new-clocks.md](new-clocks.md) | What does an average do when the time goes back? |
+| [sigterm.md](sigterm.md) | What happens when the analysis allocation ends? |
+| [traced-once.md](traced-once.md) | How does a job keep its meaning when the ranks redistribute? It supersedes `first-builds.md`. |
+| [pinned-imports.md](pinned-imports.md) | How does every import in a run get the same files? |
+| [values-or-refusal.md](values-or-refusal.md) | What becomes of lazy arrays and Pint's quantities in a copy? |
+| [noise-from-facts.md](noise-from-facts.md) | Which random numbers does a copy of a function get? It supersedes `noise-by-step.md`. |
+| [fresh-copies.md](fresh-copies.md) | How does plain Python keep state, and how does a function that begins again say so? |
+| [engine-beat.md](engine-beat.md) | Which outputs are regular, if the engine does not guess? |
+| [one-feed.md](one-feed.md) | How do `job.results`, `watch`, the dashboard and the recorder follow a job? |
+| [steps-left-behind.md](steps-left-behind.md) | Was "Saved" broken when ranks left steps behind? |
+| [missed-rows-in-the-kept-check.md](missed-rows-in-the-kept-check.md) | Why did the long check of `--keep` run out of time? |
 | [earlier-figures.md](earlier-figures.md) | Figures from before 0.7.0 |
 | [figures-of-0.7.md](figures-of-0.7.md) | The figures of 0.7.0 |
 | [last-checks-0.7.0.md](last-checks-0.7.0.md) | What the last checks of 0.7.0 showed |

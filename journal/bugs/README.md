@@ -14,6 +14,8 @@ The open ones are also in the README's [known issues](../../README.md#known-issu
 | 7xx | The checks hide faults. |
 | 41xx to 48xx | Known in `b4ebbfcf`: redistribution, states, the disk, memory, the cluster, answers, connectors and files, in that order. |
 | 5xxx | Found after `b4ebbfcf`. |
+| 60xx | Known in 0.7.0. |
+| 61xx and later | Found after 0.7.0. |
 
 The harms, worst first, are **lost** (confirmed data), **wrong** (an answer), **hole** (security), **stops** (a crash or hang) and **promise** (any other).
 An entry has this form. Bugs of one cause share the account of their design.
