@@ -197,3 +197,21 @@ def test_a_trial_with_made_up_data_leaves_nothing_in_a_memo(call):
     exec(RAMPED, script := {"__name__": "__main__", "np": np})
     np.testing.assert_array_equal(SIM.values(call(SIM["x"], script["ramped"])), DATA * np.arange(8))
     assert script["RAMP"] is None
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x, f, memo: x.map_blocks(f, memo),
+        lambda x, f, memo: x.map_blocks(f, memo=memo),
+        lambda x, f, memo: x.map_blocks(f, memo=memo, dtype=float),
+        lambda x, f, memo: x.map(lambda step: step.map_overlap(f, depth=0, memo=memo)),
+        lambda x, f, memo: x.map(lambda step: np.apply_along_axis(f, 1, step, memo)),
+    ],
+)
+def test_a_trial_with_made_up_data_leaves_nothing_in_an_argument(call):
+    def scaled(x, memo):
+        return x * memo.setdefault("length", x.shape[-1])
+
+    np.testing.assert_array_equal(SIM.values(call(SIM["x"], scaled, memo := {})), DATA * 8)
+    assert not memo
