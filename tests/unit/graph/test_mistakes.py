@@ -158,6 +158,17 @@ def test_a_function_that_looks_at_other_elements_only_for_real_data_fails_the_st
     assert result.status == "failed" and "not elementwise" in result.reason
 
 
+def test_an_elementwise_function_that_draws_only_for_real_data_fails_the_step():
+    """No trial shows its noise, so a lag or a second slice would draw that again."""
+    sim = Simulation({"n": np.full((1, 8, 8), 100.0)})
+    noisy = sim["n"].map(
+        lambda n: np.where(n > 50, np.random.default_rng(n.size).normal(n, 10) + np.random.random(), n),
+        elementwise=True,
+    )
+    (result,) = sim.run(noisy)
+    assert result.status == "failed" and "x.map_blocks(f)" in result.reason
+
+
 @pytest.mark.parametrize("f", [lambda a: a + np.random.random(), lambda a: a + da.random.random(a.shape)])
 def test_noise_that_would_be_the_same_on_every_step_is_refused(f):
     with pytest.raises(ValueError, match="same on every step"):
