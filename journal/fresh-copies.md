@@ -15,7 +15,7 @@ Copies of functions keep such views, but saved states are written by plain pickl
 ## Saying that a function began again
 
 Each executor takes a digest of every copy's variables when it loads them, and again after each batch of calls until one differs. That fact and the executor's first step travel with the step's values to the coordinator.
-The watermark remembers that variables have changed, because the fresh copy of a function that counts rare events may stay unchanged for long. A later leg or run of the same submission reads that from the earlier job's last watermark.
+The watermark remembers that variables have changed, because the fresh copy of a function that counts rare events may stay unchanged for long.
 
 | The function holds | One digest, on a busy machine |
 |---|---|
@@ -39,6 +39,26 @@ All of these were rejected on paper.
 | Take the digest with the pickler that makes copies. | It reads bytecode on each step, and what it writes depends on which modules have been imported. |
 | Always remark on a fresh copy. | Every `apply` would have a `reason` at every restart, and the manual tells users to check that there is none. |
 
-## What is left
+## What earlier jobs knew
 
-A recipe that is submitted anew, as on a new cluster, does not know that its function changed its variables before. It says so only from its first change on ([6200](bugs/6200-new-submission-learns-late-of-changes.md)).
+At first a job learnt of earlier changes only from the ended jobs of its own submission. So a rare count began again silently on a new cluster ([6200](bugs/6200-new-submission-learns-late-of-changes.md)).
+By reading, it also did so after a replacement, and while the leg before was still at work.
+
+The rule is now that a fresh copy is whole only if its forerunner is known to have stayed unchanged. Each run of a campaign has an account of each analysis' copies, with the step that it reaches to.
+The accounts pass to replacements and into `states.json` along with the runs, and a job's coordinator looks for the nearest one among its run's ancestors.
+
+| The account | The fresh copy |
+|---|---|
+| Shows a change | `since` moves, and the first value has the `reason`. |
+| Shows none, up to the fresh copy's start | It is what its forerunner was, so it inherits `since` and says nothing. |
+| Is missing, or stops short | `since` moves. The `reason` comes if a late account or the copy itself shows a change. |
+
+An analysis with a state has no `since` to move. But its next job waits for the state, and the account is saved with that state, so it is in doubt only if it starts afresh or has a gap, or after 0.7.0.
+
+These were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Save only the names of the analyses that have changed. | It is silent wherever the knowledge is late or lost, and a name would stay listed after its function was mended. |
+| Give a `reason` in doubt too. | Most functions change nothing, and every slow one would have it at each redistribution. |
+| Have the fresh copy wait for its forerunner. | A function that hangs would hold up the next run. |

@@ -12,7 +12,7 @@ Each load of a program opens a fresh copy of the function, and what a function k
 
 ## Fix
 
-`apply(state=)` keeps such an object. Without it, the first value from the fresh copy has a `reason` that names `state=`, and `since` is its step. See [the design](../fresh-copies.md). [6200](6200-new-submission-learns-late-of-changes.md) is a rest.
+`apply(state=)` keeps such an object. Without it, the first value from the fresh copy has a `reason` that names `state=`, and `since` is its step. See [the design](../fresh-copies.md). [6200](6200-new-submission-learns-late-of-changes.md) was a rest of it.
 
 ## Test
 

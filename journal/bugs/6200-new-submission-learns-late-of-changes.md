@@ -1,6 +1,6 @@
 # 6200: A new submission says only at its first change that a function began again
 
-State: open. Harm: wrong. Found by a model, while it fixed 6008.
+State: fixed. Harm: wrong. Found by a model, while it fixed 6008.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ A function counts rare events in its own variables. Its recipe is submitted anew
 
 ## Cause
 
-That a function has changed its variables is known only to the watermarks of the same submission. Nothing saves it.
+That a function has changed its variables was known only to the watermarks of the same submission. Nothing saved it.
 
 ## Fix
 
-None yet. The recorder could store the fact beside the analysis' definition, and hand it to the next submission.
+A fresh copy counts as whole only if the copy before it is known to have stayed unchanged. A campaign keeps that knowledge with each run, and saves it in `states.json`.
+Without it, `since` moves to the fresh copy's first step. See [fresh copies](../fresh-copies.md#what-earlier-jobs-knew).
 
 ## Test
 
-The expected failure of `test_a_recipe_that_is_submitted_anew_at_a_restart_says_that_it_begins_again` in `tests/cluster/own_code/test_remembering.py`.
+`test_a_directory_tells_the_next_cluster_which_functions_had_changed_their_variables` and `test_a_recipe_that_is_submitted_anew_at_a_restart_says_that_it_begins_again` in `tests/cluster/own_code/test_remembering.py`.
+
+## Cost
+
+Where nothing is known, a function that changes nothing gets a `since` too, though no `reason`. That happens once for a directory of 0.7.0.

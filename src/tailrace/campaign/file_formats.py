@@ -20,6 +20,7 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.coverage import Coverage, Gap
+from tailrace.protocol.state.fresh_copies import Copies, Watched
 from tailrace.protocol.state.snapshots import (
     Clock,
     History,
@@ -49,6 +50,16 @@ class Parts(NamedTuple):
     """If the map is only an outline: for each page of the real one, a box that holds its chunks."""
 
 
+class _Watched(Struct):
+    analysis: str
+    end: int
+    first_step: int
+    have_changed: bool
+    since: int | None
+    is_in_doubt: bool
+    was_announced: bool
+
+
 class _Run(Struct):
     run: str
     first_step: int
@@ -70,6 +81,7 @@ class _Run(Struct):
     irregular_step: int | None = None
     extras: tuple[tuple[int, float], ...] | UnsetType = UNSET
     """Format 6 lists the engine's irregular outputs, each with the step that it would have had."""
+    watched: tuple[_Watched, ...] = ()
 
 
 class _Identity(Struct):
@@ -185,6 +197,7 @@ def encode_history(history: History) -> bytes:
             times=run.clock.times,
             irregular_step=run.clock.irregular_step,
             extras=UNSET,
+            watched=tuple(_Watched(name, end, **copies._asdict()) for name, end, copies in run.watched),
         )
         for run in history.segments
     ]
@@ -209,9 +222,17 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     segments = [
         Segment(
             **_fields_of(
-                run, "has_ended", "is_dismissed", "checkpoints", "times", "irregular_step", "extras"
+                run,
+                "has_ended",
+                "is_dismissed",
+                "checkpoints",
+                "times",
+                "irregular_step",
+                "extras",
+                "watched",
             ),
             clock=_clock(run),
+            watched=tuple(map(_watched, run.watched)),
             has_ended=run.has_ended or (run.is_dismissed is True and run.end == run.first_step),
         )
         for run in manifest.history.segments
@@ -246,6 +267,10 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
         if stored.signature.coverage or manifest.format == 1
     }
     return with_kept_elements(history, may_be_padded, read_map) if may_be_padded else history
+
+
+def _watched(stored: _Watched) -> Watched:
+    return Watched(stored.analysis, stored.end, Copies(**_fields_of(stored, "analysis", "end")))
 
 
 def _clock(run: _Run) -> Clock:

@@ -36,9 +36,10 @@ from tailrace.executor.program import (
 from tailrace.executor.reads.imports import ImportChangedError, ImportReads
 from tailrace.executor.reads.watcher import TaskReads
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.control import fresh_copies, steering
+from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
 from tailrace.protocol.restarts import import_pins
+from tailrace.protocol.state import fresh_copies
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import blobs
 from tailrace.protocol.wire.tasks import (
@@ -81,7 +82,7 @@ REQUEST = -3
 IMPORTS = -4
 """Likewise: what the imports behind those values have read. See `protocol.restarts.import_pins`."""
 COPIES = -5
-"""Likewise: the copies of functions behind those values. See `protocol.control.fresh_copies`."""
+"""Likewise: the copies of functions behind those values. See `protocol.state.fresh_copies`."""
 LEAST_SPENT_TICKS = 0.1
 """Less is not worth sending."""
 

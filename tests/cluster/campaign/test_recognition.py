@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.protocol.control import fresh_copies
+from tailrace.protocol.state import fresh_copies
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.commands import Command, run
 from tests.cluster.own_code_samples import LOOKUPS_FOLDER, RECIPE_FOLDER, RESTART, batch_job

@@ -65,19 +65,48 @@ def test_only_a_state_goes_on_and_nothing_begins_again_silently(move, cluster, c
     assert seen["pure"] == [(0, None, False)] * 6
 
 
-@pytest.mark.parametrize(
-    "burst",
-    [3, pytest.param(4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6200"))],
-)
+@pytest.mark.parametrize("burst", [3, 4])
 def test_a_recipe_that_is_submitted_anew_at_a_restart_says_that_it_begins_again(burst, cluster, client):
+    """Nothing tells whether it had changed its variables before, so only `since` speaks until it does."""
     job = client.submit(recipe)
     with ExitStack() as stack:
         stack.callback(job.cancel)
         bridge = tailrace.Bridge(cluster.address, rank=0, size=1, arrays=ARRAYS, first_step=3)
         assert stack.enter_context(bridge).wait_for_analysis(PATIENCE_S)
-        bridge.put({"u": np.full(2, float(burst == 3))})
-        result = next(job.results("own", timeout=PATIENCE_S))
-    assert (result.since, "state=" in result.reason) == (3, True)
+        seen, results = [], job.results("own", timeout=PATIENCE_S)
+        for step in (3, 4):
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            bridge.put({"u": np.full(2, float(step == burst))})
+            seen.append(((result := next(results)).since, "state=" in result.reason))
+    assert seen == [(3, burst == 3), (3, burst == 4)]
+
+
+RARE = """
+import tailrace
+
+bursts = []
+
+def count(u):
+    bursts.extend([1] * int(u[0] == 1))
+    return len(bursts)
+
+def analyses(arrays):
+    own = arrays["u"].apply(count, shape=(), dtype=int)
+    pure = arrays["u"].apply(lambda u: 0, shape=(), dtype=int)
+    return {"own": own, "averaged": tailrace.time_average(own), "pure": pure}
+"""
+
+
+def test_a_directory_tells_the_next_cluster_which_functions_had_changed_their_variables(tmp_path):
+    """The only burst is on step 1. So the third copy goes on exactly where the second has stopped."""
+    (tmp_path / "edge.py").write_text(RARE)
+    batch_job(tmp_path, [0, 1])
+    for step in (2, 3):
+        rows = batch_job(tmp_path, [step])
+        seen = {
+            name: (row.since.fillna(-1).item(), "state=" in row.reason.item()) for name, row in rows.items()
+        }
+        assert seen == {"own": (2, step == 2), "averaged": (0, step == 2), "pure": (-1, False)}
 
 
 WITH_OBJECTS = """

@@ -15,8 +15,8 @@ import pytest
 from tailrace import map_chunks, scan, time_average, without_copies
 from tailrace.executor import outcomes, packing, pieces
 from tailrace.executor.runner import Runner
-from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import COORDINATOR, Read, Timestamp
+from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.wire.tasks import (
     Arrived,
     Begin,

@@ -15,14 +15,19 @@ class Entry(NamedTuple):
     result: Any
 
 
-def entries_of(wrapper: Any) -> list[Entry]:
+def keys_and_results(wrapper: Any) -> tuple[list[Any], list[Any]]:
     """Python has no public way to list them, but shows them to its garbage collector."""
     parts, (_, _, maxsize, count) = gc.get_referents(wrapper), wrapper.cache_info()
     if maxsize is None:
-        pairs = [*next(part for part in parts if type(part) is dict and part is not vars(wrapper)).items()]
-    else:  # After its own class, a bounded cache shows the key, the result and the class of each link.
-        pairs = [(parts[3 * link + 1], parts[3 * link + 2]) for link in range(count)]
-    mark = next(part for part in reversed(parts) if type(part) is object)
+        table = next(part for part in parts if type(part) is dict and part is not vars(wrapper))
+        return [*table], [*table.values()]
+    # After its own class, a bounded cache shows the key, the result and the class of each link.
+    return parts[1 : 3 * count : 3], parts[2 : 3 * count : 3]
+
+
+def entries_of(wrapper: Any) -> list[Entry]:
+    pairs = zip(*keys_and_results(wrapper), strict=True)
+    mark = next(part for part in reversed(gc.get_referents(wrapper)) if type(part) is object)
     is_typed = wrapper.cache_parameters()["typed"]
     inherited = wrapper._inherited.waiting.values() if hasattr(wrapper, "_inherited") else ()
     return [*inherited, *(_entry(key, result, mark, is_typed) for key, result in pairs)]

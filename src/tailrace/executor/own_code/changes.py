@@ -1,11 +1,12 @@
-"""Notices that a loaded copy's variables have changed. See `protocol.control.fresh_copies`."""
+"""Notices that a loaded copy's variables have changed. See `protocol.state.fresh_copies`."""
 
 import pickle
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import cached_property, partialmethod
+from operator import is_
 from types import CellType, FunctionType, ModuleType, SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 import xxhash
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
@@ -14,15 +15,15 @@ from tailrace.executor.copies import caches, jitted, singletons
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.pickler import importable_from
 from tailrace.executor.own_code.noise import Noise
-from tailrace.protocol.control.fresh_copies import Copies
+from tailrace.protocol.state.fresh_copies import Copies
 
 
 class Changes:
     """Watches the copies that one load of a program has opened."""
 
     def __init__(self, copies: Iterable[Opened] = ()) -> None:
-        self._digests = {copy: _digest(copy) for copy in copies}
-        self._checked_calls = dict.fromkeys(self._digests, 0)
+        self._looks = {copy: _look_at(copy) for copy in copies}
+        self._checked_calls = dict.fromkeys(self._looks, 0)
         self._have_changed = False
         self._first_step: int | None = None
 
@@ -33,16 +34,40 @@ class Changes:
 
     def report(self) -> Copies | None:
         """None until a copy has been called, and in a caller, whose functions are said to keep nothing."""
-        if self._first_step is None or not any(copy.calls for copy in self._digests):
+        if self._first_step is None or not any(copy.calls for copy in self._looks):
             return None
-        for copy, digest in self._digests.items():
+        for copy, before in self._looks.items():
             if not self._have_changed and copy.calls > self._checked_calls[copy]:
-                self._checked_calls[copy], self._have_changed = copy.calls, _digest(copy) != digest
+                self._checked_calls[copy], self._looks[copy] = copy.calls, (now := _look_at(copy))
+                self._have_changed = _differ(before, now)
         return Copies(self._first_step, self._have_changed)
 
 
-def _digest(copy: Opened) -> int | None:
-    """It holds addresses, and so serves only in this process. It is None if the variables cannot be read."""
+class _Look(NamedTuple):
+    """A copy's variables at one moment."""
+
+    digest: int | None
+    cached: list[Any]
+    """The results in its `functools.cache`s. A new one is no change, but a change to an old one is."""
+    cached_digest: int | None
+
+
+def _look_at(copy: Opened) -> _Look:
+    cached: list[Any] = []
+    return _Look(_digest(copy.variables(), cached), cached, _digest(cached, []))
+
+
+def _differ(before: _Look, now: _Look) -> bool:
+    are_same = len(before.cached) == len(now.cached) and all(map(is_, before.cached, now.cached))
+    cached_digest = now.cached_digest if are_same else _digest(before.cached, [])
+    return (now.digest, cached_digest) != (before.digest, before.cached_digest)
+
+
+def _digest(variables: list[Any], cached: list[Any]) -> int | None:
+    """It holds addresses, and so serves only in this process. It is None if the variables cannot be read.
+
+    It leaves out the results in caches, and adds them to `cached`.
+    """
     digest = xxhash.xxh3_64()
 
     def add(buffer: pickle.PickleBuffer) -> None:
@@ -50,8 +75,9 @@ def _digest(copy: Opened) -> int | None:
             digest.update(contents)
 
     with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
-        file = SimpleNamespace(write=digest.update)
-        _Variables(file, 5, buffer_callback=add).dump(copy.variables())
+        pickler = _Variables(SimpleNamespace(write=digest.update), 5, buffer_callback=add)
+        pickler.cached = cached
+        pickler.dump(variables)
         return digest.intdigest()
     return None
 
@@ -59,9 +85,13 @@ def _digest(copy: Opened) -> int | None:
 class _Variables(pickle.Pickler):
     """Writes the data that code can reach, and only the address of the code. Nothing loads its pickle."""
 
+    cached: list[Any]
+
     def reducer_override(self, item: Any) -> Any:
         if item is int:
             return NotImplemented
+        if type(item) is caches.CACHE:
+            self.cached += caches.keys_and_results(item)[1]
         if (parts := _parts_of_code(item)) is not None:
             return int, (id(item),), parts
         reduced: Any = int, (id(item),)
@@ -93,6 +123,6 @@ def _parts_of_code(item: Any) -> tuple[Any, ...] | None:
             return item.fget, item.fset
         case cached_property() | partialmethod():
             return (item.func,)
-        case _ if type(item) is caches.CACHE:  # Its entries follow from their arguments.
+        case _ if type(item) is caches.CACHE:
             return (item.__wrapped__,)
     return () if jitted.is_numbas(item) or singletons.name_of(item) else None

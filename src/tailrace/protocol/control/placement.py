@@ -6,11 +6,11 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, Steps, Timestamp
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.coverage import Coverage
+from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving, surviving_in
 
 
@@ -111,7 +111,7 @@ class Watermark(Struct, frozen=True, array_like=True):
         parts = [reason, self.remark and f"the analysis {self.remark}", *self.coverage.remarks]
         copies = self.copies
         if copies and copies.remark:
-            parts, copies = [*parts, copies.remark], copies._replace(were_announced=True)
+            parts, copies = [*parts, copies.remark], copies._replace(was_announced=True)
         return replace(self, remark="", copies=copies), "; ".join(filter(None, parts))
 
     @property

@@ -8,7 +8,7 @@ from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
-from tailrace.protocol.state import legs, parents, run_times
+from tailrace.protocol.state import fresh_copies, legs, parents, run_times
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving
 
 RECENT_SEGMENTS = 256
@@ -175,6 +175,7 @@ def _merged(older: Segment, newer: Segment) -> Segment:
         unserved=older.unserved and newer.unserved,
         has_ended=older.has_ended or newer.has_ended,
         is_forgotten=older.is_forgotten or newer.is_forgotten,
+        watched=fresh_copies.merged(older.watched, newer.watched),
     )
 
 

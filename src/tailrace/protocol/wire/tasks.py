@@ -8,9 +8,9 @@ The first one counts. Only a state's blobs have a fixed place: right before its 
 from typing import Literal, TypeAlias
 
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.blobs import Blob, BlobId
 

@@ -3,6 +3,7 @@
 The placement lists the states of the jobs that are over. Those of running jobs are read from the run state.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
@@ -17,8 +18,9 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.restarts.segments import new_segment
-from tailrace.protocol.state import lineage, side_states
-from tailrace.protocol.state.snapshots import Clock, History, Snapshot
+from tailrace.protocol.state import fresh_copies, lineage, side_states
+from tailrace.protocol.state.fresh_copies import Watched
+from tailrace.protocol.state.snapshots import Clock, History, Segment, Snapshot
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.registry import JobRegistry
 
@@ -166,6 +168,32 @@ class Histories:
         ]
         return History(segments, states)
 
+    def with_watched_copies(
+        self, campaign: Campaign, segments: Iterable[Segment], is_for_save: bool = False
+    ) -> list[Segment]:
+        """The runs, with what their jobs have seen of the variables of the analyst's functions.
+
+        The placement must not change on every step. So how far a pipeline has come counts only in a save,
+        or once it has finished.
+        """
+        run_state, seen = self._registry.admission.run_state, defaultdict[str, list[Watched]](list)
+        for job in (job for job in self._registry.jobs.values() if self.is_inherited(job, campaign)):
+            for pipeline in job.pipelines:
+                watermark = self.watermark(pipeline)
+                if (copies := watermark.copies) is None:
+                    continue
+                is_due = is_for_save or job.is_over or watermark.step >= run_state.end_of(pipeline)
+                if is_due or copies.have_changed:
+                    end = watermark.step if is_due else copies.first_step + 1
+                    names = pipeline.sharers or [pipeline.name]
+                    seen[job.run] += [Watched(name, end, copies) for name in names]
+        return [
+            replace(segment, watched=fresh_copies.merged(segment.watched, tuple(seen[segment.run])))
+            if segment.run in seen
+            else segment
+            for segment in segments
+        ]
+
     def _have_ranks_stopped(self) -> bool:
         """Whether the ranks of the present run will put no further step, in this leg or in any other."""
         progress, run_state = self._registry.admission.progress, self._registry.admission.run_state
@@ -192,7 +220,7 @@ class Histories:
                 for state in side_states.worth_keeping(whole, name, past.checkpoints, _saved(campaign))
             ]
             kept = [state for state in dict.fromkeys(kept) if state in worthy or state.analysis in idle]
-        return lineage.without_forgotten(History(whole.segments, kept))
+        return lineage.without_forgotten(History(self.with_watched_copies(campaign, whole.segments), kept))
 
     def grant_places(self) -> None:
         """Tells the present run's pipelines at how many checkpoints they may keep their states."""

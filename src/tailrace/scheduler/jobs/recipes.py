@@ -196,7 +196,8 @@ class Campaigns:
         history = self._histories.with_live_states(
             campaign, self._registry.admission.run_state.schedule.reached
         )
-        return Pinned(History(history.segments, [*kept, *history.snapshots]))
+        segments = self._histories.with_watched_copies(campaign, history.segments, is_for_save=True)
+        return Pinned(History(segments, [*kept, *history.snapshots]))
 
     def _with_saved_states(self, campaign: Campaign) -> Campaign:
         saved = {*campaign.saved_states, *self._last_saves.get(campaign.name, ())}

@@ -12,12 +12,12 @@ from math import ceil
 from typing import NamedTuple
 
 from tailrace.protocol.control import clocks, memory
-from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, ResultStatus, Timestamp
 from tailrace.protocol.control.placement import PEEK_PRIORITY, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.control.step_timings import OVERRAN
+from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Link, Machine, Message, Payload
 from tailrace.protocol.wire import blobs, tasks
 from tailrace.protocol.wire import messages as m

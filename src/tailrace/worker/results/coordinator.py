@@ -13,13 +13,13 @@ from math import isfinite
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import shifts
-from tailrace.protocol.control import clocks, fresh_copies
+from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
-from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Turn, Watermark
+from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Placement, Turn, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
-from tailrace.protocol.restarts import import_pins, reads
-from tailrace.protocol.state import legs, side_states
+from tailrace.protocol.restarts import first_copies, import_pins, reads
+from tailrace.protocol.state import fresh_copies, legs, side_states
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
@@ -81,6 +81,8 @@ class Coordinator:
         """The channel that the latest record was sent on."""
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
         self._losses: dict[int, m.Ended] = {}
+        self._judged_in: Placement | None = None
+        """The placement by which it last judged its first copies of the analyst's functions."""
         self._held_up_at: int | None = None
         """The tick since which the next result has been waiting for a recorder."""
 
@@ -207,8 +209,9 @@ class Coordinator:
         if ended.imports:
             watermark = replace(watermark, imports=import_pins.merged(watermark.imports, ended.imports))
         if ended.copies:
-            known = watermark.copies or self._first_copies(ended.copies.first_step)
-            watermark = replace(watermark, copies=fresh_copies.after_step(known, ended.copies))
+            known = self._known_copies(cursor, ended.copies)
+            copies = fresh_copies.after_step(known, ended.copies, self._pipeline.forfeited)
+            watermark = replace(watermark, copies=copies)
         if self._has_scans and state_version == step:
             watermark = self._with_past(watermark)
             if ended.status == "warmup" and self._states.lags_feed_scans:
@@ -238,22 +241,14 @@ class Coordinator:
         self._services.tell(self._view.me, m.NextState(self._pipeline.id, self._written), b"")
         return True
 
-    def _first_copies(self, first_step: int) -> fresh_copies.Copies:
-        """Whether the job's first copies follow others, and whether earlier legs or runs saw those change."""
-        placement = self._view.placement
-        job = placement.job_with(self._pipeline)
-        campaign = placement.campaign(job.campaign)
-        has_earlier_steps = campaign is not None and self._view.run_of(self._pipeline).first_step > 0
-        own_jobs = {span.job for span in campaign.spans} if campaign else set()
-        earlier = (
-            pipeline.resume.copies
-            for other in placement.jobs
-            if other.id in own_jobs
-            for name, pipeline in other.by_name().items()
-            if name in (self._pipeline.sharers or [self._pipeline.name])
-        )
-        have_changed = any(copies and copies.have_changed for copies in earlier)
-        return fresh_copies.Copies(first_step, have_changed, has_earlier_steps or job.replaces is not None)
+    def _known_copies(self, cursor: Cursor, behind_step: fresh_copies.Copies) -> fresh_copies.Copies:
+        """Those before the step. An earlier job may still be at work, so a doubt is weighed again."""
+        placement, known = self._view.placement, self._written.copies
+        is_open = known and known.is_in_doubt and not known.was_announced and known.since == known.first_step
+        if known and not (is_open and placement is not self._judged_in):
+            return known
+        self._judged_in = placement
+        return first_copies.judged(placement, self._pipeline, cursor.first, known or behind_step)
 
     def _turns(self, step: int, cursor: Cursor) -> tuple[Turn, ...]:
         """The watermark's turns after the step, which ends the lease of the earliest step that it lags to."""

@@ -5,9 +5,12 @@ import pytest
 
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job
-from tailrace.protocol.control import fresh_copies
-from tailrace.protocol.control.fresh_copies import Copies
-from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.jobs import Steps, Timestamp
+from tailrace.protocol.control.placement import Pipeline
+from tailrace.protocol.restarts import first_copies
+from tailrace.protocol.state import fresh_copies
+from tailrace.protocol.state.fresh_copies import Copies, Watched
+from tailrace.protocol.state.snapshots import Segment
 from tailrace.protocol.wire import tasks
 from tests.unit.executor.copies.travel import script
 from tests.unit.harness import Simulation
@@ -77,16 +80,78 @@ def test_a_change_on_any_worker_reaches_the_result():
     assert sim.last_run.outcomes[1][0].copies == Copies(0, True)
 
 
+@pytest.mark.parametrize("cache", ["functools.cache", "functools.lru_cache(2)"])
+@pytest.mark.parametrize(
+    ("result", "use", "is_changed"),
+    [
+        ("[]", "kept().append(t) or 0", True),
+        ("np.random.default_rng(0)", "kept().random()", True),
+        ("np.arange(1 << 18)", "kept()[1] + kept(t)[1]", False),
+        ("scipy.stats.norm()", "kept().pdf(t)", False),
+    ],
+)
+def test_a_new_entry_of_a_cache_is_no_change_but_a_write_to_an_old_one_is(cache, result, use, is_changed):
+    function = script(f"{HEAD}@{cache}\ndef kept(*_): return {result}\ndef f(t): return {use}")["f"]
+    assert reports(function, [4, 5, 6])[-1] == Copies(4, is_changed)
+
+
 @pytest.mark.parametrize(
     ("known", "behind_step", "since"),
     [
         (Copies(0, True), Copies(0, True), None),
         (Copies(0, False), Copies(6, False), None),
+        (Copies(0, False), Copies(6, True), None),
         (Copies(0, True), Copies(6, False), 6),
-        (Copies(6, False, follow_others=True), Copies(6, True), 6),
-        (Copies(6, True, follow_others=True, were_announced=True), Copies(9, False), 9),
+        (Copies(6, False, since=6, is_in_doubt=True), Copies(6, True), 6),
+        (Copies(6, True, since=6, was_announced=True), Copies(9, False), 9),
     ],
 )
-def test_a_fresh_copy_is_announced_if_it_or_an_earlier_one_has_changed(known, behind_step, since):
+def test_a_fresh_copy_is_announced_if_an_earlier_one_has_or_may_have_changed(known, behind_step, since):
     after = fresh_copies.after_step(known, behind_step)
     assert (after.since, "state=" in after.remark) == (since, since is not None)
+
+
+def test_steps_that_were_lost_with_the_coordinators_leave_a_doubt():
+    after = fresh_copies.after_step(Copies(0, False), Copies(6, False), forfeited=5)
+    assert (after.since, after.remark) == (6, "")
+
+
+@pytest.mark.parametrize(
+    ("end", "earlier", "since", "has_remark"),
+    [
+        (None, None, 10, False),
+        (10, Copies(0, False), None, False),
+        (9, Copies(0, False), None, False),
+        (8, Copies(0, False), 10, False),
+        (8, Copies(0, True), 10, True),
+        (10, Copies(4, False, since=4, was_announced=True), 4, False),
+        (10, Copies(4, False, since=4), 4, True),
+        (20, Copies(14, False, since=14, was_announced=True), 10, True),
+        (20, Copies(14, False, since=14, is_in_doubt=True), 10, False),
+    ],
+)
+def test_a_restart_goes_by_what_its_parent_is_known_to_have_done(end, earlier, since, has_remark):
+    """The analysis takes the even steps. A trial, which the restart does not follow, saw no change."""
+    segments = [
+        Segment("parent", 0, 20, watched=(Watched("x", end, earlier),) if earlier else ()),
+        Segment("trial", 0, 30, watched=(Watched("x", 30, Copies(0, False)),)),
+        Segment("restart", 10, 10, follows="parent"),
+    ]
+    pipeline = Pipeline(1, "x", Steps(start=10, stride=2), depth=0)
+    first = first_copies.in_history(segments, "restart", pipeline, 10, Copies(10, False))
+    assert (first.since, bool(first.remark)) == (since, has_remark)
+
+
+@pytest.mark.parametrize(
+    ("account", "since", "has_remark"),
+    [
+        ((), 10, False),
+        ((Watched("x", 10, Copies(0, False)),), None, False),
+        ((Watched("x", 1, Copies(0, True)),), 10, True),
+        ((Watched("x", 11, Copies(10, True)),), 10, False),
+    ],
+)
+def test_a_replacement_goes_by_the_job_before_it_and_never_by_itself(account, since, has_remark):
+    segments, pipeline = [Segment("run", 0, 0, watched=account)], Pipeline(1, "x", Steps(start=10), depth=0)
+    first = first_copies.in_history(segments, "run", pipeline, 10, Copies(10, False), is_replacement=True)
+    assert (first.since, bool(first.remark)) == (since, has_remark)

@@ -3,10 +3,10 @@
 from enum import IntEnum
 from typing import TypeAlias
 
-from tailrace.protocol.control.fresh_copies import Copies
 from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.copies import Kind
 
