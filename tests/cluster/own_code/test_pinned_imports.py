@@ -11,9 +11,10 @@ import pytest
 
 import tailrace
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
-from tests.cluster.client.test_legs import Rank, no_job_is_left, rank
+from tests.cluster.client.test_legs import Rank, gate, no_job_is_left, rank
+from tests.system import eventually
 
-__all__ = ["no_job_is_left", "rank"]
+__all__ = ["gate", "no_job_is_left", "rank"]
 
 MODEL = """
 import os, pathlib, numpy
@@ -91,6 +92,25 @@ def test_so_does_one_of_a_file_that_a_later_import_inside_a_function_reads(clien
     assert str(table) in sums[1]
 
 
+def test_a_leg_that_has_yet_to_commit_a_step_pins_its_imports_for_the_next(client, rank, model, table, gate):
+    heat, passed, u = model().heat, gate.passage(), client.array("u")
+    gains = u.apply(lambda step: heat(step if step[0] else passed(step))[0], shape=(), dtype=int)
+    job = client.submit({"gains": gains, "other": u[:, 0]})
+    gate.shut()
+    rank.put()
+    eventually(gate.is_reached)
+    table.write_text("100")
+    rank.redistribute(client)
+    rank.put()
+    assert next(job.runs()[-1].results("other", timeout=60)).step == 1
+    gate.open()
+    results = job.results("gains", timeout=60)
+    assert next(results).value == 1
+    assert str(table) in next(results).reason
+    table.write_text("1")
+    eventually(lambda: rank.put() or next(results).value == 1)
+
+
 def test_a_log_and_the_environment_are_not_pinned(client, rank, model, table):
     code = "with open(TABLE, 'a+') as log:\n    log.write(str(os.getpid()) + os.environ['PATH'])"
     assert through_crashes(client, rank, model(code, gain=1).heat, tuple, tuple) == [1, 2, 3]
@@ -99,13 +119,13 @@ def test_a_log_and_the_environment_are_not_pinned(client, rank, model, table):
 def test_a_file_that_is_written_during_an_import_is_not_taken_for_what_that_has_read(
     client, rank, model, table
 ):
-    gate = table.with_name("gate")
-    module = model(f"{READ}\nif GAIN == 2:\n    pathlib.Path({str(gate)!r}).read_text()")
-    os.mkfifo(gate)
+    pipe = table.with_name("pipe")
+    module = model(f"{READ}\nif GAIN == 2:\n    pathlib.Path({str(pipe)!r}).read_text()")
+    os.mkfifo(pipe)
     table.write_text("2")
 
     def edit_during_the_import():
-        with gate.open("w"):
+        with pipe.open("w"):
             table.write_text("100")
 
     (editor := threading.Thread(target=edit_during_the_import, daemon=True)).start()

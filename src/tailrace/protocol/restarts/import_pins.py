@@ -5,10 +5,15 @@ first fingerprint of each file is its *pin*, and stays in the analysis' watermar
 whose import has read other contents took part in it. All sets here are packed as in `restarts.reads`.
 """
 
-from functools import lru_cache
+from collections.abc import Iterable
+from functools import lru_cache, reduce
+from itertools import takewhile
 
+from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import Subject
+from tailrace.protocol.state import legs
 
 
 @lru_cache(64)
@@ -33,3 +38,40 @@ def refusal(pins: bytes, imports: bytes) -> str:
         f"a module that the workers import reads {' and '.join(map(str, changed[:3]))}, with other contents "
         "than at its first import in this run. Put those back on every worker, or replace the job"
     )
+
+
+def in_earlier_legs(jobs: Iterable[JobEntry], campaign: Campaign, leg: str, own: Pipeline) -> list[Pipeline]:
+    """The pipelines that have had its analyses before that leg, where they may have shared others."""
+    spans = takewhile(lambda span: span.run != leg, campaign.spans)
+    served, names = {span.job for span in spans if legs.is_same_run(span.run, leg)}, own.sharers or [own.name]
+    pipelines = (old for job in jobs if job.id in served for old in job.pipelines)
+    return [old for old in pipelines if {*names} & {*(old.sharers or [old.name])}]
+
+
+def of_pipelines(run_state: RunState, pipelines: Iterable[Pipeline], pins: bytes = b"") -> bytes:
+    """Adds the pins that they are known to have committed."""
+    return reduce(merged, (run_state.watermark_of(pipeline).imports for pipeline in pipelines), pins)
+
+
+def to_judge_by(
+    placement: Placement, run_state: RunState, own: Pipeline, pins: bytes, imports: bytes
+) -> bytes | None:
+    """The pins for a step with these imports. None while an earlier leg may yet pin one of its files.
+
+    A leg need not wait to start until the one before has committed its steps, so it may lack their pins.
+    """
+    if _covers(pins, imports):
+        return pins
+    job = placement.job_with(own)
+    campaign = placement.campaign(job.campaign)
+    earlier = in_earlier_legs(placement.jobs, campaign, job.run, own) if campaign else []
+    pins = of_pipelines(run_state, earlier, pins)
+    is_settled = all(
+        old.ended or run_state.watermark_of(old).step >= run_state.end_of(old) for old in earlier
+    )
+    return pins if is_settled or _covers(pins, imports) else None
+
+
+@lru_cache(64)
+def _covers(pins: bytes, imports: bytes) -> bool:
+    return reads.unpack(imports).keys() <= reads.unpack(pins).keys()

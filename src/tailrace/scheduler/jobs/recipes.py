@@ -19,7 +19,7 @@ from tailrace.protocol.control.placement import (
     Placement,
     Watermark,
 )
-from tailrace.protocol.restarts import adoption, repeats
+from tailrace.protocol.restarts import adoption, import_pins, repeats
 from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import legs, lineage, parents
 from tailrace.protocol.state.snapshots import History, Snapshot
@@ -28,7 +28,7 @@ from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Forget, F
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import replacements, restore_sources, submission, validation
-from tailrace.scheduler.jobs.borders import dicts, imports, leaving_out, spans, tenants
+from tailrace.scheduler.jobs.borders import dicts, leaving_out, spans, tenants
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.pins import Pins
@@ -521,7 +521,10 @@ class Campaigns:
                     resume=Watermark(
                         0,
                         RESUMED if past and (past.origin or past.awaits) else None,
-                        imports=imports.pins_for(registry, campaign, run.id, pipeline),
+                        imports=import_pins.of_pipelines(
+                            registry.admission.run_state,
+                            import_pins.in_earlier_legs(registry.jobs.values(), campaign, run.id, pipeline),
+                        ),
                     ),
                 )
                 for pipeline, past in zip(job.pipelines, pasts, strict=True)

@@ -179,7 +179,13 @@ class Coordinator:
         ended, payload = self._outcomes.get(step, (None, b""))
         if ended and shift and (refusal := self._refusal_of(shift)):
             ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
-        if ended and (refusal := import_pins.refusal(self._written.imports, ended.imports)):
+        view, imports = self._view, ended.imports if ended else b""
+        pins = import_pins.to_judge_by(
+            view.placement, view.run_state, self._pipeline, self._written.imports, imports
+        )
+        if pins is None:
+            return False
+        if refusal := import_pins.refusal(pins, imports):
             ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
         unsure = False
         if ended and time is not None and ended.status == "failed":
@@ -206,8 +212,8 @@ class Coordinator:
         for waiting in (self._outcomes, self._losses):
             waiting.pop(step, None)
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
-        if ended.imports:
-            watermark = replace(watermark, imports=import_pins.merged(watermark.imports, ended.imports))
+        if imports:
+            watermark = replace(watermark, imports=import_pins.merged(pins, ended.imports))
         if ended.copies:
             known = self._known_copies(cursor, ended.copies)
             copies = fresh_copies.after_step(known, ended.copies, self._pipeline.forfeited)
