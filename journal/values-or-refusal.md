@@ -18,6 +18,7 @@ A call reads at most 256 MiB, since a small selection of a chunked dataset still
 A dataset's pickle also holds its store, through its `close` method, so the copy gets a method that does nothing.
 
 A recipe's own copy still names its files. Each run then reads them on its calls' lines, so a recipe may select a corner of a huge dataset, and saved states keep their digests.
+That gave wrong values if a file's header had changed, so each run now [compares those](bugs/6341-a-recipes-lazy-array-reads-another-file.md).
 
 ## Pint
 

@@ -7,19 +7,21 @@ from itertools import pairwise
 from types import FunctionType, ModuleType
 from typing import Any
 
+from tailrace.executor.copies.installed.named_files import NamedFiles
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.ownership import import_on_workers
 from tailrace.executor.copies.taking import Copy
 from tailrace.executor.copies.variables import dotted_names
 
 
-def pack_recipe(recipe: Any) -> bytes:
+def pack_recipe(recipe: Any, files: NamedFiles | None = None) -> bytes:
+    """Its lazy arrays are noted in `files`."""
     # A recipe runs only after it has been copied, when its `import_on_workers(module)` would come too late.
     for called, argument in pairwise(_values_named_in(recipe)):
         if called is import_on_workers and isinstance(argument, ModuleType):
             import_on_workers(argument)
     # Each run reads the files anew, as its calls take their own copies.
-    return pickle.dumps(Copy([recipe], "the recipe", builds_analyses=True, names_files=True))
+    return pickle.dumps(Copy([recipe], "the recipe", builds_analyses=True, files=files or NamedFiles()))
 
 
 def _values_named_in(recipe: Any) -> Iterator[Any]:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor import bytecode
+from tailrace.executor.copies.installed.named_files import Headers, NamedFiles
 from tailrace.protocol.state.snapshots import Named
 
 if TYPE_CHECKING:
@@ -22,12 +23,14 @@ class RecipeCopy(NamedTuple):
     texts: "Texts"
     inputs: str = ""
     """A digest of the file's text and of all that it has read. Empty if those are not known."""
+    headers: Headers = Headers()
 
     @classmethod
     def of(cls, recipe: Recipe) -> "RecipeCopy":
         from tailrace.campaign.identity.digests import texts_behind
 
-        return cls(pack_recipe(recipe), texts_behind(recipe))
+        pickled = pack_recipe(recipe, files := NamedFiles())
+        return cls(pickled, texts_behind(recipe), headers=files.headers())
 
 
 @dataclass(frozen=True)

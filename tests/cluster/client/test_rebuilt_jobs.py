@@ -11,6 +11,7 @@ import dask
 import dask.array as da
 import numpy as np
 import pytest
+import zarr
 
 import tailrace
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
@@ -91,6 +92,14 @@ def test_so_does_a_recorded_file_with_its_own_classes_and_modules(cluster, clien
     assert tables["sum"].value.values.tolist() == [1, 3, 6, 10]
     assert tables["mean"].value.values.tolist() == [1, 1.5, 2, 2.5]
     assert tables["lagged"].value.values.tolist()[1:] == [1, 2, 3]
+
+
+def test_a_recipe_reads_no_zeros_from_a_store_that_the_workers_do_not_find(client, rank, gain, monkeypatch):
+    monkeypatch.chdir(gain.parent)
+    zarr.open_array("weights", mode="w", shape=LENGTH, dtype=float)[:] = 7
+    weights = zarr.open_array("weights", mode="r")
+    with pytest.raises(tailrace.JobRefused, match=r"weights.*is not found"):
+        client.submit(lambda arrays: {"weighted": arrays["u"] * weights[:]})
 
 
 def read_in_a_map(gain, u):

@@ -18,6 +18,7 @@ from tailrace.executor.copies import compiled, generators, jitted, singletons, v
 from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.installed_code import Reach
 from tailrace.executor.copies.installed.lazy_arrays import LazyArrays
+from tailrace.executor.copies.installed.named_files import NamedFiles
 from tailrace.executor.copies.installed.settings import settings_behind
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.opened import Opened
@@ -50,16 +51,16 @@ class Copy:
     """Some values as they are now, with all of the analyst's that they reach. It loads as an `Opened`."""
 
     def __init__(
-        self, values: Sequence[Any], what: str, builds_analyses: bool = False, names_files: bool = False
+        self, values: Sequence[Any], what: str, builds_analyses: bool = False, files: NamedFiles | None = None
     ) -> None:
         """`what` names the values in an error.
 
         Tasks get coordinates as plain arrays. In a copy that `builds_analyses`, they keep their axes.
-        One that `names_files` leaves `lazy_arrays` unread. It suits no call, since a file may change.
+        Given `files`, it only notes its `lazy_arrays` there. That suits no call, since a file may change.
         """
-        written = _Writer(values, what, views.SharedMemory(), builds_analyses, names_files)
+        written = _Writer(values, what, views.SharedMemory(), builds_analyses, files)
         if len(written.arrays) > 1 and (shared := views.SharedMemory(written.arrays)).stretches:
-            written = _Writer(values, what, shared, builds_analyses, names_files)
+            written = _Writer(values, what, shared, builds_analyses, files)
         self.data, self.classes = written.file.getvalue(), written.classes
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
@@ -131,10 +132,10 @@ class _Writer(bytecode.Pickler):
         what: str,
         shared: views.SharedMemory,
         keeps_axes: bool,
-        names_files: bool,
+        files: NamedFiles | None,
     ) -> None:
         self.file, self._shared, self._keeps_axes = io.BytesIO(), shared, keeps_axes
-        self._lazy = None if names_files else LazyArrays(are_operands=keeps_axes)
+        self._lazy = files or LazyArrays(are_operands=keeps_axes)
         self.buffers: list[memoryview] = []
         self.arrays: list[Any] = []
         self.classes: list[type] = []
@@ -210,7 +211,7 @@ class _Writer(bytecode.Pickler):
         if issubclass(kind, generators.KINDS) and not singletons.name_of(item):
             self.generators.append(item)
         if not issubclass(kind, np.ndarray):
-            return (self._lazy and self._lazy.reduce(item)) or super()._reduce_object(item)
+            return self._lazy.reduce(item) or super()._reduce_object(item)
         is_ours = kind.__module__.startswith("tailrace.")
         if is_ours and self._keeps_axes and getattr(item, "dims", None):
             return NotImplemented

@@ -25,6 +25,7 @@ from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import Alias, GraphNode, Task
 
+from tailrace.executor.copies.installed.named_files import NamedFiles
 from tailrace.executor.copies.taking import Copy
 from tailrace.executor.kernels.samples.statistics import block_histogram
 
@@ -100,7 +101,7 @@ def sparing_classes() -> Iterator[None]:
     before, thread = tokens._normalize_pickle, get_ident()
 
     def normalize(value: Any) -> Any:
-        return Copy([value], "a value", names_files=True).digest if get_ident() == thread else before(value)
+        return Copy([value], "a value", files=NamedFiles()).digest if get_ident() == thread else before(value)
 
     tokens._normalize_pickle = normalize
     try:

@@ -6,4 +6,5 @@ settings         the values that are only read there, which a worker compares wi
 library_options  the options of some libraries, which travel with a copy
 quantities       Pint's registries, which travel by name
 lazy_arrays      the arrays of xarray and Zarr whose values are still in their files
+named_files      those of a recipe's own copy, whose files must still fit them at each run
 """

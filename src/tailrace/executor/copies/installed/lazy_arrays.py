@@ -7,6 +7,8 @@ here. Nor does a memory map, whose pickle has its values.
 import io
 import pickle
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from importlib import import_module
 from math import prod
 from types import MethodType
@@ -33,20 +35,20 @@ class LazyArrays:
 
     def reduce(self, item: Any) -> tuple[Any, ...] | None:
         """None for an object that has nothing to do with files. Raises InFileError if it cannot be read."""
-        if type(item) is MethodType and item.__name__ == "close" and _is_a(item.__self__, *_XARRAYS_STORE):
+        if type(item) is MethodType and item.__name__ == "close" and is_a(item.__self__, *_XARRAYS_STORE):
             return _closer, ()  # The copy of a dataset has no file to close.
-        if _is_a(item, "xarray.core.indexing", "CopyOnWriteArray"):
+        if is_a(item, "xarray.core.indexing", "CopyOnWriteArray"):
             # xarray wraps every variable of an opened file in one of these, also inside a Dask graph.
             is_read = type(item.array).__name__ == "NumpyIndexingAdapter"
             return None if is_read else (_xarray, (self._values(item),))
-        if _is_in_zarr_store(item):
-            if _is_a(item, "zarr", "Array") and (item.read_only or self._are_operands):
+        if is_in_zarr_store(item):
+            if is_a(item, "zarr", "Array") and (item.read_only or self._are_operands):
                 return _zarr, (item.metadata, item.path, self._values(item))
             raise InFileError(
                 "it is a Zarr group, or an array that is open for writing, whose store may change. "
                 f"Use the array of zarr.open_array(path, mode='r'), {_OR_OPEN}"
             )
-        if _is_a(item, *_XARRAYS_STORE) or _is_a(item, "xarray.backends.common", "BackendArray"):
+        if is_a(item, *_XARRAYS_STORE) or is_a(item, "xarray.backends.common", "BackendArray"):
             raise InFileError(f"it is a file that xarray has opened. Call .load() on its arrays, {_OR_OPEN}")
         return None
 
@@ -66,40 +68,41 @@ class LazyArrays:
             ) from error
 
 
-def _is_a(item: Any, module: str, name: str) -> bool:
+def is_a(item: Any, module: str, name: str) -> bool:
     kind = getattr(sys.modules.get(module), name, None)
     return isinstance(kind, type) and issubclass(type(item), kind)
 
 
-def _is_in_zarr_store(item: Any) -> bool:
+def is_in_zarr_store(item: Any) -> bool:
     """A store in memory is copied with its values."""
-    is_zarrs = any(_is_a(item, "zarr", name) for name in ("Array", "AsyncArray", "Group", "AsyncGroup"))
-    return is_zarrs and not _is_a(item.store, "zarr.storage", "MemoryStore")
+    is_zarrs = any(is_a(item, "zarr", name) for name in ("Array", "AsyncArray", "Group", "AsyncGroup"))
+    return is_zarrs and not is_a(item.store, "zarr.storage", "MemoryStore")
 
 
 def _read_whole(item: Any) -> Any:
-    """It reads a duplicate, since reading fills caches that digests see.
+    whole = (slice(None),) * len(item.shape)
+    with duplicated(pickle.dumps(item)) as duplicate:
+        if is_a(item, "zarr", "Array"):
+            return np.asarray(duplicate[whole])
+        return np.array(duplicate[import_module("xarray.core.indexing").BasicIndexer(whole)].get_duck_array())
+
+
+@contextmanager
+def duplicated(pickled: bytes) -> Iterator[Any]:
+    """Lazy arrays to read in the place of the originals, since reading fills caches that digests see.
 
     A file that was closed is closed again, or HDF5's lock would keep other programs from writing to it.
     """
-    duplicate, closed_files = _loaded(pickle.dumps(item))
-    whole = (slice(None),) * len(item.shape)
-    try:
-        if _is_a(item, "zarr", "Array"):
-            return np.asarray(duplicate[whole])
-        return np.array(duplicate[import_module("xarray.core.indexing").BasicIndexer(whole)].get_duck_array())
-    finally:
-        for file in closed_files:
-            file.close()
-
-
-def _loaded(pickled: bytes) -> tuple[Any, list[Any]]:
-    """The array, and xarray's managers of those of its files that this process does not have open."""
-    item = (unpickler := pickle.Unpickler(io.BytesIO(pickled))).load()
+    arrays = (unpickler := pickle.Unpickler(io.BytesIO(pickled))).load()
     files: list[Any] = [
         part for part in unpickler.memo.copy().values() if type(part).__name__ == "CachingFileManager"
     ]
-    return item, [file for file in files if file._key not in file._cache]
+    closed_files = [file for file in files if file._key not in file._cache]
+    try:
+        yield arrays
+    finally:
+        for file in closed_files:
+            file.close()
 
 
 def _closer() -> Any:
