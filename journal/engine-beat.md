@@ -29,6 +29,8 @@ A mark at a job's very first step now leaves the state with the run that made it
 The new rule for a restart's parent then broke plain chains. After 25, 35, 37 and then 37, 45, 48, both runs seemed to have a checkpoint before step 6, since the first had put 37 as step 5.
 So the engine now says that such a last step is irregular (`Clock.irregular_step`), and its run ends before it.
 
+At first, the outputs on the beat before `FirstOutput` were regular too. That [broke the chains of codes that count from each restart](bugs/6323-output-before-the-first-is-regular.md).
+
 ## What is left
 
 - Two signals for a checkpoint, exactly one `Interval` apart and with no regular output between them, raise the error too. That takes a pause in the outputs.

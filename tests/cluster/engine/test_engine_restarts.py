@@ -43,6 +43,12 @@ STORIES = {
     ),
     "back to before a signal": (40, [[25, 35, 45, 47, 55], [45, 55]], [25, 35, 45, 55]),
     "the same with a new beat": (40, [[25, 35, 45, 47, 55], [50, 60]], [25, 35, 50, 60]),
+    "new beats that repeat their stops": (
+        100,
+        [[0, 10, 20, 22], [22, 32, 42, 43], [43, 53]],
+        [0, 10, 20, 22, 32, 42, 53],
+    ),
+    "a stop an interval before the first output": (100, [[25], [35, 45]], [35, 45]),
     "back to the checkpoint before that": (40, [[25, 35, 45, 47], [45, 55]], [25, 35, 45, 55]),
     "a repeated stop and a checkpoint": (50, [[0, 10, 20, 25], [25, 30, 36, 40]], range(0, 41, 10)),
     "stops an interval apart": (50, [[0, 10, 20, 25], [25, 30, 35], [35, 40, 50]], range(0, 51, 10)),
@@ -73,7 +79,7 @@ STORIES = {
     "a last output that is irregular": (50, [[0, 10, 14, 17]], [0, 10, 17]),
 }
 """The interval of the checkpoints, the iterations of each run, and those that must count in the end."""
-NEW_BEATS = {"the same with a new beat": [25, 50]}
+NEW_BEATS = {"the same with a new beat": [25, 50], "new beats that repeat their stops": [0, 32, 53]}
 """The `FirstOutput` of each run, where a code counts its outputs from its restart."""
 WITH_TWO_PARENTS = {"a stop soon after a rollback"}
 """Either earlier run may have written the last one's checkpoint, so the analyst has the first forgotten."""
@@ -82,8 +88,9 @@ WITH_TWO_PARENTS = {"a stop soon after a rollback"}
 @pytest.mark.parametrize("story", STORIES)
 def test_each_regular_output_counts_once(story, write, client):
     checkpoint_interval, runs, counted = STORIES[story]
+    first_outputs = NEW_BEATS.get(story, repeat(counted[0] or counted[1]))
     with submitted(client, recipe, story.replace(" ", "-")) as job:
-        for iterations, first_output in zip(runs, NEW_BEATS.get(story, repeat(counted[1])), strict=False):
+        for iterations, first_output in zip(runs, first_outputs, strict=False):
             if story in WITH_TWO_PARENTS and iterations is runs[-1]:
                 job.forget(job.runs()[0].run)
             write(iterations, CheckpointInterval=checkpoint_interval, FirstOutput=first_output)

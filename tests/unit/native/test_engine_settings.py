@@ -26,10 +26,10 @@ def test_a_launcher_that_is_not_in_the_table_still_tells_the_rank():
         read_settings({"Address": "run.json"})
 
 
-def test_the_regular_outputs_are_iteration_0_and_those_on_the_beat_of_the_first():
+def test_the_regular_outputs_are_iteration_0_and_those_on_the_beat_from_the_first_on():
     given = {"Address": "run.json", "Rank": "0", "Ranks": "1", "FirstOutput": "29"}
     settings = read_settings(given | {"Interval": "10"})
-    assert [n for n in range(40) if settings.is_regular(n)] == [0, 9, 19, 29, 39]
-    assert [*map(settings.step_at, (0, 1, 9, 10, 19, 20))] == [0, 1, 1, 2, 2, 3]
+    assert [n for n in range(40) if settings.is_regular(n)] == [0, 29, 39]
+    assert [*map(settings.step_at, (0, 1, 19, 29, 30, 39, 40))] == [0, 3, 3, 3, 4, 4, 5]
     with pytest.raises(ValueError, match="FirstOutput needs Interval"):
         read_settings(given)

@@ -47,21 +47,25 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
 
     def is_regular(self, iteration: int) -> bool:
         """A code that writes its initial values does so at iteration 0, whatever its other outputs."""
-        return iteration == 0 or (iteration - self.first_output) % (self.interval or 1) == 0
+        return iteration == self._next_regular(iteration)
 
     def step_at(self, iteration: int) -> int:
         """The step of the first regular output from this iteration on."""
-        interval = self.interval or 1
-        regular = iteration and iteration + (self.first_output - iteration) % interval
-        return -(-regular // interval)
+        return -(-self._next_regular(iteration) // (self.interval or 1))
+
+    def _next_regular(self, iteration: int) -> int:
+        """The iteration of the first regular output from this one on."""
+        on_beat = iteration + (self.first_output - iteration) % (self.interval or 1)
+        return max(on_beat, self.first_output) if iteration else 0
 
     def check_irregular(self, irregular: int, following: int) -> None:
         """Raises if an irregular output and the very next one look like the code's own regular ones."""
-        if following - irregular == self.interval:
+        if following - irregular == self.interval and not self.is_regular(following):
             raise ValueError(
                 f"the outputs at iterations {irregular} and {following} are one Interval apart, but are not "
                 f"regular while FirstOutput is {self.first_output}: "
-                f"set the parameter FirstOutput to {irregular}"
+                f"set the parameter FirstOutput to {irregular}, or to {following} if the code has restarted "
+                f"at {irregular} and counts its outputs from there"
             )
 
     def may_repeat(self, iteration: int | None) -> bool:
