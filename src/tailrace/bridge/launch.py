@@ -13,7 +13,6 @@ import secrets
 import socket
 import sys
 from contextlib import suppress
-from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -59,6 +58,8 @@ MPI_LAUNCHERS = (OPEN_MPI, PRTERUN, INTEL_MPI, MPICH, MPICH_WITH_PORT)
 """Within a Slurm job, these start their own daemons by `srun`."""
 LAUNCHERS = (JSRUN, *MPI_LAUNCHERS, FLUX, SRUN, PALS)
 """Each comes before those that usually start it."""
+_PROGRAM_ID = secrets.token_hex(8)
+"""With the pid, it tells this process from its forked children and from those of other machines."""
 
 
 def find_launch(names: Names, rank: int, size: int, comm: object) -> tuple[str, Place]:
@@ -69,7 +70,7 @@ def find_launch(names: Names, rank: int, size: int, comm: object) -> tuple[str, 
     place = _place_among(list(ids), rank, size, comm) if ids else Place()
     launch_id = names.launch or " ".join(dict.fromkeys(ids.values())) or names.simulation
     if not launch_id:
-        return _name_of_process(os.getpid()), Place(is_lone_process=True)
+        return f"process {_PROGRAM_ID} {os.getpid()}", Place(is_lone_process=True)
     is_stated = bool(names.launch or names.simulation)
     return launch_id, replace(place, is_ambiguous=False) if is_stated else place
 
@@ -131,12 +132,6 @@ def _place_among(launchers: list[Launcher], rank: int, size: int, comm: object) 
     is_part = any((launched or (process or 0) + 1) > size for process, launched in numbers)
     process, *others = {process for process, _ in numbers}
     return Place(None if others else process, is_ambiguous=is_part and (rank, size) not in numbers)
-
-
-@cache
-def _name_of_process(pid: int) -> str:
-    """It is cached by process, since a forked child needs another."""
-    return f"process {secrets.token_hex(8)}"
 
 
 def _processes_of(comm: object) -> list[int] | None:

@@ -209,6 +209,36 @@ def test_the_ranks_of_one_process_need_no_id(cluster, client):
     assert is_one_run
 
 
+def test_two_simulations_with_the_same_launch_id_are_told_what_to_set(cluster):
+    with ExitStack() as stack:
+        for _ in range(2):
+            bridge = stack.enter_context(tailrace.Bridge(cluster.address, rank=0, size=2, arrays=BLOCKS[0]))
+        with pytest.raises(ValueError, match=r"claim to be rank 0.*TAILRACE_SIMULATION"):
+            bridge.wait_for_analysis(PATIENCE_S)
+
+
+THREADS_AND_CHILD = """
+import os, secrets, threading, time
+from tailrace.bridge.launch import find_launch
+from tailrace.bridge.names import Names
+def say():
+    os.write(1, f"{find_launch(Names('', '', ''), 0, 2, None)[0]}\\n".encode())
+draw = secrets.token_hex
+secrets.token_hex = lambda size: time.sleep(0.2) or draw(size)  # Drawing lets other threads run.
+threads = [threading.Thread(target=say) for _ in range(2)]
+for action in (threading.Thread.start, threading.Thread.join):
+    for thread in threads:
+        action(thread)
+os.wait() if os.fork() else say()
+"""
+
+
+def test_threads_that_open_their_bridges_at_once_have_one_id_and_a_forked_child_has_another():
+    said = subprocess.check_output([sys.executable, "-c", THREADS_AND_CHILD], text=True, timeout=PATIENCE_S)
+    first_thread, second_thread, child = said.splitlines()
+    assert first_thread == second_thread != child
+
+
 HALF = """
 import sys, tailrace
 address, rank = sys.argv[1], int(sys.argv[2])

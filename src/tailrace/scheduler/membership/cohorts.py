@@ -102,7 +102,9 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
     for join in joins if has_repeats else ():
         if instances.setdefault(join.rank, join.instance) != join.instance:
             return Wait(
-                f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
+                f"two processes claim to be rank {join.rank}: if they belong to different simulations, "
+                f"give each its own {SIMULATION_VARIABLE} or {LAUNCH_VARIABLE}",
+                fatal=True,
             )
     for attribute, words in _MUST_AGREE.items() if len(roll.opinions) > 1 else ():
         if sides := _disagreement(joins, attribute):
