@@ -36,7 +36,17 @@ def members_of_whole_file(group: Any) -> dict[str, Any]:
     root = group
     while (parent := _parent_of(root)) is not None:
         root = parent
-    return {} if root is group else members(root)
+    if root is group:
+        return {}
+    if hasattr(
+        type(root), "subtree"
+    ):  # A node of xarray's DataTree lists its children, and not their arrays.
+        return {
+            f"{node.path}/{name}".lstrip("/"): array
+            for node in root.subtree
+            for name, array in node.to_dataset(inherit=False).variables.items()
+        }
+    return members(root)
 
 
 def _parent_of(group: Any) -> Any:

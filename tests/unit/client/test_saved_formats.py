@@ -337,7 +337,7 @@ def test_a_dead_cell_is_data_however_xarray_has_joined_cropped_or_transposed_its
             assert read(nullcontext, dataset)[1][-1].tolist() == [1, -999]
 
 
-@pytest.mark.parametrize("library", ["h5py", "netCDF4", "zarr"])
+@pytest.mark.parametrize("library", ["h5py", "netCDF4", "xarray", "zarr"])
 @pytest.mark.parametrize("name", ["time", "t_array", "radius"])
 def test_a_group_takes_no_step_numbers_for_times_that_lie_elsewhere_in_its_file(library, name, tmp_path):
     with netCDF4.Dataset(path := tmp_path / "run.nc", "w") as file:
@@ -346,7 +346,8 @@ def test_a_group_takes_no_step_numbers_for_times_that_lie_elsewhere_in_its_file(
         file.createVariable("out/fields/phi", "f8", ("time", "r"))[:] = PHI
     root = zarr.open_group(tmp_path / "run.zarr")
     root[f"grids/{name}"], root["out/fields/phi"] = TIMES, PHI
-    opener = {"h5py": h5py.File, "netCDF4": netCDF4.Dataset, "zarr": lambda _: nullcontext(root)}[library]
+    openers = {"h5py": h5py.File, "netCDF4": netCDF4.Dataset, "xarray": xr.open_datatree}
+    opener = openers.get(library, lambda _: nullcontext(root))
 
     def times(group, **options):
         results = tailrace.evaluate(lambda arrays: {"phi": arrays["phi"]}, group, **options)["phi"]
