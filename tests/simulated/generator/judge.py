@@ -351,10 +351,20 @@ class Analysis:
         is_sole = run.name == parent.name and not self._rivals(run) and is_time_clear
         if not (run.names_parent or is_sole):
             return False
-        if self._is_saved(run):
-            return True
+        return self._is_saved(run) or self._is_in_memory(run)
+
+    def _is_in_memory(self, run):
+        """A marked checkpoint's state gives way only to later ones of its own line, if it has had a place."""
+        parent, runs = run.parent, self.record.runs
+        if any("cannot be restarted" in got.reason for got in self.sequences[parent]):
+            return False
+        since = [later for later in runs[parent.number + 1 : run.number] if self.has_begun(later, later.end)]
+        if any(parent in later.path().values() or self._may_mistake_parent(later) for later in since):
+            return False
         marks = [step + 1 for step, put in parent.puts.items() if put.is_checkpoint]
-        return run.number == parent.number + 1 and run.first_step in (*marks[-2:], parent.end)
+        # The day's first two runs find two places free. A later one may have only one.
+        places = 2 if sum(earlier.day == run.day for earlier in runs[: parent.number]) < 2 else 1
+        return run.first_step in marks[-places:] or (run.first_step == parent.end and not since)
 
 
 def _has_waited(run, leg):

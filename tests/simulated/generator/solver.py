@@ -105,6 +105,10 @@ class Solver:
             self.rng = numbers(self.seed, f"run {len(self.record.runs)}")
             self._begin(*self._draw_start())
             self._go_through_legs()
+            if (
+                left and self.rng.random() < 0.75
+            ):  # It comes far enough to leave checkpoints, and to pass others'.
+                self._put(self.rng.randint(1, 3 * self.checkpoint_every), awaits=True)
             if not left:
                 while day.troubles.owed > 0 and self.run.end < MOST_STEPS // 2:
                     self._go_through_legs()
@@ -125,9 +129,10 @@ class Solver:
         line = [file for file in self.disk if self.disk[-1].run.path().get(file.step - 1) is file.run]
         marked = [file for file in line if file.is_marked] or line
         others = [file for file in self.disk if file.is_marked and file.run is not runs[-1]]
+        contested = [file for file in others if runs[-1].first_step < file.step <= runs[-1].end]
         origin, kind = rng.choice([*marked[-2:], marked[-1], line[-1]]), "restarts"
-        if self._draws("trials", 0.4) and others:
-            origin, kind = rng.choice(others[-4:]), "returns"
+        if self._draws("trials", 0.7 if contested else 0.2) and others:
+            origin, kind = rng.choice(contested or others[-4:]), "returns"
         elif self._draws("rollbacks", 0.4):
             origin, kind = rng.choice(marked if rng.random() < 0.8 else line), "rolls back"
         name = origin.run.name
