@@ -1,6 +1,6 @@
 """The analysts and their recorder. They use the production client, and note what it gives them."""
 
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import numpy as np
@@ -27,7 +27,7 @@ class Analysts:
             *rng.sample(WITH_STATE, rng.choice([1, 2, 2, 3])),
             *["charge"] * ("particles" in features),
         )
-        self.edition = Edition()
+        self.edition, self._has_writer = Edition(), False
         self.forgotten, self.saved = set(), set()
         """These two are as in `Run`."""
 
@@ -63,7 +63,8 @@ class Analysts:
 
     def forget(self, runs):
         for run in (run for run in runs if run not in self.forgotten and run.day == self.day.number):
-            with suppress(ValueError):  # The cluster may take the run for open, or never have heard of it.
+            # The cluster may take the run for open, or never have heard of it.
+            with suppress(ValueError, KeyError), self._in_directory():
                 self._active_recipe().forget(min(run.ids))
                 self.forgotten.add(run)
                 self.day.note(f"{run} is forgotten")
@@ -181,9 +182,21 @@ class Analysts:
                     self._save()
                     saved_at = progress
 
+    @contextmanager
+    def _in_directory(self):
+        """Its writers take turns here, since a wait for its real lock would stop the whole world."""
+        self.programs.wait_until(lambda: not self._has_writer)
+        self._has_writer = True
+        try:
+            yield
+        finally:
+            self._has_writer = False
+
     def _save(self):
-        job = self._active_recipe()
-        saved = self.programs.call(saving.save(job.directory, job.id, job.name, self.directory, None, True))
+        with self._in_directory():
+            job = self._active_recipe()
+            save = saving.save(job.directory, job.id, job.name, self.directory, None, keeps=True)
+            saved = self.programs.call(save)
         checkpoints = (state for state in saved.snapshots if state.is_checkpoint)
         new = {(legs.whole_run(state.run), state.step, state.analysis) for state in checkpoints} - self.saved
         self.saved |= new
