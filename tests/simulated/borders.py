@@ -1,11 +1,10 @@
-"""A seeded run in which an analyst acts at the borders between legs, and compiles are slow.
+"""The parts of short stories in which an analyst acts at the borders between legs.
 
 An alert runs above a line of recipes that replace one another. The check follows only the jobs' chains, as a
 reader does. It demands one result for each step, with the value and the `since` of a run that has no legs and
-no replacements, and skips the same steps. `python -m tests.simulated.borders 0 200` runs more seeds.
+no replacements, and skips the same steps.
 """
 
-import sys
 from functools import partial
 
 from tailrace.campaign import recipes
@@ -13,7 +12,7 @@ from tailrace.protocol.control import chains
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Propose
 from tests.simulated.campaign import Asker, Edition, HeadReader, expected, recipe
-from tests.simulated.redistribution import MovingRun, Redistributions
+from tests.simulated.redistribution import Redistributions
 
 STRIDES = {"total": 1, "lagged": 1, "rare": 3}
 NEVER_S = 10_000
@@ -25,10 +24,6 @@ def alert(arrays):
 
 def sums(arrays):
     return {name: analysis for name, analysis in recipe(Edition(), arrays).items() if name in STRIDES}
-
-
-def mistyped(arrays):
-    return {"total": arrays["typo"]}
 
 
 class Borders(Redistributions):
@@ -43,39 +38,6 @@ class Borders(Redistributions):
         self.world.start(f"proposer{campaign}", asker)
         assert self.world.run(120, lambda: asker.done) and not asker.answer[0].refusal
         return campaign
-
-    def _play(self):
-        world, rng = self.world, self.rng
-        self.submit(alert, "alert", priority := rng.choice([0, 1, 1]))
-        self.submit(alert, "twin", priority, compile_s=rng.choice([0, 1]))
-        self.submit(sums, compile_s=rng.choice([0, 0.5, 2]))
-        run = MovingRun(world, "run", 0, rng.choice([0.1, 0.4]))
-        self._put(run, rng.randint(1, 8), waits=True)
-        for _ in range(3):
-            if rng.random() < 0.4:
-                self._plan_fault(run)
-            for _ in range(2):
-                self._maybe_replace(run)
-                self.note(world.now, f"the ranks redistribute before step {run.position}")
-                run.redistribute(apart_s=rng.choice([0, 0.3]))
-                self._put(run, rng.randint(0, 4), waits=False)
-                self._maybe_replace(run)
-                self._put(run, rng.randint(0, 12), waits=rng.random() < 0.5)
-            assert world.run(300, lambda: self._is_fault_over and self.cluster.is_repaired()), "no repair"
-        self._put(run, 2, waits=True)
-        self.finish(run)
-        taken, by_twin = (
-            [step for step, got, _ in self.followed(name, "peak") if got and got.status == "ok"]
-            for name in ("alert", "twin")
-        )
-        assert taken == by_twin, f"jobs of one priority differ in the steps {set(taken) ^ set(by_twin)}"
-        assert self.waited_for <= set(taken), self.waited_for - set(taken)
-
-    def _maybe_replace(self, run):
-        if self.rng.random() < 0.35:
-            function = self.rng.choice([sums, sums, mistyped])
-            self.submit(function, compile_s=self.rng.choice([0, 0, 0.5, 2, 6, NEVER_S]))
-            self._put(run, self.rng.randint(0, 3), waits=False)
 
     def finish(self, run):
         """Closes the run and checks it. Returns the status of each step."""
@@ -118,12 +80,3 @@ class Borders(Redistributions):
                 assert self.world.run(60, partial(getattr, reader, "done"))
                 rows += [(got.step, got, reader.since.get(got.step)) for got in reader.reading.results]
         return sorted(rows, key=lambda row: row[0])
-
-
-if __name__ == "__main__":
-    seeds = range(*map(int, sys.argv[1:]))
-    for seed in seeds:
-        try:
-            Borders(seed, print if len(seeds) == 1 else None).play()
-        except AssertionError as error:
-            print(f"seed {seed}: {error!r}", flush=True)

@@ -145,10 +145,14 @@ class WorldWithHelpers(World):
 
 
 class Proposer(Submitter):
+    def __init__(self, world, job, edition, **options):
+        super().__init__(world, job, edition)
+        self.options = options
+
     def question(self):
         return (
             SCHEDULER,
-            campaign_messages.Propose(self.job, "edge", replace=True),
+            campaign_messages.Propose(self.job, "edge", replace=True, **self.options),
             recipes.pack(partial(recipe, self.spec)),
         )
 
@@ -372,12 +376,12 @@ class Campaign:
     def _unfinished(self):
         return [job for job in self.placement.jobs if not job.is_over]
 
-    def propose(self, edition=None):
+    def propose(self, edition=None, **options):
         self.note(self.world.now, "a recipe is submitted")
         width, gain = next(reversed(self.editions.values()), Edition())
         edits = [Edition(width, gain), Edition(min(LENGTH, width + 5), gain), Edition(width, gain + 1)]
         self.editions[job := next(self._ids)] = edition or self.rng.choice(edits)
-        proposer = Proposer(self.world, job, self.editions[job])
+        proposer = Proposer(self.world, job, self.editions[job], **options)
         self.world.start(f"proposer{job}", proposer)
         assert self.world.run(60, lambda: proposer.done)
         assert not proposer.refusal

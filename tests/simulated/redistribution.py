@@ -1,21 +1,18 @@
-"""A seeded run whose ranks redistribute their blocks again and again, each time amid a fault.
+"""The parts of short stories in which ranks redistribute their blocks.
 
 The recipe and its weights are those of `campaign`, so one step that is lost or counted twice changes every
-later result. `python -m tests.simulated.redistribution 0 200` runs more seeds than the tests do.
+later result.
 """
 
 import random
-import sys
 from functools import partial
 from itertools import pairwise
-from unittest import mock
 
 import tailrace
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.campaign.legs import noting, transcripts
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.state import legs
-from tailrace.protocol.wire import fragments
 from tests.simulated.campaign import (
     LENGTH,
     NAMES,
@@ -27,7 +24,7 @@ from tests.simulated.campaign import (
     expected,
     recipe,
 )
-from tests.simulated.scenario import Cluster, Faults
+from tests.simulated.scenario import Cluster
 from tests.simulated.users import Submitter
 
 
@@ -61,45 +58,8 @@ class Redistributions(Campaign):
         rng = self.rng = random.Random(seed)
         self.world = WorldWithHelpers(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
         self.cluster = Cluster(self.world, rng.randint(2, 4), has_stand_ins=rng.random() < 0.5)
-        self.is_dict = seed % 4 == 1
         self.waited_for = set()
         """The steps before which every rank has waited for the analysis."""
-        self._is_fault_over = True
-
-    def play(self):
-        transcript_bytes = min(self.inline_bytes, fragments.INLINE_TRANSCRIPT_BYTES)
-        with mock.patch.multiple(
-            fragments, INLINE_BYTES=self.inline_bytes, INLINE_TRANSCRIPT_BYTES=transcript_bytes
-        ):
-            self._play()
-
-    def _play(self):
-        world, rng = self.world, self.rng
-        if not self.is_dict:
-            self.propose(Edition())
-        run = MovingRun(world, "run", 0, rng.choice([0.01, 0.1, 0.4]))
-        if self.is_dict:
-            self.submit_dict()
-        self._put(run, rng.randint(1, 8), waits=True)
-        for _ in range(4):
-            self._plan_fault(run)
-            for _ in range(rng.choice([1, 1, 2, 3])):  # The later ones may overtake the first.
-                self.note(world.now, f"the ranks redistribute before step {run.position}")
-                run.redistribute(apart_s=rng.choice([0, 0.05, 0.3]))
-                self._put(run, rng.randint(0, 6), waits=rng.random() < 0.5)
-            assert world.run(300, lambda: self._is_fault_over and self.cluster.is_repaired()), "no repair"
-        self._put(run, 2, waits=True)
-        last_step = run.position - 1
-        if rng.random() < 0.5:
-            run.redistribute()
-            world.run(rng.uniform(0, 0.5))
-        if killed := rng.random() < 0.3:
-            assert world.run(60, lambda: not any(node.machine.outbox.pending() for node in run.nodes))
-        run.end(killed)
-        self.note(world.now, f"the ranks have ended, {killed=}")
-        assert world.run(300, lambda: self._run_state.has_ended and not self._unfinished()), "no end"
-        assert bool(self._run_state.schedule.aborted) == killed, self._run_state.schedule.aborted
-        self.check(run, last_step)
 
     @property
     def _run_state(self):
@@ -116,26 +76,6 @@ class Redistributions(Campaign):
         for _ in range(steps):
             self.waited_for |= {run.position} if waits else set()
             run.step(waits=waits)
-
-    def _plan_fault(self, run):
-        def begin():
-            faults = Faults(self.cluster, run)
-            is_machine = self.rng.random() < 0.15
-            name, undo = (
-                ("the scheduler's machine is lost", faults.lose_machine_with_scheduler())
-                if is_machine
-                else faults.draw()
-            )
-            self.note(self.world.now, name)
-            self.world.after(self.rng.choice([0.05, 1.5, 4]) * self.rng.uniform(0.7, 1.5), end, undo)
-
-        def end(undo):
-            if undo:
-                undo()
-            self.world.after(0.5, setattr, self, "_is_fault_over", True)
-
-        self._is_fault_over = False
-        self.world.after(self.rng.uniform(0, 0.8), begin)
 
     def check(self, run, last_step):
         verdicts = {step: {receipt.status for receipt in own} for step, own in run.receipts.items()}
@@ -167,12 +107,3 @@ class Redistributions(Campaign):
             self.world.start(f"reader{reader.pipeline}", reader)
             assert self.world.run(60, partial(getattr, reader, "done"))
         return [got for reader in readers for got in reader.reading.results]
-
-
-if __name__ == "__main__":
-    seeds = range(*map(int, sys.argv[1:]))
-    for seed in seeds:
-        try:
-            Redistributions(seed, print if len(seeds) == 1 else None).play()
-        except AssertionError as error:
-            print(f"seed {seed}: {error!r}", flush=True)

@@ -134,7 +134,7 @@ class Solver:
         if self._draws("trials", 0.7 if contested else 0.2) and others:
             origin, kind = rng.choice(contested or others[-4:]), "returns"
         elif self._draws("rollbacks", 0.4):
-            origin, kind = rng.choice(marked if rng.random() < 0.8 else line), "rolls back"
+            origin, kind = rng.choice(marked if rng.random() < 0.6 else line), "rolls back"
         name = origin.run.name
         if self._draws("mistakes", 0.15):
             origin, kind = origin._replace(run=None, step=0), "forgets its first step"

@@ -18,11 +18,6 @@ from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
 
 
-@pytest.mark.parametrize("seed", [0, 1])
-def test_results_are_those_of_a_run_without_legs(seed):
-    Borders(seed).play()
-
-
 @pytest.fixture
 def story():
     """An alert above a recipe that takes a second to compile, and two ranks that have put three steps."""

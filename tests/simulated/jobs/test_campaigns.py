@@ -498,6 +498,27 @@ def test_a_restarts_time_confirms_or_rules_out_its_only_candidate(tmp_path, cloc
     assert chunked_values(campaign)[13] == expected("chunked", last if clock else first + last, Edition())
 
 
+def test_a_restart_does_not_follow_a_closed_trial_where_production_has_gone_on_unsaved(tmp_path):
+    lost = Campaign(0)
+    lost.path, lost.world.task_s = tmp_path, 0.001
+    lost.propose(Edition())
+    production = Run(lost.world, "production", 0, 0.2)
+    assert lost.world.run(20, production.is_admitted)
+    production.put()
+    assert lost.world.run(20, lambda: production.position > 9)
+    lost.save()  # The cluster is lost at step 16, before another save.
+    campaign = Campaign(0, day=1)
+    campaign.path, campaign.world.task_s = tmp_path, 0.001
+    saved = files.read_history(tmp_path)
+    campaign.propose(Edition(), resume=str(tmp_path), resumed_runs=[run.run for run in saved.segments])
+    trial = put_and_end(campaign, "trial", range(4, 7), 0)
+    saved_steps = max(state.step for state in saved.snapshots if state.analysis == "chunked")
+    before = [production.weights[step] for step in range(saved_steps)]
+    assert chunked_values(campaign)[6] == expected("chunked", before[:4] + trial, Edition())
+    last = put_and_end(campaign, "last", range(16, 18), 0)
+    assert chunked_values(campaign)[17] == expected("chunked", before + last, Edition())
+
+
 def test_members_of_a_scan_keep_to_their_own_states(tmp_path):
     campaign = Campaign(0)
     campaign.path, campaign.world.task_s = tmp_path, 0.001

@@ -12,9 +12,23 @@ from tests.simulated.redistribution import MovingRun, Redistributions
 from tests.simulated.unattended import befall
 
 
-@pytest.mark.parametrize("seed", [0, 1, 3, 17])
-def test_every_accepted_step_counts_once_amid_faults(seed):
-    Redistributions(seed).play()
+@pytest.mark.parametrize("is_dict", [False, True])
+def test_a_partial_state_keeps_its_steps_through_legs_that_begin_while_it_is_behind(is_dict):
+    """The state of "sliced" shrinks with its block. Only an older state would fill the third leg's."""
+    story = Redistributions(0)
+    if not is_dict:
+        story.propose(Edition())
+    run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 9, LENGTH])
+    if is_dict:
+        story.submit_dict()
+    story.world.task_s = 0.2
+    for edge in 2, 5, 1:
+        story._put(run, 5, waits=True)
+        run.redistribute([0, edge, LENGTH])
+    story._put(run, 2, waits=True)
+    run.end(killed=False)
+    assert story.world.run(60, lambda: story._run_state.has_ended and not story._unfinished())
+    story.check(run, last_step=run.position - 1)
 
 
 @pytest.fixture

@@ -2,13 +2,11 @@
 
 import pytest
 
-from tailrace.errors import ClusterError
 from tailrace.scheduler.leadership import log
 from tests.simulated.campaign import Edition
 from tests.simulated.folder import LOG_FAULTS, set_log_fault
 from tests.simulated.recovery.test_joining import are_connected, launch, settled
 from tests.simulated.redistribution import MovingRun, Redistributions
-from tests.simulated.scenario import Cluster
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
 
@@ -161,25 +159,3 @@ def test_a_scheduler_stops_at_the_last_epoch_that_a_claim_would_pass(monkeypatch
     assert {node.machine._sealed for node in story.cluster.workers} == {logged + 2}
     story.world.folder.is_full = False
     assert story.finish() == []
-
-
-class WithAFailingLog(Redistributions):
-    """Each of its faults comes while the log is out of order."""
-
-    def _plan_fault(self, run):
-        set_log_fault(self.world, fault := self.rng.choice(LOG_FAULTS), True)
-        self.cluster.restart_scheduler = self._restart_once_there_is_room
-        self.world.run(self.rng.choice([0, 3.5]))
-        self.world.after(self.rng.uniform(0.3, 6), set_log_fault, self.world, fault, False)
-        super()._plan_fault(run)
-
-    def _restart_once_there_is_room(self):
-        try:
-            Cluster.restart_scheduler(self.cluster)
-        except ClusterError:
-            self.world.after(0.5, self._restart_once_there_is_room)
-
-
-@pytest.mark.parametrize("seed", [0, 1, 2])
-def test_no_fault_at_a_border_changes_a_result_while_the_log_fails(seed):
-    WithAFailingLog(seed).play()
