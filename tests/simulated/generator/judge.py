@@ -136,7 +136,7 @@ class Analysis:
         steps = [got.step for got in self.sequences[run]]
         first = run.first_step
         if any(job.first_run == run.number + 1 for job in self.jobs):
-            # A job that comes during a run owes no step before its start, nor does one that it cuts short.
+            # A replacement owes no earlier step, and a job that is replaced before it starts has no results.
             steps = list(dropwhile(lambda step: not self.has_used(run, step), steps))
             first = min(steps, default=first)
         if not steps:
@@ -370,7 +370,7 @@ class Analysis:
 def _has_waited(run, leg):
     """Whether the ranks have waited for every job in that leg. After its first step any job will do.
 
-    To the cluster it may still be the run's first leg, unless a step has been accepted before.
+    That is bug 6240. To the cluster it may still be the run's first leg, unless a step has been accepted before.
     """
     first = next(step for step, put in run.puts.items() if put.leg == leg)
     earlier = [run.puts[step] for step in range(run.first_step, first)]

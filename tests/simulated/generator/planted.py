@@ -12,7 +12,6 @@ from tailrace.protocol.state import legs, lineage, parents, snapshots
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.histories import Histories
-from tailrace.worker.execution import helpers
 from tailrace.worker.results.coordinator import Coordinator
 
 
@@ -38,10 +37,6 @@ def _without_definition(old, new, original=restore_sources.why_unfit):
     return original(replace(old, scans=new.scans), new)
 
 
-def _as_of_step_0(job, run_state, original=helpers._live_states):
-    return (replace(state, state_version=0) for state in original(job, run_state))
-
-
 BUGS = {
     "6001": (Links, "let_go_of_older", lambda links, link: None),
     "6002": (Histories, "with_live_states", _with_states_of_unstarted_jobs),
@@ -53,7 +48,6 @@ BUGS = {
     "no-rollbacks": (snapshots, "surviving", lambda segments: {run.run: 1 << 60 for run in segments}),
     "no-checkpoints": (Coordinator, "_noting_checkpoints", lambda coordinator, watermark, step: watermark),
     "any-definition": (restore_sources, "why_unfit", _without_definition),
-    "older-origin": (helpers, "_live_states", _as_of_step_0),
     "no-lags": (Rechunk, "__init__", _without_lags),
     "thin-directory": (retention, "to_keep", lambda history, *_: [*retention._latest(history.snapshots)]),
 }

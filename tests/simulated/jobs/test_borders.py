@@ -225,6 +225,19 @@ def test_steps_before_a_close_are_reported_as_skipped_although_their_leg_is_slow
     test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skipped(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6240")
+def test_ranks_that_wait_only_from_their_second_step_on_still_wait_for_the_highest_priority():
+    story = Borders(0)
+    story.submit(alert, "alert", priority=1, compile_s=2)
+    story.submit(sums)
+    story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, LENGTH])
+    put(story, 1, waits=False)
+    put(story, 3)
+    story.world.run(3)
+    story.finish(story.run)
+    assert [got.status for _, got, _ in story.followed("alert", "peak")] == ["skipped"] + ["ok"] * 3
+
+
 def test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_over_its_quota(story):
     story.world.folder.is_over_quota = True
     story.run.redistribute()
