@@ -368,9 +368,9 @@ class Analysis:
 
 
 def _has_waited(run, leg):
-    """Whether the ranks have waited for every job in that leg. After its first step any job will do.
+    """Whether the ranks have waited for every job at the start of that leg. By bug 6240, later is too late.
 
-    That is bug 6240. To the cluster it may still be the run's first leg, unless a step has been accepted before.
+    To the cluster it may still be the run's first leg, unless a step has been accepted before.
     """
     first = next(step for step, put in run.puts.items() if put.leg == leg)
     earlier = [run.puts[step] for step in range(run.first_step, first)]
