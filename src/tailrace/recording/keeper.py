@@ -29,6 +29,7 @@ from tailrace.net.calls import ClusterStopped
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline
+from tailrace.protocol.restarts import orphans
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
@@ -364,6 +365,8 @@ class Keeper:
                 self._recorder.note_runs(recipe.history.segments)
         campaign = self._campaign
         self._recorder.note_runs(campaign.history.segments)
+        if warning := orphans.of_hidden_rows(campaign.history.segments):
+            self._say(warning)
         if self._recorder.manifest.job_id != campaign.id:
             # If this recorder is killed, the next must still find the backlog of the replaced recipes.
             oldest = next((other.id for other in self._recipes if other.id != campaign.id), 0)

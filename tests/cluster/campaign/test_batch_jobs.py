@@ -109,6 +109,15 @@ def test_an_ambiguous_one_says_how_to_go_on(cluster, client, keeping, batch_job,
     assert values(kept) == before | {8: before[7] + 8}
 
 
+def test_a_recipe_without_states_is_told_too_that_its_rows_are_hidden(cluster, keeping, tmp_path):
+    recipe = "def analyses(arrays):\n    return {'first': arrays['u'][:, 0]}\n"
+    with keeping("--until=cancelled", recipe=recipe) as command:
+        for steps in range(4), range(2, 4), [4]:
+            simulate(cluster.address, steps)
+        warning = command.line("hide its simulation's earlier ones")
+    assert all(words in warning for words in ("2 earlier runs", "TAILRACE_FOLLOWS", "superseded=True"))
+
+
 def test_the_way_back_from_a_blow_up_resumes_at_every_later_restart(batch_job, tmp_path):
     own_id = batch_job(range(6))
     for first_step in 4, 6:

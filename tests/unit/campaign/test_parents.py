@@ -104,8 +104,10 @@ def test_an_unknown_id_is_not_taken_for_the_only_candidate():
 
 
 @pytest.mark.parametrize(("first_step", "follows"), [(0, ""), (10, "a"), (12, "a"), (20, "a+1")])
-def test_an_id_stands_for_all_legs(first_step, follows):
-    assert parent(LEGS, first_step, stated_parent="id-a") == follows
+@pytest.mark.parametrize("stated", ["id-a", "a", "a+1"])
+def test_an_id_stands_for_all_legs(first_step, follows, stated):
+    assert parent(LEGS, first_step, stated_parent=stated) == follows
+    assert all(leg.is_forgotten for leg in lineage.forgetting(LEGS, stated))
 
 
 @pytest.mark.parametrize(
@@ -181,6 +183,8 @@ def test_a_run_stays_forgotten_whichever_list_says_so():
             ["2 earlier runs", "run a (steps 0 to 99) or b (steps 20 to 39)", "tailrace forget"],
         ),
         ([PRODUCTION], {}, 0, ["time does not go on", "run a (steps 0 to 39)"]),
+        (LEGS, {}, 0, ["run a (steps 0 to 24), restart"]),
+        (LEGS, {"stated_parent": "id-x"}, 40, ["run a (steps 0 to 24), restart"]),
         ([PRODUCTION], {"simulation": "new"}, 40, ["has the name 'new'", "run a ("]),
         (SCAN[:1], {}, 40, ["has no name", "of simulation 'A'"]),
         ([PRODUCTION], {"stated_parent": "id-x"}, 40, ["it follows 'id-x'", "run a ("]),

@@ -40,7 +40,7 @@ def why(segments: Sequence[Segment], orphan: Segment) -> str:
         else:
             own = f"the name {orphan.simulation!r}" if orphan.simulation else "no name"
             cause = f"the simulation has {own}, unlike the runs before step {step}"
-    described = list(dict.fromkeys(map(_described, listed)))[-MOST_LISTED:]
+    described = list(dict.fromkeys(_described(run, earlier) for run in listed))[-MOST_LISTED:]
     if not described:
         return cause
     return (
@@ -49,6 +49,20 @@ def why(segments: Sequence[Segment], orphan: Segment) -> str:
     )
 
 
-def _described(run: Segment) -> str:
+def of_hidden_rows(segments: Sequence[Segment]) -> str:
+    """The recorder's warning, if the latest run is an orphan. A recipe without states has no `reason`."""
+    orphan = among_own_parts(segments) if segments else None
+    if orphan is None or orphan.follows:
+        return ""
+    if all(run.simulation != orphan.simulation for run in segments[: segments.index(orphan)]):
+        return ""
+    return (
+        f"The results of run {legs.whole_run(orphan.run)} hide its simulation's earlier ones, since "
+        f"{why(segments, orphan)}. open_results(DIR, superseded=True) still shows them."
+    )
+
+
+def _described(run: Segment, segments: Sequence[Segment]) -> str:
+    own = [leg for leg in segments if legs.is_same_run(leg.run, run.run)]
     name = f", of simulation {run.simulation!r}" if run.simulation else ""
-    return f"{legs.whole_run(run.run)} (steps {run.first_step} to {run.end - 1}{name})"
+    return f"{legs.whole_run(run.run)} (steps {own[0].first_step} to {own[-1].end - 1}{name})"

@@ -49,8 +49,8 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
 
 
 def parts_named(segments: Sequence[Segment], name: str) -> list[Segment]:
-    """The parts of the run that has this id, or whose bridges had it."""
-    named = (run for run in segments if name and name in (run.launch, legs.whole_run(run.run)))
+    """The parts of the run whose bridges had this id, or that has it in any of its legs."""
+    named = (run for run in segments if name and (name == run.launch or legs.is_same_run(name, run.run)))
     start = next(map(_start_of, named), None)
     return [run for run in segments if _start_of(run) == start]
 

@@ -211,7 +211,7 @@ class Campaigns:
         history, run = campaign.history, self._registry.open_run
         named = parents.parts_named(history.segments, request.run)
         if run and (
-            request.run == legs.whole_run(run.id) or run.launch in (request.run, *(p.launch for p in named))
+            legs.is_same_run(request.run, run.id) or run.launch in (request.run, *(p.launch for p in named))
         ):
             return Forgotten(refusal="it is still open")
         history = History(lineage.forgetting(history.segments, request.run), history.snapshots)
