@@ -22,8 +22,11 @@ None of those that lost was built.
 The scheduler sets `RunState.is_retiring` while all of its workers want to leave, and clears it when another joins. The recorder's `Termination` follows the committed results and states, and stops following once nothing is open.
 The recorder must know whether the workers have had the signal too, while the scheduler is just being replaced. It already probes the root worker, whose answer says whether that one is leaving.
 
+A tester then found three gaps, and the rule now has these parts too. A recorder saves while all workers retire, even without a signal of its own ([6401](bugs/6401-recorder-outside-the-allocation-saves-nothing.md)).
+A capture that can get no further step is saved as it is ([6402](bugs/6402-growing-capture-is-lost-at-the-time-limit.md)). Checkpoints after the goals have settled cause no save ([6400](bugs/6400-sigterm-never-ends-a-busy-recorder.md)).
+
 ## What remains
 
-- If the recorder's signal comes so much earlier than the root worker's that it has settled, it saves the states of that moment, and exits. That looks just like a signal to the recorder alone.
+- If the recorder's signal comes so much earlier than the root worker's that it has saved the states of that moment, it exits. One second was enough for that. That looks just like a signal to the recorder alone.
 - A kill that comes before the open steps are done loses those from the state. The next run names the gap.
 - Retiring all workers before a new one has joined used to skip nothing. No loss comes before no skips.

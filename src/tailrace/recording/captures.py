@@ -6,13 +6,14 @@ import os
 import shutil
 import threading
 from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from tailrace import storage
 from tailrace.client import Job, Result
-from tailrace.client.captures.handle import Capture
+from tailrace.client.captures.handle import Capture, await_steps
 from tailrace.client.streams import merged, with_gaps
 from tailrace.errors import CaptureLost, ClusterError
 
@@ -43,7 +44,7 @@ class CaptureSaver:
         self._folder, self._quota_bytes = directory / FOLDER, quota_bytes
         self._lock = threading.Lock()
         self._saved: dict[Path, _Saved] = {}
-        self._last_held: dict[int, dict[str, int]] = {}
+        self._cuts: dict[tuple[int, str], Future[None]] = {}
         self._used_bytes = storage.despite_disk_faults(self._sweep, f"{self._folder} is not ready")
 
     def _sweep(self) -> int:
@@ -60,13 +61,13 @@ class CaptureSaver:
         for _ in merged({analysis: self._saving(job, analysis, held[analysis]) for analysis in held}):
             pass
 
-    def has_saved_held(self, job: Job) -> bool:
-        """Whether `follow` has saved the captures that the job held when this was first asked."""
-        if job.id not in self._last_held:
-            self._last_held[job.id] = {name: held[-1].step for name, held in job.captures().items() if held}
-        return all(
-            self.next_steps.get((job.id, name), 0) > step for name, step in self._last_held[job.id].items()
-        )
+    def cut_short(self, job_id: int, analysis: str) -> None:
+        """From now on it saves the analysis' captures with the steps that they have, and waits for none."""
+        if not (cut := self._cut(job_id, analysis)).done():
+            cut.set_result(None)
+
+    def _cut(self, job_id: int, analysis: str) -> Future[None]:
+        return self._cuts.setdefault((job_id, analysis), Future())
 
     def mend(self, jobs: Mapping[int, Job]) -> None:
         """Saves each capture again that has gone from the directory, or else names it."""
@@ -99,6 +100,7 @@ class CaptureSaver:
         )
         try:
             if not insist(lambda: _is_on_disk(path)):
+                await_steps(capture, self._cut(job.id, analysis))
                 reserved_bytes = 0 if path in self._saved else self._reserve(capture.nbytes)
                 insist(lambda: _write(capture, path))
                 logger.info("%s is saved in %s.", what, path)

@@ -150,6 +150,7 @@ class Keeper:
         self._refused_at: dict[RunRefusal, float] = {}
         self._said: set[str] = set()
         self._termination = Termination()
+        self._settled_occasion: _Occasion | None = None
 
     def run(self) -> None:
         """Returns once the command is to end. If it fails instead, the cluster waits for the next one."""
@@ -182,15 +183,24 @@ class Keeper:
                 self._follow()
                 recipes = [recipe.id for recipe in self._recipes]
                 self._confirmer.follow(self._campaign, recipes, self._newly_written())
-                occasion = self._occasion()
-                self._saver.advance(occasion, partial(self._save, occasion))
                 is_ending, error = self._outcome()
+                occasion = self._occasion() if is_ending else self._occasion_until_settled()
+                self._saver.advance(occasion, partial(self._save, occasion))
                 self._announce()
             if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                 return error
             if self._has_met_last_goals(occasion):
                 raise KeyboardInterrupt
             time.sleep(POLL_S)
+
+    def _occasion_until_settled(self) -> _Occasion:
+        """Checkpoints may come faster than saves, so those after SIGTERM's goals must call for none."""
+        goals, last = self._termination, self._settled_occasion
+        occasion = (
+            last if last and goals.is_settled and last.last_states == goals.states else self._occasion()
+        )
+        self._settled_occasion = occasion if goals.is_settled else None
+        return occasion
 
     def _has_met_last_goals(self, occasion: _Occasion) -> bool:
         """Whether it has had SIGTERM, and the last results, states and captures are on disk."""
@@ -203,9 +213,14 @@ class Keeper:
         )
         if not (goals.is_settled and is_recorded and self._is_noted()):
             return False
-        is_saved = not goals.states or self._saver.has_finished(occasion)
-        listed = (follower.job for follower in self._followers if follower.job.id in self._programs)
-        return is_saved and all(map(self._captures.has_saved_held, listed))
+        has_captures = all(
+            self._captures.next_steps.get((job.id, pipeline.name), 0)
+            > goals.last_captures.get(pipeline.id, -1)
+            for job in self._programs.values()
+            if job.id in self._capturing and self._capturing[job.id].is_alive()
+            for pipeline in job.pipelines
+        )
+        return has_captures and (not goals.states or self._saver.has_finished(occasion))
 
     def _after_stop(self) -> ClusterError | None:
         """Writes what has been read. Returns an error if the command has not done all that it was to."""
@@ -317,6 +332,8 @@ class Keeper:
             if follower.task is None and follower.pipeline.name not in busy:
                 self._start(follower)
             follower.reading.poll()
+            if follower.pipeline.id in self._termination.drained:
+                self._captures.cut_short(follower.job.id, follower.pipeline.name)
             if not (follower.is_done or follower.is_stalled):
                 busy.add(follower.pipeline.name)
         if not (self._noting and self._noting.is_alive()) and not self._is_noted():

@@ -296,7 +296,7 @@ class Recorder:
                 return write(lock)
             except Exception as error:
                 self._archives = None
-                if lock.is_held() or not isinstance(error, OSError | ValueError):
+                if self._is_closed or lock.is_held() or not isinstance(error, OSError | ValueError):
                     raise
                 raise OSError(errno.ESTALE, "its lock has lapsed") from None
 

@@ -20,6 +20,7 @@ from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording.captures import CaptureSaver
 from tests.unit.campaign.chain import Chain, answered
+from tests.unit.campaign.fake_captures import whole_capture
 from tests.unit.campaign.test_campaign_states import SAMPLE, average, compiled
 from tests.unit.harness import Simulation
 
@@ -83,7 +84,7 @@ def fail_stat(monkeypatch, tmp_path):
 
 def test_a_capture_outlasts_a_disk_that_cannot_be_read(tmp_path, fail_stat):
     saved, saver = [], CaptureSaver(tmp_path, 100)
-    held = {"event": [SimpleNamespace(step=3, nbytes=8, save=saved.append)]}
+    held = {"event": [whole_capture(3, 8, saved.append)]}
     fail_stat()
     saver.follow(SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(())))
     assert [path.name for path in saved] == ["step-3-a.zarr"]
@@ -93,7 +94,7 @@ def test_saved_captures_count_against_the_quota_after_a_failed_read(tmp_path, fa
     (earlier := tmp_path / "captures" / "event" / "step-1-a.zarr").mkdir(parents=True)
     (earlier / "value").write_bytes(bytes(95))
     saved = []
-    held = {"event": [SimpleNamespace(step=n, nbytes=4, save=saved.append) for n in (2, 3)]}
+    held = {"event": [whole_capture(n, 4, saved.append) for n in (2, 3)]}
     fail_stat()
     job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
     CaptureSaver(tmp_path, 100).follow(job)

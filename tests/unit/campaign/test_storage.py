@@ -20,6 +20,7 @@ from tailrace.errors import CaptureLost, ClusterError
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state.snapshots import History
 from tailrace.recording.captures import CaptureSaver
+from tests.unit.campaign.fake_captures import whole_capture
 
 STATES = Path(__file__).parents[1] / "samples" / "states-1"
 HOLDER = """import sys, pathlib
@@ -193,7 +194,7 @@ def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypa
             raise OSError(number, os.strerror(number))
         saved.append(path.name)
 
-    held = {"event": [SimpleNamespace(step=3, nbytes=8, save=save)]}
+    held = {"event": [whole_capture(3, 8, save)]}
     job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
     CaptureSaver(tmp_path, 100).follow(job)
     assert saved == ["step-3-a.zarr"]
@@ -211,7 +212,7 @@ def test_a_capture_is_not_given_up_because_the_cluster_is_away(tmp_path, error, 
             raise errors.pop()
         saved.append(path)
 
-    held = {"event": [SimpleNamespace(step=3, nbytes=8, save=save)]}
+    held = {"event": [whole_capture(3, 8, save)]}
     job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
     job.directory = SimpleNamespace(placement=Placement(jobs=[job] * is_listed))
     saver = CaptureSaver(tmp_path, 8)

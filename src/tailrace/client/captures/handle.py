@@ -1,6 +1,7 @@
 """The handle of a capture: what an analyst can do with it, wherever its shards lie."""
 
 from collections.abc import Sequence
+from concurrent.futures import Future
 from functools import partial
 from math import prod
 from os import PathLike
@@ -64,6 +65,11 @@ class Capture:
         return f"Capture(step={self.step})"
 
 
+def await_steps(capture: Capture, cut: Future[None]) -> None:
+    """Waits until the capture is whole. If `cut` is done first, it ends with the steps that it has."""
+    capture._source.await_steps(capture._event, cut)
+
+
 class HeldShards:
     """The captures of an analysis that `evaluate` runs in this process. None of them is ever dropped."""
 
@@ -88,6 +94,9 @@ class HeldShards:
 
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
         return self.expected_steps(event)
+
+    def await_steps(self, event: Event, cut: Future[None]) -> None:
+        pass
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
         for step in steps:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from functools import cached_property
 from itertools import product
@@ -80,6 +81,18 @@ class RemoteShards:
             raise TimeoutError(f"the capture still lacks {owed} later steps after {timeout_s:g} s") from None
         self._require_held(event)
         return list(self._latest(event).steps)
+
+    def await_steps(self, event: Event, cut: Future[None]) -> None:
+        if not self._is_open(event):
+            return
+        loops.call(self._catch_up())
+        completing = asyncio.run_coroutine_threadsafe(self._complete(event), loops.background())
+        wait([completing, cut], return_when=FIRST_COMPLETED)
+        if not completing.cancel():
+            completing.result()
+            return
+        loops.call(self._catch_up())
+        self._ended = True
 
     def deliver(
         self,
