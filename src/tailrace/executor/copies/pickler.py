@@ -77,7 +77,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._variables = Variables()
         self._cell_names: dict[int, str] = {}
         self._trial: _Trial | None = None
-        self._registries = Registries(lambda: self._made_by_workers)
+        self._registries = Registries(made_by_workers)
         self.holders: list[Holder] = []
         """Those whose contents are being written, with the innermost last."""
 
