@@ -200,28 +200,31 @@ class Analysis:
             else:
                 yield from self._judge_state(run, got)
 
-    def _used_before(self, run, step):
-        """The runs and results of the steps that it has used on the way to this one, the latest first."""
+    def _results_before(self, run, step, statuses):
+        """The runs and results with these statuses on the way to the step, the latest first."""
         path = run.path() if self.kind == "recipe" else dict.fromkeys(run.puts, run)
-        earlier = (before for before in sorted(path, reverse=True) if before < step)
-        return [
-            (path[before], self.results[path[before]][before])
-            for before in earlier
-            if self.has_used(path[before], before)
-        ]
+        earlier = sorted((before for before in path if before < step), reverse=True)
+        found = ((path[before], self.results[path[before]].get(before)) for before in earlier)
+        return [(its, got) for its, got in found if got and got.status in statuses]
+
+    def _lags_a_lost_step(self, run, step):
+        """A lost step counts for a lag, which then has no value to give."""
+        counted = self._results_before(run, step, (*USED, "lost"))[:LAG]
+        return self.name == "lagged" and any(got.status == "lost" for _, got in counted)
 
     def _judge_lag(self, run, got):
         """A lag counts the steps that were used. It fills up again only where its state could not go on."""
-        earlier = self._used_before(run, got.step)
+        earlier = self._results_before(run, got.step, USED)
         depth = 0
         if earlier and (earlier[0][0] is run or self._must_resume(run)):
             depth = self._lag_depth[earlier[0][0], earlier[0][1].step]
         self._lag_depth[run, got.step] = max(depth + 1, (LAG + 1) * (got.status == "ok"))
         if got.status == "warmup":
-            if depth >= LAG:
+            if depth >= LAG and not self._lags_a_lost_step(run, got.step):
                 yield "continuous", got.step, f"its lag warms up again: {got.reason}"
         elif not self._may_mistake_parent(run):
-            tokens = [its.puts[before.step].token for its, before in earlier[LAG - 1 : LAG]]
+            counted = self._results_before(run, got.step, (*USED, "lost"))
+            tokens = [its.puts[before.step].token for its, before in counted[LAG - 1 : LAG]]
             if [got.value[0] // TOKENS] != tokens:
                 yield (
                     "continuous",
@@ -230,7 +233,7 @@ class Analysis:
                 )
 
     def _judge_state(self, run, got):
-        earlier = [(its, before) for its, before in self._used_before(run, got.step) if before.status == "ok"]
+        earlier = self._results_before(run, got.step, ["ok"])
         held, (latest_run, latest) = got.value[1:], earlier[0] if earlier else (None, None)
         if self.name == "edited" and len({entry // TOKENS for entry in got.value}) > 1:
             yield "continuous", got.step, "its state mixes two definitions"
@@ -278,6 +281,7 @@ class Analysis:
             step for step in asked if step in self.results[path[step]] and not self.has_used(path[step], step)
         }
         lacking = {*asked} - {*listed} - unused
+        lacking -= {step for step in lacking - named if self._lags_a_lost_step(run, step)}
         if not lacking <= named:
             yield "continuous", got.step, f"it hides a gap at {sorted(lacking - named)}: {self._explain(got)}"
         if named and not lacking and got.since == listed[0] and not self._is_edited():
