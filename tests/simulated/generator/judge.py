@@ -268,7 +268,7 @@ class Analysis:
         path = run.path()
         steps = {path[step].puts[step].token: step for step in path}
         listed = [steps.get(entry % TOKENS) for entry in reversed(got.value)]
-        if None in listed:  # It began with a state of which nobody could tell that it was another run's.
+        if None in listed or self._may_mistake_parent(run):  # Its gaps may be those of another run's path.
             return
         named = _named_gaps(got.reason)
         warm_up = [
@@ -284,7 +284,9 @@ class Analysis:
         lacking -= {step for step in lacking - named if self._lags_a_lost_step(run, step)}
         if not lacking <= named:
             yield "continuous", got.step, f"it hides a gap at {sorted(lacking - named)}: {self._explain(got)}"
-        if named and not lacking and got.since == listed[0] and not self._is_edited():
+        # A replacement may also name the steps that were skipped while it took over.
+        is_replaced = len(self.jobs) > len({job.day for job in self.jobs})
+        if named and not lacking and got.since == listed[0] and not is_replaced:
             yield "continuous", got.step, f"it names only steps that were not used: {self._explain(got)}"
         if not named.isdisjoint(listed):
             yield "continuous", got.step, f"it names a false gap: {self._explain(got)}"

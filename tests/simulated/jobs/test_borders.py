@@ -13,7 +13,7 @@ from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.jobs import registry, submission
 from tailrace.scheduler.jobs.borders import tenants
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
-from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected
+from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected, recipe
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
 
@@ -236,6 +236,28 @@ def test_ranks_that_wait_only_from_their_second_step_on_still_wait_for_the_highe
     story.world.run(3)
     story.finish(story.run)
     assert [got.status for _, got, _ in story.followed("alert", "peak")] == ["skipped"] + ["ok"] * 3
+
+
+def sliced(arrays):
+    return {"sliced": recipe(Edition(), arrays)["sliced"]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6241")
+def test_a_partial_state_goes_on_in_a_replacement_that_was_compiled_before_its_first_step():
+    story = Borders(0)
+    story.submit(sliced, compile_s=1)
+    story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 5, LENGTH])
+    assert story.world.run(30, lambda: story.placement.run)
+    put(story, 2, waits=False)
+    story.run.redistribute([0, 0, LENGTH])
+    assert story.world.run(30, lambda: "+" in story.placement.run)
+    story.submit(sliced, compile_s=1.5)
+    put(story, 40)
+    story.run.end(killed=False)
+    assert story.world.run(30, lambda: not story._unfinished())
+    story.final = story.placement
+    assert story.placement.campaigns[-1].spans[-1].job
+    assert {since for step, _, since in story.followed("edge", "sliced") if step >= 2} == {2}
 
 
 def test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_over_its_quota(story):
