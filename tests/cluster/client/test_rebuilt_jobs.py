@@ -127,14 +127,14 @@ def test_no_leg_reads_a_file_again_whatever_the_size_of_the_job(client, rank, ga
     assert values(job, "sum") == [1, 3, 6, 10]
 
 
-class Fragile:
+class Fragile(float):
     """The number 1, whose copy can only be opened while a file says so."""
+
+    def __new__(cls, _):
+        return super().__new__(cls, 1)
 
     def __init__(self, path):
         self.path = path
-
-    def __array__(self, dtype=None, copy=None):
-        return np.array(1.0)
 
     def __setstate__(self, state):
         assert state["path"].read_text() == "1"

@@ -5,7 +5,6 @@ an analyst's function is noted as what it has made of that function: see `kept_c
 """
 
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from inspect import BoundArguments
@@ -15,11 +14,13 @@ from typing import Any, TypeAlias
 from weakref import finalize
 
 import numpy as np
+from dask.base import is_dask_collection
 
 from tailrace.campaign.legs import kept_calls
 from tailrace.executor import nested
 from tailrace.graph import Analysis, VirtualArray
 from tailrace.graph.api.sources import sources
+from tailrace.graph.rules import calls as rules
 from tailrace.protocol.state import legs, public_calls
 from tailrace.protocol.wire.documents import Run
 
@@ -100,11 +101,13 @@ def _note_call(
         again = operands and kept_calls.KeptElementwise(result, operands)
     elif name in kept_calls.WITH_FUNCTIONS:
         is_in_later_leg = any(legs.is_later_leg(x.timeline.run) for x in inputs)
-        anew = _own_call(call)[0] if may_be_peeked_at and is_in_later_leg and name != "apply" else None
+        may_be_traced_anew = may_be_peeked_at and is_in_later_leg and name != "apply"
+        anew = _own_call(call, reads=False)[0] if may_be_traced_anew else None
         again, fault = kept_calls.KeptResult(result := call(), inputs), ""
     else:
+        result = call()  # An operand that it refuses is not read.
         (again, fault), anew = _own_call(call), None
-        if kept_calls.is_traced_from(inputs, result := call()):
+        if kept_calls.is_traced_from(inputs, result):
             again = kept_calls.KeptResult(result, inputs)
     noted = Call(again, [*map(origin_of, inputs)], fault, anew)
     for place, analysis in enumerate(public_calls.flattened(result)):
@@ -113,23 +116,25 @@ def _note_call(
     return result
 
 
-def _own_call(call: "partial[Any]") -> tuple[kept_calls.OwnCall | None, str]:
-    """Reads the arrays of open files if need be. For any other uncopyable value it gives the reason."""
+def _own_call(call: "partial[Any]", reads: bool = True) -> tuple[kept_calls.OwnCall | None, str]:
+    """It `reads` the operands that have yet to be read. For a value with no copy, it gives the reason."""
     try:
-        return kept_calls.OwnCall(call), ""
-    except Exception as error:  # Copying runs the analyst's code, and a fault must cost only its analyses.
-        fault = str(error) or repr(error)
-    with suppress(Exception):
-        arguments, keywords = nested.apply(_in_memory, (call.args, call.keywords))
+        arguments, keywords = _in_memory((call.args, call.keywords)) if reads else (call.args, call.keywords)
         return kept_calls.OwnCall(partial(call.func, *arguments, **keywords)), ""
-    return None, fault
+    except Exception as error:  # Copying runs the analyst's code, and a fault must cost only its analyses.
+        return None, str(error) or repr(error)
 
 
 def _in_memory(value: Any) -> Any:
-    """The values of an array in an open file, which has no pickle. Anything else stays as it is."""
-    is_in_file = type(value).__module__.partition(".")[0] in ("h5py", "h5netcdf", "netCDF4")
-    if not (is_in_file and hasattr(value, "__array__")):
+    """Puts values in the place of each stand-in and Dask graph, which a later leg would read anew."""
+    if isinstance(value, VirtualArray):
         return value
-    if np.ma.is_masked(values := value[...]):
-        raise ValueError("a call may have used its missing values in either of two ways")
-    return np.asarray(values)
+    if rules.is_stand_in(value):
+        if np.ma.is_masked(values := np.asanyarray(value)):
+            raise ValueError("a call may have used its missing values in either of two ways")
+        return np.asarray(values)
+    if hasattr(type(value), "__dask_graph__") and is_dask_collection(value):
+        return value.compute()
+    if (items := nested.children(value)) is None:
+        return value
+    return nested.rebuild(value, {key: _in_memory(item) for key, item in items.items()})

@@ -119,12 +119,16 @@ def without_masks(value: Any) -> Any:
     return nested.apply(_unmasked, value)
 
 
+def is_stand_in(value: Any) -> bool:
+    """Whether it counts only for the array that it gives when asked. A polynomial is meant as a function."""
+    gives_array = hasattr(type(value), "__array__") and not hasattr(type(value), "__array_ufunc__")
+    return gives_array and not (np.isscalar(value) or isinstance(value, np.poly1d))
+
+
 def _unmasked(leaf: Any) -> Any:
     """A stand-in for an array on disk, such as a netCDF variable, shows its mask once it is read."""
     leaf = dlpack.readable(leaf)
-    kind = type(leaf)
-    is_stand_in = hasattr(kind, "__array__") and not hasattr(kind, "__array_ufunc__")
-    if is_stand_in and not (np.isscalar(leaf) or isinstance(leaf, np.poly1d)):  # That is meant as a function.
+    if is_stand_in(leaf):
         leaf = np.asanyarray(leaf)
     if np.ma.is_masked(leaf):
         raise TypeError(

@@ -1,8 +1,11 @@
 """An array that has not been read yet reaches the workers as it was on the call's line, or not at all."""
 
 import operator
+from dataclasses import dataclass
+from pathlib import Path
 from types import SimpleNamespace
 
+import dask
 import dask.array as da
 import h5py
 import netCDF4
@@ -77,6 +80,30 @@ def test_a_zarr_group_or_a_writable_array_is_refused(open_file, tmp_path):
     stored = open_file(tmp_path)
     with pytest.raises(CopyError, match=r"stored cannot be copied: .*mode='r'.*inside the function"):
         Copy([lambda: stored], "it")
+
+
+@dataclass
+class Proxy:
+    """It reads its file when it is asked for its values, as the images of many libraries do."""
+
+    path: Path
+
+    def __array__(self, dtype=None, copy=None):
+        return np.load(self.path)
+
+
+def delayed_read(path):
+    return xr.DataArray(da.from_delayed(dask.delayed(np.load)(path), (8,), float), dims="x")
+
+
+@pytest.mark.parametrize("open_file", [Proxy, delayed_read])
+def test_an_operand_that_reads_a_file_by_itself_keeps_its_values_in_a_transcript(open_file, tmp_path):
+    np.save(path := tmp_path / "w.npy", np.ones(8))
+    sim = Simulation({"x": np.ones((1, 8))})
+    run = SimpleNamespace(id="run", layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
+    weighted = noting.noted_arrays(run)["x"] * open_file(path)
+    np.save(path, np.full(8, 100.0))
+    assert np.sum(sim.values(transcripts.rebuilt({"it": weighted}, run)["it"])) == 8
 
 
 def test_a_zarr_array_in_memory_is_copied():
