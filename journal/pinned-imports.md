@@ -31,7 +31,7 @@ The hash is taken after the import, so a write during a long import would have p
 
 ## What is left
 
-- A real edit costs the steps until it is undone. That includes a key that the module never uses, and a file that it keeps open.
+- A real edit costs the steps until it is undone. That includes a key that the module never uses, and a file that it keeps open ([6343](bugs/6343-an-edit-shows-through-an-open-file.md)).
 - The pins date from an analysis' first committed step. At first a leg could start without those of the one before: see [6340](bugs/6340-a-leg-starts-before-the-pins-of-the-last.md).
 - If the edited file makes the import raise, the analysis cannot be loaded, as before. That heals too, but the steps that were promised meanwhile fail: six further ones, in one run.
 - Each executor reads such a file through once to hash it, now also for dicts and for analyses without state.

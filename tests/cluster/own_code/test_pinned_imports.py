@@ -111,6 +111,25 @@ def test_a_leg_that_has_yet_to_commit_a_step_pins_its_imports_for_the_next(clien
     eventually(lambda: rank.put() or next(results).value == 1)
 
 
+@pytest.mark.parametrize("code", ["numpy.memmap(TABLE, mode='r')", "open(TABLE, 'rb', 0)"])
+def test_no_step_sees_an_edit_through_a_file_that_the_import_has_kept_open(client, rank, model, table, code):
+    gain = "int(bytes(KEPT))" if "memmap" in code else "int(KEPT.seek(0) or KEPT.read())"
+    module = model(f"KEPT = {code}", gain)
+    gains = client.array("u").apply(module.heat, shape=(2,), dtype=int)[:, 0]
+    results = client.submit({"gains": gains}).results("gains", timeout=60)
+    getattr(module.KEPT, "close", tuple)()
+
+    def after(change):
+        change()
+        rank.put()
+        return result.value if (result := next(results)).status == "ok" else result.reason
+
+    assert [after(tuple), after(table.touch)] == [1, 1]
+    assert str(table) in str(after(partial(table.write_text, "7")))
+    assert str(table) in str(after(tuple))
+    assert after(partial(table.write_text, "1")) == 1
+
+
 def test_a_log_and_the_environment_are_not_pinned(client, rank, model, table):
     code = "with open(TABLE, 'a+') as log:\n    log.write(str(os.getpid()) + os.environ['PATH'])"
     assert through_crashes(client, rank, model(code, gain=1).heat, tuple, tuple) == [1, 2, 3]

@@ -15,7 +15,7 @@ from tailrace.executor.copies.ownership import is_library, marks_of
 from tailrace.executor.reads.events import EventLog, event_log
 from tailrace.executor.reads.fingerprints import Fingerprints, locate
 from tailrace.executor.reads.subjects import Observed, Picker
-from tailrace.executor.reads.watcher import Watcher
+from tailrace.executor.reads.watcher import Watcher, is_open
 from tailrace.protocol.restarts import import_pins, reads
 from tailrace.protocol.restarts.reads import Subject
 
@@ -35,7 +35,9 @@ class ImportReads:
         self.pins = b""
         """As far as the executor has heard of them. The coordinator has the last word."""
         self._torn: Subject | None = None
-        """A file that was written while an import was reading it, so that no fingerprint stands for that."""
+        """A file that was written while an import had it open, so that no fingerprint stands for that."""
+        self._kept_open: dict[Subject, os.stat_result] = {}
+        """The files that imports have left open, through which a step would see an edit."""
         self._has_refused = False
         self._is_importing = False
 
@@ -57,9 +59,10 @@ class ImportReads:
             raise ImportChangedError(refusal)
 
     def refusal(self, received: bytes) -> str:
+        self._torn = self._torn or next(filter(self._was_edited, self._kept_open), None)
         if self._torn:
             self._has_refused = True
-            return f"{self._torn} was written while a worker's import was reading it"
+            return f"{self._torn} was written while a module that the workers import had it open"
         return import_pins.refusal(self.pins, self.packed) or import_pins.refusal(self.pins, received)
 
     def calls_for_a_new_process(self) -> bool:
@@ -71,6 +74,16 @@ class ImportReads:
         pinned, fingerprints = reads.unpack(self.pins), Fingerprints()
         with suppress(OSError):  # A disk is failing.
             return all(fingerprints.of(subject) == pinned[subject] for subject in changed)
+        return False
+
+    def _was_edited(self, read: Subject) -> bool:
+        """A file that has been removed or replaced stays as it was for whoever has it open."""
+        log = event_log()
+        with log.turned(on=False) if log else nullcontext(), suppress(OSError):
+            before, now = self._kept_open[read], os.stat(locate(read.name))
+            if now.st_ino == before.st_ino and now.st_ctime_ns != before.st_ctime_ns:
+                self._kept_open[read] = now
+                return Fingerprints().of(read) != reads.unpack(self.packed)[read]
         return False
 
     def _load(self, load: Callable[[ModuleSpec], ModuleType], spec: ModuleSpec, log: EventLog) -> ModuleType:
@@ -92,6 +105,7 @@ class ImportReads:
         inputs |= {Subject("presence", read.name) for read in inputs if read.kind == "file"}
         inputs = set(filter(_is_pinned, inputs))
         self.packed = import_pins.merged(self.packed, Watcher(is_in_run=False).packed(Observed(inputs)))
+        noted = reads.unpack(self.packed)
         for read in (read for read in sorted(inputs) if read.kind in ("file", "module")):
             with suppress(OSError):
                 status = os.stat(locate(read.name))
@@ -99,6 +113,8 @@ class ImportReads:
                 is_updatable = status.st_ino in observed.dates_at_opening_ns
                 if began_ns < status.st_mtime_ns <= time.time_ns() and not is_updatable:
                     self._torn = read
+                if read.kind == "file" and read in noted and not is_updatable and is_open(read):
+                    self._kept_open.setdefault(read, status)
 
 
 def _is_analysts(spec: ModuleSpec) -> bool:
