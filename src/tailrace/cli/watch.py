@@ -28,9 +28,7 @@ JSON_FIELDS = ("step", "time", "status", "value", "reason", "run", "since")
 def print_results(
     client: Client, name: str, analyses: list[str], start: int | None, as_json: bool, on_alert: str | None
 ) -> None:
-    (status, was_there), job = _await_job(client, name), client.job(name)
-    if isinstance(job, RecipeJob):
-        job.latest()  # A recipe has no analyses until it has had a run.
+    job, status, was_there = _await_analyses(client, name)
     if unknown := set(analyses) - set(job.analyses):
         raise ValueError(f"job {name!r} has no analysis {min(unknown)!r}; it has {_listed(job.analyses)}")
     reading = sorted(set(analyses or job.analyses))
@@ -141,6 +139,25 @@ def _line(analysis: str, result: Result) -> str:
     when = "" if result.time is None else f"t={result.time:.6g}"
     detail = summary(result.value) if result.status == "ok" else result.reason or ""
     return f"step {result.step:<6} {when:<12} {analysis:<12} {result.status:<8} {detail}".rstrip()
+
+
+def _await_analyses(client: Client, name: str) -> tuple[Job, JobStatus, bool]:
+    """The job of that name, its status, and whether it was there from the start.
+
+    A recipe has no analyses until it has had a run. Meanwhile it may be replaced, or be refused as a
+    replacement, and the name then stands for another job.
+    """
+    is_successor = False
+    while True:
+        (status, was_there), job = _await_job(client, name), client.job(name)
+        try:
+            if isinstance(job, RecipeJob):
+                job.latest()
+            return job, status, was_there and not is_successor
+        except ClusterError:
+            if client.job(name).id == job.id:
+                raise
+            is_successor = isinstance(job, RecipeJob) and job.listing().is_replaced
 
 
 def _await_job(client: Client, name: str) -> tuple[JobStatus, bool]:

@@ -332,6 +332,17 @@ def test_watch_takes_up_the_alert_that_a_later_run_adds(cluster, client, tmp_pat
     assert json.loads((tmp_path / "mail").read_text())["analysis"] == "v"
 
 
+def test_watch_goes_on_if_its_job_is_replaced_before_any_run(cluster, client):
+    client.submit(an_alert_for_each_array, name="job")
+    with Command("watch", cluster.address, "job") as watch:
+        watch.line("waiting for a run")
+        job = client.submit(an_alert_for_each_array, name="job", replace=True)
+        put_one_step(cluster, 0, u=5)
+        job.cancel()
+        assert watch.wait() == 0
+    assert "FIRED" in "".join(watch.out)
+
+
 def test_watch_runs_no_command_for_an_alert_from_before_its_start(cluster, client, tmp_path):
     job, mail = client.submit(an_alert_for_each_array, name="job"), tmp_path / "mail"
     put_one_step(cluster, 0, v=5)
