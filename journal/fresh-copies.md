@@ -24,7 +24,8 @@ The watermark remembers that variables have changed, because the fresh copy of a
 | A dict of 100,000 numbers | 4 ms |
 | An array of 100 MB | 5 ms, or 0.05 ms if it is read-only |
 
-A cache or a work array gets the same remark as a tally, once for each fresh copy, and its results stay `ok`. So does a `DataArray` after `interp`, which fills in its own attributes.
+A cache or a work array gets the same remark as a tally, once for each fresh copy, and its results stay `ok`.
+Objects of xarray are compared by their values, labels and attributes. Their pickles changed with every first read, and even with the digest's own look at them, since xarray fills in caches.
 
 ## What else was weighed
 

@@ -8,10 +8,12 @@ from operator import is_
 from types import CellType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
+import numpy as np
 import xxhash
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
 
 from tailrace.executor.copies import caches, jitted, singletons
+from tailrace.executor.copies.installed.lazy_arrays import is_a
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.pickler import importable_from
 from tailrace.executor.own_code.noise import Noise
@@ -92,6 +94,8 @@ class _Variables(pickle.Pickler):
             return NotImplemented
         if type(item) is caches.CACHE:
             self.cached += caches.keys_and_results(item)[1]
+        if (contents := _contents_of_labelled(item)) is not None:
+            return int, (), contents
         if (parts := _parts_of_code(item)) is not None:
             return int, (id(item),), parts
         reduced: Any = int, (id(item),)
@@ -102,6 +106,24 @@ class _Variables(pickle.Pickler):
             return reduced
         # A class of the analyst's may leave attributes out of its pickle.
         return *reduced[:2], (reduced[2:3], object.__getstate__(item)), *reduced[3:]
+
+
+def _contents_of_labelled(item: Any) -> tuple[Any, ...] | None:
+    """What an object of xarray or Dask shows its user. Its pickle also has caches, which any read fills."""
+    if is_a(item, "xarray", "Dataset"):
+        return dict(item.variables), item.attrs
+    if is_a(item, "xarray", "DataArray"):
+        return item.variable, item.name, dict(item.coords.variables)
+    if is_a(item, "dask.array", "Array"):
+        return (item.name,)
+    if not is_a(item, "xarray", "Variable"):
+        return None
+    data = item._data
+    while is_a(data, "xarray.core.indexing", "ExplicitlyIndexed") and hasattr(data, "array"):
+        data = data.array
+    if isinstance(data, np.ndarray | np.generic) and not data.dtype.hasobject:
+        data = data.dtype.str, np.ascontiguousarray(data).reshape(-1).view(np.uint8)
+    return item.dims, item.attrs, data
 
 
 def _parts_of_code(item: Any) -> tuple[Any, ...] | None:

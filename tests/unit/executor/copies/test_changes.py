@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job
@@ -63,6 +64,28 @@ def reports(function, steps):
 def test_a_change_is_seen_wherever_the_function_keeps_it(text, is_in_module, module):
     function = module(HEAD + text).f if is_in_module else script(HEAD + text)["f"]
     assert reports(function, [4, 5]) == [Copies(4, text in CHANGING)] * 2
+
+
+@pytest.mark.parametrize(
+    "opened", ["open_dataset(PATH)", "load_dataset(PATH)", "open_dataset(PATH, chunks={})"]
+)
+@pytest.mark.parametrize(
+    ("use", "is_changed"),
+    [
+        ("D.level + D.gain.values[0] + D.gain.interp(x=0.5) + len(D.gain.attrs)", False),
+        ("GAIN.sel(x=1.0) + GAIN.mean()", False),
+        ("D.gain.__setitem__(0, t) or 0", True),
+        ("GAIN.attrs.update(last=t) or 0", True),
+    ],
+)
+def test_reading_a_dataset_is_no_change_but_writing_to_it_is(opened, use, is_changed, tmp_path):
+    xr.Dataset({"gain": ("x", [1.0, 2.0]), "level": 3.0}, {"x": [0.0, 1.0]}).to_netcdf(
+        path := tmp_path / "a.nc"
+    )
+    text = f"import xarray\nPATH = {str(path)!r}\nD = xarray.{opened}\nGAIN = D.gain\n"
+    names = script(f"{text}def f(t): return float({use})")
+    with names["D"]:
+        assert reports(names["f"], [4, 5]) == [Copies(4, is_changed)] * 2
 
 
 def test_a_change_counts_from_the_step_that_makes_it():
