@@ -242,7 +242,6 @@ def sliced(arrays):
     return {"sliced": recipe(Edition(), arrays)["sliced"]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6241")
 def test_a_partial_state_goes_on_in_a_replacement_that_was_compiled_before_its_first_step():
     story = Borders(0)
     story.submit(sliced, compile_s=1)

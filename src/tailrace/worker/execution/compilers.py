@@ -29,6 +29,13 @@ class Duty(NamedTuple):
 def duties(view: View) -> list[Duty]:
     placement = view.placement
     awaiting = [campaign for campaign in placement.campaigns if campaign.awaits(placement.run)]
+    # A replacement is compiled to fit the states of its incumbent, whose program for this leg it has to see.
+    incumbents = {
+        campaign.name
+        for campaign in awaiting
+        if not campaign.is_active and campaign.goes_on_in(placement.run)
+    }
+    awaiting = [campaign for campaign in awaiting if not (campaign.is_active and campaign.name in incumbents)]
     if not (awaiting and view.serving):
         return []
     limits = [member.memory_limit_bytes or 0 for member in placement.members]
