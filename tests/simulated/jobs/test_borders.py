@@ -1,6 +1,7 @@
 """Jobs that are submitted, replaced or refused near the border between two legs."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -236,6 +237,24 @@ def test_ranks_that_wait_only_from_their_second_step_on_still_wait_for_the_highe
     story.world.run(3)
     story.finish(story.run)
     assert [got.status for _, got, _ in story.followed("alert", "peak")] == ["skipped"] + ["ok"] * 3
+
+
+def test_a_replacement_from_before_the_first_step_owes_no_step_of_a_leg_that_its_incumbent_has_served():
+    story = Borders(0)
+    story.submit(alert, "alert", priority=1)
+    story.submit(sums)
+    story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, LENGTH])
+    story.world.pipeline_load_s = SimpleNamespace(get=lambda _: 1)
+    assert story.world.run(30, lambda: len(story.placement.jobs) == 2)
+    story.submit(sums, compile_s=4)
+    assert not story.placement.campaigns[-1].joined
+    put(story, 3, waits=False)
+    story.world.run(2)
+    put(story, 3, waits=False)
+    open_next_leg(story)
+    story.world.run(10)
+    put(story, 3)
+    assert len(story.finish(story.run)) == 9
 
 
 def sliced(arrays):

@@ -59,7 +59,7 @@ def _present(
         return span
     if program is None:
         end = min([span.end, *_taken_over_at(registry, campaign)])
-        owes_nothing = campaign.joined == run.id or run.is_sequel
+        owes_nothing = campaign.joined == run.id or run.is_sequel or _is_served_for(registry, campaign)
         return replace(span, first=end if owes_nothing else min(span.first, end), end=end)
     end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_retired else span.end
     first = max(run.first_step, min(run_state.first_of(pipeline) or 0 for pipeline in program.pipelines))
@@ -87,6 +87,14 @@ def _program(registry: JobRegistry, campaign: Campaign, attempt: Attempt | None)
     job = registry.jobs.get(attempt.job) if attempt else None
     is_void = job and job.is_over and not job.has_served and campaign.state == "replaced"
     return None if is_void else job
+
+
+def _is_served_for(registry: JobRegistry, campaign: Campaign) -> bool:
+    """Whether the job that it replaces has a program in the present leg, and so gives that leg's results."""
+    assert registry.run
+    replaced = (old for old in registry.table.campaigns.values() if old.state == "replaced")
+    spans = (span for old in replaced if old.name == campaign.name for span in old.spans[-1:])
+    return campaign.is_active and any(span.job and span.run == registry.run.id for span in spans)
 
 
 def _taken_over_at(registry: JobRegistry, campaign: Campaign) -> list[int]:
