@@ -17,8 +17,9 @@ A function that reads a lazy array, or uses a Pint quantity, fills a cache of th
 
 ## What held
 
-- **Legs.** 26 to 38 analyses ran through four redistributions onto random blocks, as dicts and as recipes: `map`, `map_blocks`, `scan`, `apply`, lags, hopping windows, a PCA and a table of 3 MB.
+- **Legs.** Sets of 25 and 38 analyses ran through four redistributions onto random blocks, as dicts and as recipes: `map`, `map_blocks`, `scan`, `apply`, lags, hopping windows, a PCA and a table of 3 MB.
   Most runs also lost a worker or the scheduler at a border, or restarted on fewer ranks. Every value and status was that of `evaluate`, of which two analyses were checked against NumPy.
+- **Static arrays.** Seven uses of a static array under kept tasks followed its new values in each leg.
 - **A large transcript.** A job with a table of 12 MB began in a later leg, and lost two workers and the scheduler over nine more. Its scan and its hopping window agreed with NumPy.
 - **Peeks and a stream.** Peeks at a `scan` and at an average behind `map_blocks`, from old and new arrays, and a stream of `map_blocks` agreed with NumPy in three legs.
 - **Pins.** After an edit, no value had the new contents through `concurrent=`, `state=`, an average, a lag or a window, whether executors, a worker or the scheduler was killed. Each healed once the file was back.
@@ -29,4 +30,4 @@ A function that reads a lazy array, or uses a Pint quantity, fills a cache of th
 
 ## What it did not try
 
-Particles, static arrays and shifts under kept tasks, C and Fortran, paused processes, the loss of both copies of a transcript, and remote Zarr stores.
+Particles and shifts under kept tasks, C and Fortran, paused processes, the loss of both copies of a transcript, and remote Zarr stores.
