@@ -79,15 +79,20 @@ def expected(name, weights, edition):
     return total * int((PLACES**2).sum()) * (edition.gain if name == "changed" else 1)
 
 
-def expected_across(gaps, name, weights, edition):
-    """As `expected`, for weights by step. No lag reaches back over one of the `gaps`."""
-    edges = [0, *(gaps if name == "lagged" else ()), sys.maxsize]
-    parts = [
-        [weight for step, weight in weights.items() if start <= step < stop]
-        for start, stop in pairwise(edges)
-    ]
-    *earlier, last = (expected(name, part, edition) for part in parts)
-    return None if last is None else last + sum(filter(None, earlier))
+def expected_across(gaps, lost, name, weights, edition):
+    """As `expected`, for weights by step. No lag reaches back over one of the `gaps`.
+
+    A `lost` step counts for a lag, and the step that would need its value is a warm-up.
+    """
+    if name != "lagged":
+        return expected(name, [*weights.values()], edition)
+    rises = {}
+    for start, stop in pairwise([min(weights), *gaps, max(weights) + 1]):
+        steps = sorted(step for step in {*weights, *lost} if start <= step < stop)
+        for before, step in zip(steps, steps[LAG:], strict=False):
+            if {before, step} <= weights.keys():
+                rises[step] = weights[step] - weights[before]
+    return expected("total", [*rises.values()], edition) if max(weights) in rises else None
 
 
 def named_gaps(reason):
@@ -293,6 +298,8 @@ class Campaign:
         """The steps at which a run went on after such a step. It says so, and its lags warm up again."""
         self.unused = {}
         """By analysis: the steps of that history whose own results say that they were not used."""
+        self.lost = set()
+        """Those of them that were lost to the analysis with a lag."""
         self.editions = {}
         """By recipe, oldest first."""
         self.directory, self.path = SimulatedDirectory(self.cluster), None
@@ -411,9 +418,10 @@ class Campaign:
         jobs = [job for job in self.placement.jobs if job.run == self.placement.run]
         if counted is self.counted:
             self.unheard = {step for step in self.unheard if step < first_step}
+            self.lost = {step for step in self.lost if step < first_step}
             self.gaps = {step for step in self.gaps if step < first_step}
             self.gaps |= {first_step} if first_step - 1 in self.unheard else set()
-        gaps = sorted(self.gaps) if counted is self.counted else []
+        gaps, lost = (sorted(self.gaps), self.lost) if counted is self.counted else ([], set())
         for name, states in counted.items():
             for step in [step for step in states if step >= first_step]:
                 del states[step]
@@ -436,12 +444,14 @@ class Campaign:
                             got.step: run.weights[got.step]
                         }
                         states[got.step] = weights
-                        value = expected_across(gaps, name, weights, self.editions[job.campaign])
+                        value = expected_across(gaps, lost, name, weights, self.editions[job.campaign])
                         assert got.value == value, (name, got, note)
                         assert reader.since[got.step] == min(weights), (name, got, note)
                         self._check_gaps(name, got, weights, unused, gaps)
                     else:
                         unused.add(got.step)
+                        if (name, got.status) == ("lagged", "lost"):
+                            lost.add(got.step)
         if counted is self.counted and killed:  # The last analysis asks for every step.
             for step in range(steps[-1] + 1, run.position):
                 assert all(receipt.status != "accepted" for receipt in run.receipts[step]), (
