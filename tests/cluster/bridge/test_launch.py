@@ -150,6 +150,11 @@ def test_the_same_step_of_another_job_or_of_a_requeued_one_is_another_launch(fou
     assert found(srun("0", 0))[0] != found(srun("0", 0) | {variable: 1})[0]
 
 
+@pytest.mark.parametrize(("launcher", "variable"), [(flux, "FLUX_JOB_ID_PATH"), (jsrun, "LSB_JOBID")])
+def test_so_is_the_same_id_within_another_allocation(found, launcher, variable):
+    assert found(launcher("1", 0))[0] != found(launcher("1", 0) | {variable: 1})[0]
+
+
 def test_a_given_id_comes_first_then_the_launchers_then_the_name_and_then_the_process(found):
     given, name = {"TAILRACE_LAUNCH": "given"}, {"TAILRACE_SIMULATION": "edge"}
     assert found(given | name | srun("1", 0))[0] == "given"

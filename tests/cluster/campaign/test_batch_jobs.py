@@ -76,6 +76,16 @@ def test_a_directory_of_each_release_opens_whole_and_goes_on(batch_job, tmp_path
     assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 9
 
 
+def test_a_blow_up_does_not_come_back_after_a_batch_job_that_no_cluster_saw(batch_job, tmp_path):
+    """Only the run that blew up has a state for step 6, and the rollback may as well be a trial."""
+    batch_job(range(6), base=1000)
+    batch_job(range(2, 4))
+    batch_job(range(6, 7))
+    assert values(kept := tmp_path / "kept") == {6: 6}
+    assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 9
+    assert "could adopt" in str(tailrace.open_results(kept)["sum"].reason[-1].item())
+
+
 def sample_of_0_7(story, folder):
     """`chain` has a restart at 4 and a rollback from 8 to 6, and `rollback` one from 8 to 4, with base 100.
 

@@ -113,3 +113,27 @@ def test_a_lost_step_costs_a_small_lag_only_the_value_that_needs_it(cluster, cli
     list(ThreadPoolExecutor().map(tailrace.Bridge.close, bridges))
     statuses = [result.status for result in job.results("rate", timeout=30)]
     assert statuses == ["warmup", "ok", "lost", "warmup", "ok", "ok"]
+
+
+def test_a_lost_step_counts_across_a_restart(cluster, client):
+    def recipe(arrays):
+        return {"earlier": tailrace.scan(lambda old, new: (old, new), 0.0, arrays["u"].max(axis=1).lag(2))}
+
+    job = client.submit(recipe)
+    halves = [{"u": tailrace.Block((2,), (rank,), (1,), float)} for rank in range(2)]
+    for steps in range(4), range(4, 7):
+        bridges = [
+            tailrace.Bridge(cluster.address, rank=rank, size=2, arrays=half, first_step=steps[0])
+            for rank, half in enumerate(halves)
+        ]
+        for step in steps:
+            assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+            for bridge in bridges[: 1 if step == 3 else 2]:
+                bridge.put({"u": np.full(1, float(step))}, checkpoint=step == 3)
+        list(ThreadPoolExecutor().map(tailrace.Bridge.close, bridges))
+        results = list(job.latest().results("earlier", timeout=30))
+    assert [result.value if result.status == "ok" else result.status for result in results] == [
+        2,
+        "warmup",
+        4,
+    ]

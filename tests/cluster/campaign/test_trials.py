@@ -18,7 +18,10 @@ RECIPE = partial(sums, 1)
 
 
 @pytest.mark.parametrize("raises", [False, True])
-def test_a_short_trial_whose_end_is_known_leaves_no_doubt(cluster, client, tmp_path, raises):
+@pytest.mark.parametrize("was_trial", [False, True])
+def test_the_analyst_chooses_between_a_short_rollback_and_the_run_that_came_further(
+    cluster, client, tmp_path, raises, was_trial
+):
     job = client.submit(RECIPE, "edge")
     for steps in range(2), range(2, 8):
         last_of(cluster, job, steps)
@@ -33,7 +36,12 @@ def test_a_short_trial_whose_end_is_known_leaves_no_doubt(cluster, client, tmp_p
     job.save(tmp_path)
     job.cancel()
     job = client.submit(RECIPE, "edge", resume=tmp_path)
-    assert last_of(cluster, job, range(8, 10)) == (45, 0, [])
+    value, since, (of_rollback, of_production) = last_of(cluster, job, range(8, 9))
+    assert (value, since) == (8, 8)
+    state, total = (of_production, 28) if was_trial else (of_rollback, 1003)
+    job = client.submit(RECIPE, "edge", resume=tmp_path, replace=True, adopt={"sum": state})
+    assert last_of(cluster, job, range(8, 10)) == (total + 17, 0, [])
+    assert last_of(cluster, job, range(10, 11)) == (total + 27, 0, [])
 
 
 @pytest.mark.parametrize("action", ["closes", "raises", "redistributes"])

@@ -359,33 +359,54 @@ def test_objects_in_a_state_and_noise_go_on_as_in_a_single_leg(client, rank, is_
     assert values(job, "noisy") == one_leg.values(analyses({"u": one_leg["u"]})["noisy"])
 
 
+def of_block_sums(needs_two_blocks, arrays):
+    u = arrays["u"]
+    sums = u.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
+    first, total = sums[:, 0], sums.sum(axis=1)
+    last = sums[:, 1 if needs_two_blocks else -1]
+    moments = u.map_blocks(lambda b: np.array([[b.sum(), 0]]), chunks=(1, 2), new_axis=1, dtype=float)
+    return {
+        "first": running_sum(2 * first),
+        "taken": running_sum(2 * np.take(sums, 0, axis=1)),
+        "change": abs(sums - sums.lag(1)).max(axis=1),
+        "change of last": last - last.lag(1),
+        "beside a sum": running_sum(total) + first - first.lag(1),
+        "change of total": total - total.lag(1),
+        "summed changes": running_sum((2 * (sums - sums.lag(1)) / 3).sum(axis=1) + 1),
+        "summed sizes": abs(sums - sums.lag(1)).sum(axis=1),
+        "squared": ((rise := sums - sums.lag(1)) * rise).sum(axis=1),
+        "weighted": ((sums - sums.lag(1)) * np.array([1, 2])).sum(axis=1),
+        "swing": (sums.window(2).max(axis=1) - sums.window(2).min(axis=1)).sum(axis=1),
+        "total": running_sum(total),
+        "moment": running_sum(moments[:, :, 0].sum(axis=1)),
+        "accumulated": running_sum(np.cumsum(sums, axis=1)[:, -1]),
+        "element": running_sum(u.map_blocks(lambda block: 8 * block)[:, 0]),
+    }
+
+
+@pytest.mark.parametrize(("is_dict", "needs_two_blocks"), [(False, False), (True, True)])
+def test_no_state_or_lag_mixes_the_values_of_other_blocks_in_a_later_leg(
+    client, rank, is_dict, needs_two_blocks
+):
+    def analyses(arrays):
+        return of_block_sums(needs_two_blocks, {"u": 0 * arrays["u"] + 1}) | {"sum": arrays["u"][:, 0]}
+
+    rank.cut_at(1)
+    rank.redistribute(client)
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, tuple, partial(rank.cut_at, 3), rank.cut_at)
+    assert values(job, "first") == values(job, "taken") == [2, 4, 6, 8]
+    for name in "change", "change of last", "change of total", "summed sizes", "squared", "weighted", "swing":
+        assert values(job, name) == ["warmup", 0, 0, 0], name
+    assert values(job, "summed changes") == ["warmup", 1, 2, 3]
+    assert values(job, "beside a sum") == ["warmup", 16, 24, 32]
+    for name in "total", "moment", "accumulated", "element":
+        assert values(job, name) == [8, 16, 24, 32], name
+
+
 @pytest.mark.parametrize("needs_two_blocks", [False, True])
 def test_no_state_or_lag_mixes_the_values_of_other_blocks_at_a_restart(cluster, client, needs_two_blocks):
-    def analyses(arrays):
-        u = arrays["u"]
-        sums = u.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
-        first, total = sums[:, 0], sums.sum(axis=1)
-        last = sums[:, 1 if needs_two_blocks else -1]
-        moments = u.map_blocks(lambda b: np.array([[b.sum(), 0]]), chunks=(1, 2), new_axis=1, dtype=float)
-        return {
-            "first": running_sum(2 * first),
-            "taken": running_sum(2 * np.take(sums, 0, axis=1)),
-            "change": abs(sums - sums.lag(1)).max(axis=1),
-            "change of last": last - last.lag(1),
-            "beside a sum": running_sum(total) + first - first.lag(1),
-            "change of total": total - total.lag(1),
-            "summed changes": running_sum((2 * (sums - sums.lag(1)) / 3).sum(axis=1) + 1),
-            "summed sizes": abs(sums - sums.lag(1)).sum(axis=1),
-            "squared": ((rise := sums - sums.lag(1)) * rise).sum(axis=1),
-            "weighted": ((sums - sums.lag(1)) * np.array([1, 2])).sum(axis=1),
-            "swing": (sums.window(2).max(axis=1) - sums.window(2).min(axis=1)).sum(axis=1),
-            "total": running_sum(total),
-            "moment": running_sum(moments[:, :, 0].sum(axis=1)),
-            "accumulated": running_sum(np.cumsum(sums, axis=1)[:, -1]),
-            "element": running_sum(u.map_blocks(lambda block: 8 * block)[:, 0]),
-        }
-
-    found = by_run(cluster, client, analyses, [[1], [1], [3], [3]])
+    found = by_run(cluster, client, partial(of_block_sums, needs_two_blocks), [[1], [1], [3], [3]])
     assert found["first"] == found["taken"] == [2, 4, 6, 12]
     assert found["change"] == found["change of last"] == ["warmup", 0, "warmup", 0]
     for name in "summed sizes", "squared", "weighted", "swing":

@@ -37,10 +37,10 @@ def play(bridge, results):
     return played
 
 
-@pytest.mark.parametrize("concurrent", [1, 2])
+@pytest.mark.parametrize(("seed", "concurrent"), [(1, 1), (1, 2), (None, 1)])
 @pytest.mark.parametrize("move", ["dead executor", "redistribution", "redistribution of a dict"])
-def test_a_move_changes_no_draw(move, concurrent, cluster, client):
-    recipe = noise_from(tailrace.noise(1), concurrent)
+def test_a_move_changes_no_draw(move, seed, concurrent, cluster, client):
+    recipe = noise_from(tailrace.noise(seed), concurrent)
     with ExitStack() as stack:
         bridge = stack.enter_context(bridge_to(cluster))
         job = client.submit(recipe({"u": client.array("u", PATIENCE_S)}) if "dict" in move else recipe)
@@ -52,9 +52,10 @@ def test_a_move_changes_no_draw(move, concurrent, cluster, client):
         else:
             bridge.redistribute(ARRAYS)
         after = play(bridge, results)
+    drawn = [result.value[0] for result in before + after]
+    assert len(set(drawn)) == 6 and not any(result.reason for result in before + after)
     expected = [result.value[0] for result in tailrace.evaluate(recipe, {"u": np.zeros((6, 2))})["noise"]]
-    assert [(result.value[0], result.reason) for result in before + after] == [(x, "") for x in expected]
-    assert len(set(expected)) == 6
+    assert (drawn == expected) == (seed is not None)
 
 
 @pytest.mark.parametrize("is_submitted_again", [False, True])

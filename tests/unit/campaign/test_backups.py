@@ -19,7 +19,11 @@ RETRY, ROLLBACK = Segment("r", 20, 40, "a", Clock((30, 40))), Segment("r", 10, 4
     ("segments", "undoes"),
     [
         pytest.param([FIRST, SHORT, RETRY], False, id="a retry"),
+        pytest.param([FIRST, SHORT, Segment("r", 20, 40, "a")], False, id="a retry without checkpoints"),
         pytest.param([FIRST, EMPTY, RETRY], False, id="a retry after no step"),
+        pytest.param([FIRST, SHORT, Segment("x", 20, 24, "a"), RETRY], False, id="a second retry"),
+        pytest.param([FIRST, SHORT, Segment("r", 20, 40, "a", Clock((24,)))], False, id="a marked retry"),
+        pytest.param([Segment("a", 0, 20), EMPTY, Segment("r", 10, 20, "a")], False, id="no marks at all"),
         pytest.param([FIRST, Segment("b", 10, 14, "a"), ROLLBACK], False, id="a retry of a rollback"),
         pytest.param([Segment("a", 0, 4), Segment("r", 0, 20)], False, id="a retry of the first run"),
         pytest.param([FIRST, SHORT.with_checkpoints([22]), RETRY], True, id="a rollback"),

@@ -47,7 +47,16 @@ LEGS = [ran("a", 0, 12, (10,), has_ended=False), ran("a+1", 12, 25, (20,), "a")]
         pytest.param([KILLED], 30, "a", id="a killed cluster"),
         pytest.param([KILLED, ran("b", 20, 40, (30, 40), "a")], 40, "b", id="and its restart"),
         pytest.param([KILLED, ran("b", 10, 40, (30, 40), "a")], 40, "", id="which went back further"),
-        pytest.param([PRODUCTION, ran("t", 10, 13, (), "a")], 40, "a", id="a short trial"),
+        pytest.param([PRODUCTION, ran("t", 10, 13, (), "a")], 40, "", id="a short trial"),
+        pytest.param(
+            [PRODUCTION, ran("b", 10, 20, (20,), "a")], 30, "", id="or a rollback that went on unseen"
+        ),
+        pytest.param(
+            [PRODUCTION, ran("t", 30, 45, (45,), "a"), ran("b", 40, 60, (60,), "a")],
+            60,
+            "b",
+            id="a trial that production has passed",
+        ),
         pytest.param(
             [PRODUCTION, ran("t", 10, 13, (), "a", has_ended=False)], 40, "", id="with no known end"
         ),
@@ -66,6 +75,28 @@ LEGS = [ran("a", 0, 12, (10,), has_ended=False), ran("a+1", 12, 25, (20,), "a")]
         pytest.param([BLOW_UP[0], ran("b", 20, 45, (30, 40), "a")], 42, "", id="an unmarked one after that"),
         pytest.param(
             [ran("a", 0, 58, (30,)), ran("b", 30, 55, (55,), "a")], 55, "b", id="one mark for each batch job"
+        ),
+        pytest.param(
+            [ran("a", 0, 30, (30,)), ran("d", 30, 60, (60,), "a"), ran("b", 0, 20, (20,))],
+            20,
+            "",
+            id="beside another simulation that may have gone back",
+        ),
+        pytest.param(
+            [ran("a", 0, 20, (20,)), ran("m", 200, 201, (), "a"), ran("b", 20, 30, (30,), "a")],
+            40,
+            "b",
+            id="a mistyped first step",
+        ),
+        pytest.param(
+            [
+                ran("a", 0, 20, (20,)).with_checkpoints([30]),
+                ran("b", 30, 35, (), "a"),
+                ran("t", 20, 23, (), "a"),
+            ],
+            30,
+            "",
+            id="a trial after a restart at that step",
         ),
         pytest.param(LEGS, 10, "a", id="a first leg"),
         pytest.param(LEGS, 20, "a+1", id="a later leg"),

@@ -109,6 +109,29 @@ def test_delayed_calls_get_numbers_of_their_own():
     assert_all_differ(SIM.values(SIM["x"].map(lambda a: [draw(a), draw(a)])))
 
 
+def test_a_function_may_add_noise_in_place():
+    rng = tailrace.noise()
+
+    def detector(signal):
+        signal *= 10
+        signal += rng.normal(0, 1e-6, signal.shape)
+        return signal
+
+    one, other = (CALLS["apply"](SIM["x"] + n, detector) for n in (1, 2))
+    np.testing.assert_allclose(SIM.values(one + other), 30, rtol=1e-4)
+
+
+def test_slices_of_noisy_blocks_have_those_blocks_noise_wherever_they_run():
+    halves = [((0, 4, 1),), ((4, 8, 1),)]
+    splits = {"u": dict(enumerate(halves)), "v": dict(enumerate(halves[::-1]))}
+    sim, rng = Simulation(dict.fromkeys("uv", np.zeros((2, 8))), splits), tailrace.noise()
+    x = (sim["u"] + sim["v"]).map_blocks(lambda block: block + rng.random(block.shape), dtype=float)
+    job = compile_job("job", {"left": x[::2, :2], "right": x[::3, 4:6], "whole": x}, None)
+    left, right, whole = (sim.values(spec)[0] for spec in job.analyses)
+    assert_all_differ([*left, *right])
+    assert [*left, *right] == [*whole[[0, 1, 4, 5]]]
+
+
 def test_a_function_is_called_once_for_each_step(tmp_path):
     rng = tailrace.noise()
 

@@ -44,6 +44,9 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
         return step == run.end or (step < run.end and not has_no_mark)
 
     found = [*filter(may_have_checkpoint, runs)]
+    if found:
+        # A later restart that stopped short may be a trial, or a rollback that has gone on with no cluster.
+        found += [run for run in runs[runs.index(found[-1]) + 1 :] if run in last_ones and run.first_step]
     # Without any, the checkpoint is one that the cluster never heard of, and any line of runs may lead to it.
     return [_part_before(run.parts, step) for run in found or last_ones]
 
