@@ -20,7 +20,10 @@ The guess stands if the run ends first, or its first time is not finite. No stat
 
 ## Test
 
-`test_a_restarts_own_time_tells_a_mistaken_run_from_a_new_phase` in `tests/simulated/jobs/test_campaigns.py` has both histories, with and without a later link, a lost scheduler and a replacement.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_restarts_own_time_tells_a_mistaken_run_from_a_new_phase` in `tests/simulated/jobs/test_campaigns.py` has both histories, with and without a later link, a lost scheduler and a replacement.
 The test after it has times that are NaN. `test_a_restart_passes_over_a_mistaken_run_that_another_has_followed` in `tests/unit/campaign/test_lineage.py` now gives the restart's time, since without it no answer is right.
 
 ## Cost

@@ -18,7 +18,10 @@ Such a run is given the time step of its rivals.
 
 ## Test
 
-`test_the_restarts_time_tells_one_repeated_longer_step_from_a_mistake` in `tests/unit/campaign/test_lineage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_the_restarts_time_tells_one_repeated_longer_step_from_a_mistake` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

@@ -16,7 +16,10 @@ With 1402's fix such a rollback is no longer doubted. A run without any time, fr
 
 ## Test
 
-`test_a_run_that_ended_before_its_first_step_leaves_the_choice_to_the_next` and the tests after it in `tests/unit/campaign/test_lineage.py`, and `test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows` in `tests/unit/campaign/test_campaign_states.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_a_run_that_has_put_no_step_displaces_nothing` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_run_that_ended_before_its_first_step_leaves_the_choice_to_the_next` and the tests after it in `tests/unit/campaign/test_lineage.py`, and `test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows` in `tests/unit/campaign/test_campaign_states.py`.
 
 ## Cost
 

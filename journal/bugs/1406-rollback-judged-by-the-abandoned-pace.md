@@ -19,7 +19,10 @@ Such an empty link has built nothing on its guess, so its choice now stays open.
 
 ## Test
 
-`test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_its_checkpoint` and `test_a_new_phase_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_lineage.py`. `test_a_link_without_a_step_leaves_that_choice_to_the_next` in `tests/simulated/jobs/test_campaigns.py` has the states.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_its_checkpoint` and `test_a_new_phase_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_lineage.py`. `test_a_link_without_a_step_leaves_that_choice_to_the_next` in `tests/simulated/jobs/test_campaigns.py` has the states.
 
 ## Cost
 

@@ -18,7 +18,10 @@ A first step that is too low makes the first time late. So a run is doubted only
 
 ## Test
 
-`test_a_rollback_with_shorter_steps_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_shorter_steps.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_rollback_with_shorter_steps_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_shorter_steps.py`.
 
 ## Cost
 

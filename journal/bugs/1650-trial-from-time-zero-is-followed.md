@@ -17,7 +17,10 @@ A clock can lead to a time that lies up to four time steps ahead for each step, 
 
 ## Test
 
-`test_a_trial_from_step_0_is_passed_over_if_the_restarts_time_rules_it_out` in `tests/unit/campaign/test_lineage.py`. The tester's case passes on the same grid and on another.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_trial_from_step_0_is_passed_over_if_the_restarts_time_rules_it_out` in `tests/unit/campaign/test_lineage.py`. The tester's case passes on the same grid and on another.
 
 ## Cost
 

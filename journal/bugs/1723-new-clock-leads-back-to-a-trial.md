@@ -16,7 +16,10 @@ A long shot must fit at its own pace, and one whose clock stood still never does
 
 ## Test
 
-`test_a_clock_that_starts_again_does_not_lead_back_to_a_slow_trial` in `tests/unit/campaign/test_lineage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_clock_that_starts_again_does_not_lead_back_to_a_slow_trial` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

@@ -40,7 +40,9 @@ The work on campaigns checked the argument, and it holds. The two simulations ar
 
 ## Test
 
-`test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one` in `tests/unit/graph/test_graph_history.py`.
+`test_a_new_clock_leaves_the_other_scans_their_steps` and `test_an_average_never_mixes_an_old_clock_with_one_that_passes_it_at_once` in `tests/unit/graph/test_graph_history.py`.
+
+Up to 0.7.0: `test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one` in `tests/unit/graph/test_graph_history.py`.
 
 `test_a_single_stray_time_is_left_out_of_a_time_average`, after it, has the answer that case (a) gets.
 

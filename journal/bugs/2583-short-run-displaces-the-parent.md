@@ -19,7 +19,10 @@ And a run that has itself put the restart's first step at that very time no long
 
 ## Test
 
-`test_a_short_run_whose_pace_happens_to_fit_does_not_displace_one_that_reached_the_step` in `tests/unit/campaign/test_lineage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_short_run_whose_pace_happens_to_fit_does_not_displace_one_that_reached_the_step` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

@@ -24,7 +24,10 @@ To make that work, history is written down:
 
 ## Test
 
-`tests/unit/campaign/test_lineage.py`, and `test_a_directory_of_each_release_opens_whole_and_goes_on` in `tests/cluster/campaign/test_batch_jobs.py`, whose samples each release wrote.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`, and `test_a_blow_up_does_not_come_back_after_a_batch_job_that_no_cluster_saw` in `tests/cluster/campaign/test_batch_jobs.py`.
+
+Up to 0.7.0: `tests/unit/campaign/test_lineage.py`, and `test_a_directory_of_each_release_opens_whole_and_goes_on` in `tests/cluster/campaign/test_batch_jobs.py`, whose samples each release wrote.
 One case of `test_a_run_takes_the_furthest_state_of_its_own_history` had asserted this bug as right, and now expects the rollback to hold.
 
 ## Cost

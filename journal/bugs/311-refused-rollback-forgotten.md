@@ -17,7 +17,10 @@ A refused run with other arrays than the campaign's is another simulation on the
 
 ## Test
 
-`test_a_rollback_whose_recipe_is_refused_is_written_down` in `tests/cluster/campaign/test_batch_jobs.py`, and `test_a_rollback_without_a_job_counts_unless_it_is_of_another_simulation` in `tests/unit/campaign/test_lineage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_rollback_without_a_job_may_have_written_the_checkpoint_unless_it_is_a_stranger` in `tests/unit/campaign/test_parents.py`, and `test_a_rollback_whose_recipe_is_refused_is_written_down` in `tests/cluster/campaign/test_batch_jobs.py`.
+
+Up to 0.7.0: `test_a_rollback_whose_recipe_is_refused_is_written_down` in `tests/cluster/campaign/test_batch_jobs.py`, and `test_a_rollback_without_a_job_counts_unless_it_is_of_another_simulation` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

@@ -16,7 +16,10 @@ Each run's checkpoints and times come from rank 0's timestamps, and are part of 
 
 ## Test
 
-`test_the_times_undo_a_forgotten_first_step_without_any_state` in `tests/cluster/campaign/test_batch_jobs.py`, and `test_the_times_of_the_runs_tell_a_wrong_first_step_without_any_state` in `tests/unit/campaign/test_lineage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_follows_undoes_a_forgotten_first_step_without_any_state` in `tests/cluster/campaign/test_batch_jobs.py`.
+
+Up to 0.7.0: `test_the_times_undo_a_forgotten_first_step_without_any_state` in `tests/cluster/campaign/test_batch_jobs.py`, and `test_the_times_of_the_runs_tell_a_wrong_first_step_without_any_state` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

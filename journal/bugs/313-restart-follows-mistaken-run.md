@@ -19,7 +19,10 @@ The analyses now start afresh and say so, and both states stay for `adopt`.
 
 ## Test
 
-`test_a_restart_follows_neither_of_two_runs_that_gave_no_times_and_keeps_the_states_of_both` in `tests/unit/campaign/test_lineage.py`,
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_a_forgotten_first_step_leaves_a_doubt_only_if_it_comes_as_far` in `tests/cluster/campaign/test_campaigns.py`.
+
+Up to 0.7.0: `test_a_restart_follows_neither_of_two_runs_that_gave_no_times_and_keeps_the_states_of_both` in `tests/unit/campaign/test_lineage.py`,
 and `test_the_clock_tells_a_forgotten_first_step_from_a_new_start` in `tests/cluster/campaign/test_campaigns.py`.
 
 ## Cost

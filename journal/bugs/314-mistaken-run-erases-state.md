@@ -16,7 +16,10 @@ States from before a run that counted from 0 stay, and have the first claim on t
 
 ## Test
 
-`test_a_run_that_counted_from_0_drops_no_true_state_from_memory` in `tests/unit/campaign/test_lineage.py`.
+[A marked state is no longer pushed out](../places-for-states.md).
+`test_runs_that_forget_their_first_step_get_only_the_places_that_are_left` in `tests/unit/campaign/test_side_states.py`.
+
+Up to 0.7.0: `test_a_run_that_counted_from_0_drops_no_true_state_from_memory` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

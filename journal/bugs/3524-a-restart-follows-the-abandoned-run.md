@@ -44,5 +44,8 @@ With even clocks no rollback went wrong, and no story with states did. Without s
 
 ## Test
 
-`test_a_rollback_that_repeats_uneven_times_is_followed_however_the_abandoned_mean_pace_fits` in `tests/unit/campaign/test_lineage.py`. Nine of its 20 clocks failed before.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_rollback_that_repeats_uneven_times_is_followed_however_the_abandoned_mean_pace_fits` in `tests/unit/campaign/test_lineage.py`. Nine of its 20 clocks failed before.
 The second fix has `test_an_uneven_rollback_is_followed_though_its_time_at_the_checkpoint_is_forgotten`.

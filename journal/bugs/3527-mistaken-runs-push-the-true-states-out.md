@@ -23,4 +23,7 @@ The first fix ranked a mistaken run last once a later restart had passed it over
 
 ## Test
 
-`test_nor_does_a_second_run_that_counted_from_0`. On real processes, a restart went on after four mistaken runs in a row.
+[A marked state is no longer pushed out](../places-for-states.md).
+`test_runs_that_forget_their_first_step_get_only_the_places_that_are_left` in `tests/unit/campaign/test_side_states.py`.
+
+Up to 0.7.0: `test_nor_does_a_second_run_that_counted_from_0`. On real processes, a restart went on after four mistaken runs in a row.

@@ -18,7 +18,10 @@ Rule 6 of [one record for each job](../one-record-for-each-job.md). The client d
 
 ## Test
 
-`test_an_analysis_that_would_change_its_meaning_fails_alone` in `tests/cluster/client/test_legs.py`. `test_a_function_that_builds_the_same_tasks_again_goes_on` in `tests/unit/campaign/test_transcripts.py` guards against false alarms.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_a_function_keeps_what_it_read_and_drew_as_it_was_traced` in `tests/cluster/client/test_legs.py`, and `test_a_map_gives_the_values_of_its_first_blocks` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `test_an_analysis_that_would_change_its_meaning_fails_alone` in `tests/cluster/client/test_legs.py`. `test_a_function_that_builds_the_same_tasks_again_goes_on` in `tests/unit/campaign/test_transcripts.py` guards against false alarms.
 
 ## Cost
 

@@ -30,7 +30,9 @@ For a rollback, each checkpoint would need room for a second state. Every small 
 
 ## Test
 
-`test_an_average_says_if_it_may_mix_two_clocks` and `test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them` in `tests/cluster/campaign/test_coverage.py`.
+`test_every_restart_after_a_time_that_went_back_goes_on_from_the_new_average` and `test_a_rollback_to_just_after_a_time_that_went_back_keeps_that_step` in `tests/cluster/campaign/test_coverage.py`.
+
+Up to 0.7.0: `test_an_average_says_if_it_may_mix_two_clocks` and `test_two_steps_behind_begin_a_new_clock_though_a_restart_lies_between_them` in `tests/cluster/campaign/test_coverage.py`.
 
 The model in `tests/simulated/jobs/test_clocks.py` had forgotten that step at a restart too, and so expected the second one to fail. It now expects that step's exact value and `since`, which is the new clock's first step. Its seeds and faults are unchanged.
 

@@ -18,7 +18,10 @@ The trial and production are [rivals](../parent-runs.md#a-trial-or-a-rollback), 
 
 ## Test
 
-`test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`, and `test_the_analyst_chooses_between_a_short_rollback_and_the_run_that_came_further` in `tests/cluster/campaign/test_trials.py`.
+
+Up to 0.7.0: `test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
 
 A reviewer, a model, took out the rivals: the first test's 8 forms then followed the trial, and the cluster test's 4 were offered only one of the two states.
 

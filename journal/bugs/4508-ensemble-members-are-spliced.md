@@ -26,7 +26,9 @@ In the case `hand`, the run is now aborted before its first step, and all four r
 
 ## Test
 
-`tests/simulated/recovery/test_splices.py`, `test_two_simulations_that_are_started_by_hand_together_are_refused_until_they_are_named` in `tests/cluster/bridge/test_launch.py`, and `test_part_of_a_launch_makes_no_run_unless_a_communicator_lists_it` in `test_communicators.py` beside it.
+`test_separate_processes_without_an_id_form_no_run_and_are_told_what_to_write` in `tests/simulated/recovery/test_launch_ids.py`, and `test_separate_processes_are_told_to_set_a_launch_id_and_then_form_a_run` in `tests/cluster/bridge/test_launch.py`.
+
+Up to 0.7.0: `tests/simulated/recovery/test_splices.py`, `test_two_simulations_that_are_started_by_hand_together_are_refused_until_they_are_named` in `tests/cluster/bridge/test_launch.py`, and `test_part_of_a_launch_makes_no_run_unless_a_communicator_lists_it` in `test_communicators.py` beside it.
 
 ## Cost
 

@@ -22,6 +22,9 @@ The finder's script looks up row 19 for its message, which is now hidden as afte
 
 ## Test
 
-`test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). A rollback that stopped short is one, whatever its times.
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`, and `test_the_analyst_chooses_between_a_short_rollback_and_the_run_that_came_further` in `tests/cluster/campaign/test_trials.py`, and `test_a_blow_up_does_not_come_back_after_a_batch_job_that_no_cluster_saw` in `tests/cluster/campaign/test_batch_jobs.py`.
+
+Up to 0.7.0: `test_a_trial_cannot_be_told_from_a_rollback_that_went_on_unrecorded` and the tests after it in `tests/unit/campaign/test_lineage.py`, and the first test of `tests/cluster/campaign/test_trials.py`.
 
 A reviewer, a model, took out the rivals and offered the superseded run again: the first test's 8 forms then followed the abandoned run, and the cluster test's 4 were offered no state to adopt.

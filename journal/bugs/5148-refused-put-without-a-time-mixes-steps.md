@@ -25,7 +25,10 @@ Its next put shows that the clock stands still, and aborts the run. [5424](5424-
 
 ## Test
 
-`test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run` and the tests after it in `tests/cluster/bridge/test_refused_puts.py`.
+[A put now states its step](../stated-steps.md) after a refused one.
+`test_a_rank_that_ignores_a_refusal_and_states_no_step_ends_the_run` and `test_no_time_stands_in_for_the_step` in `tests/cluster/bridge/test_refused_puts.py`.
+
+Up to 0.7.0: `test_a_rank_that_ignores_a_refusal_and_gives_no_time_ends_the_run` and the tests after it in `tests/cluster/bridge/test_refused_puts.py`.
 The tester's case demanded the values of the later steps, which only a guess could give. It got step 0, and no wrong step. The lead agreed, so the case now shows the gap that is left, as an expected failure.
 
 ## Cost

@@ -18,6 +18,9 @@ Rule 4 of [a job keeps its first build](../first-builds.md), which also has the 
 
 ## Test
 
-`test_a_dict_keeps_the_text_of_a_module_that_workers_import` in `tests/cluster/client/test_rebuilt_jobs.py`. `test_a_module_that_is_too_large_to_go_along_must_stay_as_it_is` in `tests/unit/campaign/test_transcripts.py` tests the digests, but not with a compiled module.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_a_dict_keeps_the_text_of_a_module_that_workers_import` in `tests/cluster/client/test_rebuilt_jobs.py`.
+
+Up to 0.7.0: `test_a_dict_keeps_the_text_of_a_module_that_workers_import` in `tests/cluster/client/test_rebuilt_jobs.py`. `test_a_module_that_is_too_large_to_go_along_must_stay_as_it_is` in `tests/unit/campaign/test_transcripts.py` tests the digests, but not with a compiled module.
 
 A reviewer, a model, left out the texts and the digests in turn: the first test then lost its job at the broken edit (with only the valid edit the sums were 1, 1001, 2001 and 3001), and the second got no error.

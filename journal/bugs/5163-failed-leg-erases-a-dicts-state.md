@@ -18,7 +18,10 @@ Rule 3 of [a job keeps its first build](../first-builds.md). It also covers the 
 
 ## Test
 
-`test_an_analysis_that_cannot_be_built_as_it_was_fails_and_keeps_its_state` in `tests/cluster/client/test_rebuilt_jobs.py`. The test after it has the absent analysis.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_an_analysis_that_cannot_be_built_for_a_leg_keeps_its_state_but_no_lag` in `tests/cluster/client/test_rebuilt_jobs.py`.
+
+Up to 0.7.0: `test_an_analysis_that_cannot_be_built_as_it_was_fails_and_keeps_its_state` in `tests/cluster/client/test_rebuilt_jobs.py`. The test after it has the absent analysis.
 
 ## Cost
 

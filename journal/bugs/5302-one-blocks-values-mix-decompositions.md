@@ -28,7 +28,10 @@ The first version also emptied lags of which only the sum over the blocks counts
 
 ## Test
 
-`test_no_state_or_lag_mixes_the_values_of_other_blocks` in `tests/cluster/client/test_rebuilt_jobs.py`. It replaces the expected failure, and also has five analyses that must go on.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_no_state_or_lag_mixes_the_values_of_other_blocks_in_a_later_leg` and `test_no_state_or_lag_mixes_the_values_of_other_blocks_at_a_restart` in `tests/cluster/client/test_rebuilt_jobs.py`.
+
+Up to 0.7.0: `test_no_state_or_lag_mixes_the_values_of_other_blocks` in `tests/cluster/client/test_rebuilt_jobs.py`. It replaces the expected failure, and also has five analyses that must go on.
 
 ## Cost
 

@@ -18,4 +18,7 @@ The coverage says so, and format 6 saves it.
 
 ## Test
 
-`test_a_restart_revives_no_new_clock_that_has_gone_back_in_its_turn` in `tests/cluster/campaign/test_coverage.py`.
+[A time that goes back now begins a new average](../new-clocks.md).
+`test_every_restart_after_a_time_that_went_back_goes_on_from_the_new_average` in `tests/cluster/campaign/test_coverage.py`.
+
+Up to 0.7.0: `test_a_restart_revives_no_new_clock_that_has_gone_back_in_its_turn` in `tests/cluster/campaign/test_coverage.py`.

@@ -31,7 +31,9 @@ Starting afresh is wrong for the first story. That is the manual's own procedure
 
 ## Test
 
-In `tests/unit/campaign/test_lineage.py`: `test_a_return_that_repeats_the_abandoned_runs_time_does_not_follow_the_rollback` and the next. The original story stays an expected failure.
+`test_no_time_chooses_between_two_candidates` in `tests/unit/campaign/test_parents.py`, and `test_no_time_chooses_between_a_rollback_and_the_abandoned_run` in `tests/cluster/campaign/test_coverage.py`.
+
+Up to 0.7.0: In `tests/unit/campaign/test_lineage.py`: `test_a_return_that_repeats_the_abandoned_runs_time_does_not_follow_the_rollback` and the next. The original story stays an expected failure.
 On real processes: `test_saved_runs_show_a_return_to_the_abandoned_one` in `tests/cluster/campaign/test_coverage.py`.
 
 ## Cost

@@ -37,7 +37,9 @@ Starting afresh is wrong for the first story, since K6 promises that the right `
 
 ## Test
 
-`test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_earlier_one` in `tests/unit/campaign/test_lineage.py`. `test_an_unmarked_uneven_run_goes_on_beside_a_longer_copy_or_a_forgotten_first_step` guards the other side, and the members with the same times are an expected failure there.
+`test_a_restart_follows_its_only_candidate` and `test_no_time_chooses_between_two_candidates` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_an_unnamed_member_with_uneven_times_and_no_marks_follows_no_earlier_one` in `tests/unit/campaign/test_lineage.py`. `test_an_unmarked_uneven_run_goes_on_beside_a_longer_copy_or_a_forgotten_first_step` guards the other side, and the members with the same times are an expected failure there.
 For a mark that a restart has left, `test_nor_does_it_follow_one_whose_only_mark_a_restart_has_left` fails without the fix, and the next test guards four stories that must resume.
 
 ## Cost

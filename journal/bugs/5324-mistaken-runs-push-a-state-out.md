@@ -25,7 +25,9 @@ The workers' memory is bounded, so some number of runs exceeds any room. Startin
 
 ## Test
 
-`test_the_times_keep_the_true_state_through_any_number_of_longer_mistakes` in `tests/unit/campaign/test_lineage.py`. The original story has no times, and stays an expected failure.
+`test_runs_that_forget_their_first_step_get_only_the_places_that_are_left` in `tests/unit/campaign/test_side_states.py`, and `test_a_state_outlasts_many_runs_that_forget_their_first_step` in `tests/cluster/campaign/test_coverage.py`.
+
+Up to 0.7.0: `test_the_times_keep_the_true_state_through_any_number_of_longer_mistakes` in `tests/unit/campaign/test_lineage.py`. The original story has no times, and stays an expected failure.
 So does the chain, in `test_so_do_runs_that_each_go_on_from_the_time_of_the_last`.
 On real processes: `test_a_state_outlasts_many_runs_that_forget_their_first_step` in `tests/cluster/campaign/test_coverage.py`.
 

@@ -18,7 +18,9 @@ None holds. Use `import_on_workers` for the module with the registry.
 
 ## Test
 
-`tests/cluster/own_code/test_quantities.py`, as an expected failure.
+`test_so_do_a_constant_and_the_registry_that_a_function_names` in `tests/cluster/own_code/test_quantities.py`.
+
+Up to 0.7.0: `tests/cluster/own_code/test_quantities.py`, as an expected failure.
 
 ## What else was tried or weighed
 

@@ -25,7 +25,10 @@ The one step that joins two puts of the same time is what is left of [5148](5148
 
 ## Test
 
-`test_a_rank_that_took_a_repeated_time_for_a_second_try_sends_no_later_step` in `tests/cluster/bridge/test_refused_puts.py`. The test after it guards ranks that try every step twice.
+[A put now states its step](../stated-steps.md) after a refused one.
+`test_a_rank_that_ignores_a_refusal_and_states_no_step_ends_the_run` and `test_no_time_stands_in_for_the_step` in `tests/cluster/bridge/test_refused_puts.py`.
+
+Up to 0.7.0: `test_a_rank_that_took_a_repeated_time_for_a_second_try_sends_no_later_step` in `tests/cluster/bridge/test_refused_puts.py`. The test after it guards ranks that try every step twice.
 
 ## Cost
 

@@ -18,7 +18,10 @@ A rank gives the Unix time at which its process started, which no delay changes.
 
 ## Test
 
-`test_a_rank_that_is_slow_to_reach_the_cluster_does_not_pass_for_a_later_one` in `tests/simulated/recovery/test_splices.py`.
+[Ranks now belong together by a launch id](../launch-ids.md).
+`test_separate_processes_without_an_id_form_no_run_and_are_told_what_to_write` and `test_halves_of_two_simulations_form_no_run_and_each_is_served_once_it_is_whole` in `tests/simulated/recovery/test_launch_ids.py`.
+
+Up to 0.7.0: `test_a_rank_that_is_slow_to_reach_the_cluster_does_not_pass_for_a_later_one` in `tests/simulated/recovery/test_splices.py`.
 
 A reviewer, a model, had the rank measure its age only once again, and the test failed because the ranks were not refused.
 

@@ -18,4 +18,7 @@ The refusal names the size and first step that are contested, and only unvouched
 
 ## Test
 
-`test_a_refusal_does_not_spread_to_a_simulation_of_another_size` in `tests/simulated/recovery/test_splices.py`.
+[Ranks now belong together by a launch id](../launch-ids.md).
+`test_halves_of_two_simulations_form_no_run_and_each_is_served_once_it_is_whole` in `tests/simulated/recovery/test_launch_ids.py`.
+
+Up to 0.7.0: `test_a_refusal_does_not_spread_to_a_simulation_of_another_size` in `tests/simulated/recovery/test_splices.py`.

@@ -21,7 +21,10 @@ Since 5523, such a copy is [seeded before each call](../noise-by-step.md), and n
 
 ## Test
 
-`test_noise_is_not_repeated_after_a_move` in `tests/cluster/own_code/test_noise.py`, which had demanded the failure, and `test_a_seeds_numbers_go_on_in_a_new_epoch_or_else_a_new_stream_does` in `tests/unit/executor/copies/test_generators.py`.
+Noise now comes from `tailrace.noise`, and a draw from a copied generator fails its step.
+`test_a_move_changes_no_draw` in `tests/cluster/own_code/test_noise.py`.
+
+Up to 0.7.0: `test_noise_is_not_repeated_after_a_move` in `tests/cluster/own_code/test_noise.py`, which had demanded the failure, and `test_a_seeds_numbers_go_on_in_a_new_epoch_or_else_a_new_stream_does` in `tests/unit/executor/copies/test_generators.py`.
 
 ## Cost
 

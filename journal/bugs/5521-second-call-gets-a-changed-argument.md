@@ -18,7 +18,10 @@ The fix of 4614 had caused this. A call that may be followed by a second gets co
 
 ## Test
 
-`test_a_function_that_adds_noise_in_place_is_applied_once` in `tests/unit/executor/copies/test_generators.py`.
+Noise now comes from `tailrace.noise`, and a draw from a copied generator fails its step.
+`test_a_function_may_add_noise_in_place` in `tests/unit/executor/test_noise_by_step.py`.
+
+Up to 0.7.0: `test_a_function_that_adds_noise_in_place_is_applied_once` in `tests/unit/executor/copies/test_generators.py`.
 
 ## Cost
 

@@ -24,7 +24,10 @@ The cases of 5546 and 5442 both pass, in one run each.
 
 ## Test
 
-In `tests/simulated/recovery/test_splices.py`:
+[Ranks now belong together by a launch id](../launch-ids.md).
+`test_a_simulation_that_starts_after_the_first_step_of_another_waits_for_its_turn` in `tests/simulated/recovery/test_launch_ids.py`.
+
+Up to 0.7.0: In `tests/simulated/recovery/test_splices.py`:
 
 - `test_a_rival_is_told_from_a_later_simulation_whatever_the_clocks_say` fails in 4 of its 8 forms without the fix, and in 2 without the run's age.
 - `test_a_rank_whose_question_is_held_up_on_its_way_does_not_pass_for_a_later_one` guards 5442.

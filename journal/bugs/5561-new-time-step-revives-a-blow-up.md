@@ -20,7 +20,10 @@ That also covers two relatives: the abandoned run's known end is before the chec
 
 ## Test
 
-`test_a_rollback_may_have_changed_its_time_step_unrecorded` and the next in `tests/unit/campaign/test_lineage.py`, and the case `operator/new_time_step_revives_a_blow_up.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). A rollback that stopped short is one, whatever its times.
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`, and `test_the_analyst_chooses_between_a_short_rollback_and_the_run_that_came_further` in `tests/cluster/campaign/test_trials.py`, and `test_a_blow_up_does_not_come_back_after_a_batch_job_that_no_cluster_saw` in `tests/cluster/campaign/test_batch_jobs.py`.
+
+Up to 0.7.0: `test_a_rollback_may_have_changed_its_time_step_unrecorded` and the next in `tests/unit/campaign/test_lineage.py`, and the case `operator/new_time_step_revives_a_blow_up.py`.
 
 ## Cost
 

@@ -18,7 +18,10 @@ The fix of 5121 had caused this. Once an orphan's own line has come to the step,
 
 ## Test
 
-`test_the_run_after_an_undecided_restart_goes_on_from_it` in `tests/unit/campaign/test_lineage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_a_restart_follows_its_only_candidate` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_the_run_after_an_undecided_restart_goes_on_from_it` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

@@ -20,7 +20,10 @@ The fix of 5121 had caused this. A rollback that has put no step is followed, as
 
 ## Test
 
-`test_a_rollback_without_a_step_leaves_no_doubt` in `tests/unit/campaign/test_lineage.py`. A test of 5121 had demanded the fresh start for a trial of no steps, and now has one step.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_run_that_has_put_no_step_displaces_nothing` in `tests/unit/campaign/test_parents.py`, and `test_a_run_without_a_step_displaces_nothing` in `tests/cluster/campaign/test_trials.py`.
+
+Up to 0.7.0: `test_a_rollback_without_a_step_leaves_no_doubt` in `tests/unit/campaign/test_lineage.py`. A test of 5121 had demanded the fresh start for a trial of no steps, and now has one step.
 
 ## Cost
 

@@ -18,7 +18,10 @@ A run that began at the step or later proves that its ancestry had come there, s
 
 ## Test
 
-`test_a_run_that_began_at_the_step_is_a_rival_of_a_later_trial` in `tests/unit/campaign/test_lineage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_run_that_began_at_the_step_is_a_rival_of_a_later_trial` in `tests/unit/campaign/test_lineage.py`.
 
 ## Cost
 

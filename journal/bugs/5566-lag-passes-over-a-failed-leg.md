@@ -19,7 +19,10 @@ An analysis that was suspended for lack of room has only skipped steps, and its 
 
 ## Test
 
-`test_no_lag_reaches_across_a_leg_in_which_its_analysis_has_failed` in `tests/cluster/client/test_rebuilt_jobs.py`, for a recipe and a dict.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_an_analysis_that_cannot_be_built_for_a_leg_keeps_its_state_but_no_lag` in `tests/cluster/client/test_rebuilt_jobs.py`.
+
+Up to 0.7.0: `test_no_lag_reaches_across_a_leg_in_which_its_analysis_has_failed` in `tests/cluster/client/test_rebuilt_jobs.py`, for a recipe and a dict.
 
 ## Cost
 

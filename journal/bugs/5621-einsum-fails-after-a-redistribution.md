@@ -23,7 +23,10 @@ A `scan` with such dicts followed as 5758. From reading, a sum or a stack over a
 
 ## Test
 
-`test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` and `test_running_times_count_only_if_a_task_reads_them` in `tests/unit/campaign/test_transcripts.py`. The first builds its transcript in another process, which the probe of 4116 never did.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` and `test_running_times_count_only_if_a_task_reads_them` in `tests/unit/campaign/test_transcripts.py`. The first builds its transcript in another process, which the probe of 4116 never did.
 
 ## Cost
 

@@ -20,7 +20,9 @@ A recipe's own copy still names the file, so each run reads it anew, and saved s
 
 ## Test
 
-`tests/unit/executor/copies/test_lazy_arrays.py`, and the tester's case.
+`test_a_function_keeps_its_values_when_the_file_is_written_anew` and `test_an_array_of_a_closed_dataset_keeps_its_values` in `tests/unit/executor/copies/test_lazy_arrays.py`.
+
+Up to 0.7.0: `tests/unit/executor/copies/test_lazy_arrays.py`, and the tester's case.
 
 ## Cost
 

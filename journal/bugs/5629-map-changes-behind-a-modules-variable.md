@@ -17,7 +17,10 @@ A meaning now also has those variables of the analyst's modules and classes that
 
 ## Test
 
-`test_a_value_that_a_map_loads_into_a_module_or_a_class_counts` in `tests/unit/campaign/test_transcripts.py`.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_a_value_that_a_map_loads_into_a_module_or_a_class_is_kept` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `test_a_value_that_a_map_loads_into_a_module_or_a_class_counts` in `tests/unit/campaign/test_transcripts.py`.
 
 ## Cost
 

@@ -20,7 +20,10 @@ A recipe still has no transcript in either case, since its replay would have oth
 
 ## Test
 
-`test_an_operand_in_an_open_file_goes_on_and_a_function_that_holds_the_file_fails_alone` in `tests/unit/campaign/test_transcripts.py`.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_an_operand_in_an_open_file_goes_on_and_so_does_a_function_that_has_read_the_file` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `test_an_operand_in_an_open_file_goes_on_and_a_function_that_holds_the_file_fails_alone` in `tests/unit/campaign/test_transcripts.py`.
 
 ## Cost
 

@@ -17,7 +17,10 @@ The reading was right. Each line's copy is now opened by itself, and an error th
 
 ## Test
 
-`test_a_call_whose_copy_cannot_be_opened_fails_alone` in `tests/unit/campaign/test_transcripts.py`.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_a_map_keeps_the_constant_that_it_took_from_a_package` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `test_a_call_whose_copy_cannot_be_opened_fails_alone` in `tests/unit/campaign/test_transcripts.py`.
 
 ## Cost
 

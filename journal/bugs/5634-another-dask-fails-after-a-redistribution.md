@@ -20,7 +20,10 @@ Of the other 73, four still failed: two weighted means of xarray and one other f
 
 ## Test
 
-`test_a_worker_may_have_a_release_of_dask_whose_functions_lie_on_other_lines` in `tests/unit/campaign/test_transcripts.py`. The rest is an expected failure there, in which another `std` stands in for the second release.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_a_worker_may_have_a_release_of_dask_that_builds_other_tasks` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `test_a_worker_may_have_a_release_of_dask_whose_functions_lie_on_other_lines` in `tests/unit/campaign/test_transcripts.py`. The rest is an expected failure there, in which another `std` stands in for the second release.
 
 ## What did not work
 

@@ -18,7 +18,10 @@ An adopted state's run also becomes the parent if that state was superseded, and
 
 ## Test
 
-`test_adopting_a_state_undoes_a_rollback_that_has_put_no_step` in `tests/unit/campaign/test_lineage.py`, and the case `operator/run_without_a_step_hides_rows_for_good.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_run_that_has_put_no_step_displaces_nothing` in `tests/unit/campaign/test_parents.py`, and `test_a_run_without_a_step_displaces_nothing` in `tests/cluster/campaign/test_trials.py`.
+
+Up to 0.7.0: `test_adopting_a_state_undoes_a_rollback_that_has_put_no_step` in `tests/unit/campaign/test_lineage.py`, and the case `operator/run_without_a_step_hides_rows_for_good.py`.
 
 ## Cost
 

@@ -17,7 +17,10 @@ The coordinator did wait for the true origin. There the step was not behind, so 
 
 ## Test
 
-`test_an_average_goes_on_from_the_true_run_though_the_likelier_ones_clock_is_ahead` in `tests/cluster/campaign/test_coverage.py`.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_an_average_goes_on_from_the_true_run_though_a_later_ones_clock_is_ahead` in `tests/cluster/campaign/test_coverage.py`.
+
+Up to 0.7.0: `test_an_average_goes_on_from_the_true_run_though_the_likelier_ones_clock_is_ahead` in `tests/cluster/campaign/test_coverage.py`.
 
 ## Cost
 

@@ -20,7 +20,10 @@ The fix of 5323 had caused this. A run contends as unmarked only if it has no ma
 
 ## Test
 
-`test_a_run_whose_only_mark_was_restarted_from_is_no_contender` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_run_whose_only_mark_was_restarted_from_is_no_contender` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
 
 ## Cost
 

@@ -20,7 +20,10 @@ The fix of 5324 had caused this. Its place for the oldest run is undone, since i
 
 ## Test
 
-`test_a_first_try_takes_no_place_from_the_true_run` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
+[A marked state is no longer pushed out](../places-for-states.md).
+`test_runs_that_forget_their_first_step_get_only_the_places_that_are_left` in `tests/unit/campaign/test_side_states.py`.
+
+Up to 0.7.0: `test_a_first_try_takes_no_place_from_the_true_run` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
 
 ## Cost
 

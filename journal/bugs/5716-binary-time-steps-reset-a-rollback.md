@@ -20,7 +20,10 @@ The fix of 5322 had caused this. An equal time no longer counts if the two runs 
 
 ## Test
 
-`test_a_rollbacks_own_restart_finds_no_contender` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
+[A restart now names its parent, or has only one candidate](../stated-parents.md). This story has two, so without `follows` or `forget` it starts afresh, and says why.
+`test_no_time_chooses_between_two_candidates` and `test_a_restart_follows_the_run_that_it_names_whatever_its_name_and_time` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_rollbacks_own_restart_finds_no_contender` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
 
 ## Cost
 

@@ -18,7 +18,10 @@ A run that opened at a later step, and has left no step, time or state, proves n
 
 ## Test
 
-`test_an_empty_run_with_a_mistyped_first_step_leaves_no_rival` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_an_empty_run_with_a_mistyped_first_step_leaves_no_rival` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
 
 ## Cost
 

@@ -18,7 +18,10 @@ A run's first result makes `watch` look for new analyses at once. A stop can sti
 
 ## Test
 
-`test_an_item_can_bring_further_streams_before_the_next_poll` in `tests/cluster/client/test_runs_and_outages.py`.
+`watch` now reads [one feed](../one-feed.md).
+`test_it_does_so_though_the_cluster_is_stopped_right_after_that_run` in `tests/cluster/client/test_runs_and_outages.py`.
+
+Up to 0.7.0: `test_an_item_can_bring_further_streams_before_the_next_poll` in `tests/cluster/client/test_runs_and_outages.py`.
 
 ## Cost
 

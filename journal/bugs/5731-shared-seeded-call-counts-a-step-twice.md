@@ -17,7 +17,10 @@ The fix of 5523 had caused this. A shared call keeps the seed's own numbers, and
 
 ## Test
 
-`test_a_shared_function_that_remembers_is_called_once_with_the_seeds_numbers` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+Noise now comes from `tailrace.noise`, and a draw from a copied generator fails its step.
+`test_a_function_is_called_once_for_each_step` in `tests/unit/executor/test_noise_by_step.py`.
+
+Up to 0.7.0: `test_a_shared_function_that_remembers_is_called_once_with_the_seeds_numbers` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
 
 ## Cost
 

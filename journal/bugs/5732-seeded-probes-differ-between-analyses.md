@@ -17,7 +17,10 @@ The part of the fix of 5522 that had caused this is [taken back](../noise-by-ste
 
 ## Test
 
-`test_a_function_that_remembers_has_the_seeds_table_in_every_copy` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+Noise now comes from `tailrace.noise`, and a draw from a copied generator fails its step. Fixed numbers are drawn before the call.
+`test_a_draw_fails_the_step` and `test_a_generator_that_is_only_held_or_is_made_inside_does_no_harm` in `tests/unit/executor/copies/test_generators.py`.
+
+Up to 0.7.0: `test_a_function_that_remembers_has_the_seeds_table_in_every_copy` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
 
 ## Cost
 

@@ -19,7 +19,10 @@ A withheld step gets the 600 s that any admitted step gets. The shorter wait had
 
 ## Test
 
-`test_close_waits_as_long_for_a_step_that_a_second_try_withholds` in `tests/unit/bridge/test_rank.py`.
+[A put now states its step](../stated-steps.md) after a refused one. No step is withheld.
+`test_ranks_that_try_every_step_twice_lose_none` in `tests/cluster/bridge/test_refused_puts.py`.
+
+Up to 0.7.0: `test_close_waits_as_long_for_a_step_that_a_second_try_withholds` in `tests/unit/bridge/test_rank.py`.
 
 ## Cost
 

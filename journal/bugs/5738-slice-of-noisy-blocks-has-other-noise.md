@@ -17,7 +17,10 @@ A task of a `map` is named by its number in the traced graph, which all pipeline
 
 ## Test
 
-`test_slices_of_noisy_blocks_have_those_blocks_noise_wherever_they_run` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
+Noise now comes from `tailrace.noise`, and a draw from a copied generator fails its step.
+`test_slices_of_noisy_blocks_have_those_blocks_noise_wherever_they_run` in `tests/unit/executor/test_noise_by_step.py`.
+
+Up to 0.7.0: `test_slices_of_noisy_blocks_have_those_blocks_noise_wherever_they_run` in `tests/unit/executor/copies/test_generators.py`, and the tester's case.
 
 ## Cost
 

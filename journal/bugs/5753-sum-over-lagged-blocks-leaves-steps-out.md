@@ -19,4 +19,7 @@ Such a lag now goes on if every path from it reaches a sum or a mean over the bl
 
 ## Test
 
-`test_no_state_or_lag_mixes_the_values_of_other_blocks` in `tests/cluster/client/test_rebuilt_jobs.py` now has such a sum, and two that must warm up.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_no_state_or_lag_mixes_the_values_of_other_blocks_in_a_later_leg` and `test_no_state_or_lag_mixes_the_values_of_other_blocks_at_a_restart` in `tests/cluster/client/test_rebuilt_jobs.py`.
+
+Up to 0.7.0: `test_no_state_or_lag_mixes_the_values_of_other_blocks` in `tests/cluster/client/test_rebuilt_jobs.py` now has such a sum, and two that must warm up.

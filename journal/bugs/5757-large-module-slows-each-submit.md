@@ -17,4 +17,6 @@ A long container of plain data is now digested in one piece. Any other variable 
 
 ## Test
 
-`test_a_submit_does_not_walk_all_entries_of_a_module_that_workers_import` in `tests/unit/campaign/test_transcripts.py`.
+[An analyst's code is now traced once for each run](../traced-once.md). The walk is deleted, and its test with it. Such a submit took 0.02 s of the client's processor in one run.
+
+Up to 0.7.0: `test_a_submit_does_not_walk_all_entries_of_a_module_that_workers_import` in `tests/unit/campaign/test_transcripts.py`.

@@ -20,7 +20,10 @@ A sum or a stack over a set of names still fails in later legs, which we confirm
 
 ## Test
 
-`test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py` now has two such scans.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `test_the_order_of_sets_in_the_analysts_process_changes_no_meaning` in `tests/unit/campaign/test_transcripts.py` now has two such scans.
 The rest is an expected failure in `test_nor_does_it_matter_to_a_sum_or_a_stack_over_a_set`, whose control has equal seeds.
 
 ## The fix in 0.8.0

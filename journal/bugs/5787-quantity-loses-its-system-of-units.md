@@ -19,7 +19,9 @@ None has landed. The control passed only with the fix of 5402, which is undone. 
 
 ## Test
 
-`tests/known/cases/leads/quantity_loses_its_system_of_units.py`, as an expected failure.
+`test_any_other_is_refused_with_its_quantities` in `tests/unit/executor/copies/test_quantities.py`.
+
+Up to 0.7.0: `tests/known/cases/leads/quantity_loses_its_system_of_units.py`, as an expected failure.
 
 ## What did not work
 

@@ -21,7 +21,10 @@ The parent's checkpoint is always the old clock's state. The tentative one stays
 
 ## Test
 
-`test_an_abandoned_restart_does_not_choose_the_clock_for_the_next` in `tests/cluster/campaign/test_coverage.py`, with either clock first, and the tester's case.
+[A time that goes back now begins a new average](../new-clocks.md).
+`test_every_restart_after_a_time_that_went_back_goes_on_from_the_new_average` in `tests/cluster/campaign/test_coverage.py`.
+
+Up to 0.7.0: `test_an_abandoned_restart_does_not_choose_the_clock_for_the_next` in `tests/cluster/campaign/test_coverage.py`, with either clock first, and the tester's case.
 
 ## Cost
 

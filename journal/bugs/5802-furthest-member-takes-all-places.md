@@ -22,7 +22,10 @@ The reading was right. The furthest run now goes first only if a later namesake 
 
 ## Test
 
-`test_the_member_that_has_gone_on_furthest_leaves_the_others_their_places` and the two after it, in `tests/unit/campaign/test_lineage.py`. All three fail without the fix. The next two guard the other side.
+[A marked state is no longer pushed out](../places-for-states.md). A later run that finds no place is told so.
+`test_runs_that_forget_their_first_step_get_only_the_places_that_are_left` and `test_no_run_of_a_random_campaign_takes_a_marked_state_of_another_name` in `tests/unit/campaign/test_side_states.py`.
+
+Up to 0.7.0: `test_the_member_that_has_gone_on_furthest_leaves_the_others_their_places` and the two after it, in `tests/unit/campaign/test_lineage.py`. All three fail without the fix. The next two guard the other side.
 
 ## Cost
 

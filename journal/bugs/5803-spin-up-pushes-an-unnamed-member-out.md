@@ -20,7 +20,10 @@ The fix of 5324 had caused this. Runs that begin together and then have other ti
 
 ## Test
 
-`test_a_spin_up_takes_no_place_from_members_with_clocks_of_their_own` in `tests/unit/campaign/test_lineage.py`, with a short and a long spin-up. Both fail without the fix.
+[A marked state is no longer pushed out](../places-for-states.md). A later run that finds no place is told so.
+`test_runs_that_forget_their_first_step_get_only_the_places_that_are_left` and `test_no_run_of_a_random_campaign_takes_a_marked_state_of_another_name` in `tests/unit/campaign/test_side_states.py`.
+
+Up to 0.7.0: `test_a_spin_up_takes_no_place_from_members_with_clocks_of_their_own` in `tests/unit/campaign/test_lineage.py`, with a short and a long spin-up. Both fail without the fix.
 
 ## Cost
 

@@ -20,7 +20,10 @@ A restart that corrects `first_step` begins at the same time as the mistaken run
 
 ## Test
 
-`test_a_run_whose_first_step_was_corrected_leaves_no_rival` in `tests/unit/campaign/test_lineage.py`, and the tester's case. `test_a_later_run_with_the_same_first_time_may_be_the_mistake` guards the opposite mistake.
+[A restart now names its parent, or has only one candidate](../stated-parents.md).
+`test_a_restart_follows_its_only_candidate` in `tests/unit/campaign/test_parents.py`.
+
+Up to 0.7.0: `test_a_run_whose_first_step_was_corrected_leaves_no_rival` in `tests/unit/campaign/test_lineage.py`, and the tester's case. `test_a_later_run_with_the_same_first_time_may_be_the_mistake` guards the opposite mistake.
 
 ## Cost
 

@@ -20,7 +20,10 @@ A tentative state gets only a place that no other state wants.
 
 ## Test
 
-`test_a_stray_time_takes_no_members_only_place` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
+[A marked state is no longer pushed out](../places-for-states.md). A later run that finds no place is told so.
+`test_runs_that_forget_their_first_step_get_only_the_places_that_are_left` and `test_no_run_of_a_random_campaign_takes_a_marked_state_of_another_name` in `tests/unit/campaign/test_side_states.py`.
+
+Up to 0.7.0: `test_a_stray_time_takes_no_members_only_place` in `tests/unit/campaign/test_lineage.py`, and the tester's case.
 
 ## Cost
 

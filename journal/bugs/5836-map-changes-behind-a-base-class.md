@@ -17,7 +17,10 @@ The variables of all of a class's own bases count, and so do a function's attrib
 
 ## Test
 
-Two more forms of `test_a_value_that_a_map_loads_into_a_module_or_a_class_counts` in `tests/unit/campaign/test_transcripts.py`.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_a_value_that_a_map_loads_into_a_module_or_a_class_is_kept` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: Two more forms of `test_a_value_that_a_map_loads_into_a_module_or_a_class_counts` in `tests/unit/campaign/test_transcripts.py`.
 
 ## Cost
 

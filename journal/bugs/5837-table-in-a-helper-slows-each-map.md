@@ -17,7 +17,9 @@ These digests take the short cut of 5757 too.
 
 ## Test
 
-`test_a_map_does_not_walk_all_entries_of_a_copied_module` in `tests/unit/campaign/test_transcripts.py`.
+[An analyst's code is now traced once for each run](../traced-once.md). The walk is deleted, and its test with it. Five such maps took 0.8 s of the client's processor in one run, and 0.9 s on 0.7.0.
+
+Up to 0.7.0: `test_a_map_does_not_walk_all_entries_of_a_copied_module` in `tests/unit/campaign/test_transcripts.py`.
 
 ## Cost
 

@@ -18,7 +18,10 @@ Undoing the fix of 5629 would bring back a wrong `ok`, which is worse than steps
 
 ## Test
 
-`tests/known/cases/leads/timed_function_fails_after_a_redistribution.py`, as an expected failure.
+[An analyst's code is now traced once for each run](../traced-once.md).
+`test_a_function_may_time_itself_and_its_blocks_with_one_class` in `tests/unit/campaign/test_transcripts.py`.
+
+Up to 0.7.0: `tests/known/cases/leads/timed_function_fails_after_a_redistribution.py`, as an expected failure.
 
 ## The fix in 0.8.0
 
