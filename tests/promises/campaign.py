@@ -83,14 +83,8 @@ class Campaign(ExitStack):
 
     def launch(self, number: int, first_step: int, name: str) -> Segment:
         holds_gil, blocks = self.chance.random() < 0.4, self.chance.choice([1, 1, 3])
-        plan = Plan(
-            number,
-            first_step,
-            self.chance.choice(SPLITS),
-            holds_gil,
-            blocks,
-            chain.id_in_checkpoint(self.segments, first_step),
-        )
+        follows = chain.id_to_follow(self.segments, first_step)
+        plan = Plan(number, first_step, self.chance.choice(SPLITS), holds_gil, blocks, follows)
         segment = Segment(plan, self.directory / name)
         segment.guard_priority = self.guard_priority
         segment.directory.mkdir()
@@ -110,6 +104,7 @@ class Campaign(ExitStack):
     def false_start(self, first_step: int) -> None:
         """A run that dies before its first checkpoint, or that has forgotten its `first_step`."""
         first_step, most_steps = self.chance.choice([(first_step, 5), (0, 3 * CHECKPOINT_EVERY)])
+        self.segments[-1].precedes_a_mistake |= not first_step
         segment = self.launch(FALSE_START, first_step, f"false{len(self.segments)}")
         stop = first_step + self.chance.randrange(1, most_steps)
         eventually(lambda: max(segment.positions()) >= stop, "the false start's steps")

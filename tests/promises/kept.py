@@ -16,7 +16,7 @@ from msgspec import json
 
 import tailrace
 from tests.promises.campaign import SPLITS
-from tests.promises.harness.chain import Segment, id_in_checkpoint
+from tests.promises.harness.chain import Segment, id_to_follow
 from tests.promises.harness.faults import FAULTS
 from tests.promises.harness.processes import Python, send
 from tests.promises.harness.restarting import CHECKPOINT_EVERY, PROCESSES, Plan, weights
@@ -24,7 +24,7 @@ from tests.promises.harness.site import Site
 from tests.system import BIN, eventually
 
 RECIPE = """
-from tests.promises.harness.chain import id_in_checkpoint, make_recipe
+from tests.promises.harness.chain import make_recipe
 
 def analyses(arrays):
     return make_recipe()(arrays)
@@ -139,7 +139,7 @@ def main() -> None:
     (top / "edge.py").write_text(RECIPE)
     first_step, restarts = 0, set()
     for number in range(options.runs):
-        follows = id_in_checkpoint(segments, first_step)
+        follows = id_to_follow(segments, first_step)
         plan = Plan(
             number, first_step, chance.choice(SPLITS), chance.random() < 0.4, chance.choice([1, 3]), follows
         )

@@ -3,6 +3,7 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 import dask.array as da
@@ -87,6 +88,8 @@ class Segment:
         self.run = ""
         self.guard_priority = 0
         """That of the other recipe is 0."""
+        self.precedes_a_mistake = False
+        """Whether the run after it has forgotten its first step."""
 
     def told(self) -> dict[tuple[int, int], Told]:
         """By rank and step."""
@@ -122,10 +125,19 @@ class Segment:
         return [result.step for result in self.results[analysis] if result.status in counted]
 
 
-def id_in_checkpoint(segments: list[Segment], first_step: int) -> str:
-    """That of the run which wrote the checkpoint for a restart at this step. Step 0 has none."""
+def id_to_follow(segments: list[Segment], first_step: int) -> str:
+    """That of the run which wrote the checkpoint for a restart at this step.
+
+    A chain that has always gone on from its last checkpoint gives none, since it must resume without one.
+    """
     earlier = [segment for segment in segments if segment.plan.first_step < first_step]
-    return (earlier[-1].directory / ID_FILE).read_text() if earlier else ""
+    has_gone_back = any(
+        max(before.positions()) + 1
+        >= after.plan.first_step + CHECKPOINT_EVERY  # A log may lack its last put.
+        for before, after in pairwise(earlier)
+    )
+    is_ambiguous = has_gone_back or any(segment.precedes_a_mistake for segment in segments)
+    return (earlier[-1].directory / ID_FILE).read_text() if earlier and is_ambiguous else ""
 
 
 def history(segments: list[Segment], analysis: str, last_step: int) -> list[tuple[int, int]]:

@@ -50,7 +50,7 @@ class Simulation(ExitStack):
         self.run, self.next_step = Run(len(commands), first_step), first_step
         self._record, self._chance, self._leg = record, random.Random(seed), -1
         parents = [run.id for run in record.runs if run.first_step < first_step]
-        environment = ENVIRONMENT | {"TAILRACE_FOLLOWS": "".join(parents[-1:])}
+        environment = ENVIRONMENT | {"TAILRACE_FOLLOWS": parents[-1] if len(parents) > 1 else ""}
         record.runs.append(self.run)
         self.ranks = []
         for rank, command in enumerate(commands):
