@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tests.cluster.commands import Command, stand_ins, without_scheduler
+from tests.cluster.commands import Command, run, stand_ins, without_scheduler
 from tests.promises.harness.company import gated
 from tests.promises.harness.processes import paused as paused_processes
 from tests.system import PATIENCE_S, eventually
@@ -329,6 +329,19 @@ def test_watch_takes_up_the_alert_that_a_later_run_adds(cluster, client, tmp_pat
         watch.line("FIRED")
         job.cancel()
         assert watch.wait() == 0
+    assert json.loads((tmp_path / "mail").read_text())["analysis"] == "v"
+
+
+def test_it_does_so_though_the_cluster_is_stopped_right_after_that_run(tmp_path):
+    with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:
+        client.submit(an_alert_for_each_array, name="job")
+        with Command("watch", cluster.address, "job", "--on-alert", f"cat >> {tmp_path / 'mail'}") as watch:
+            put_one_step(cluster, 0, u=0)
+            watch.line("step 0")
+            put_one_step(cluster, 1, u=0, v=5)
+            watch.line("step 1")
+            assert run("stop", cluster.address)[0] == 0
+            assert watch.wait() == 0
     assert json.loads((tmp_path / "mail").read_text())["analysis"] == "v"
 
 

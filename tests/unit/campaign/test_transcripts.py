@@ -316,6 +316,14 @@ def test_an_operand_in_an_open_file_goes_on_and_so_does_a_function_that_has_read
     np.testing.assert_allclose(sim.values(analysis()), PHI * RADIUS)
 
 
+def test_a_map_keeps_the_constant_that_it_took_from_a_package(monkeypatch):
+    monkeypatch.setattr(constants := pytest.importorskip("scipy.constants"), "m_e", 2.0)
+    sim, analysis = replayed_beside_another(
+        lambda phi: phi.map(lambda x: x * constants.m_e), monkeypatch.undo
+    )
+    np.testing.assert_allclose(sim.values(analysis()), 2 * PHI)
+
+
 def test_an_array_that_no_public_call_has_made_fails_alone():
     _, analysis = replayed_beside_another(lambda phi: phi.derive(phi.step) + 1)
     with pytest.raises(ValueError, match="other means than Tailrace's public functions"):
