@@ -298,7 +298,7 @@ class Analysis:
 
     def _is_undecided(self, run):
         """Whether a saved state fits the restart, and only another run's claim keeps it from that."""
-        is_open = run.parent and not run.names_parent and self._rivals(run) and not self._is_edited()
+        is_open = run.parent and not run.names_parent and self._is_in_doubt(run) and not self._is_edited()
         return is_open and self._may_follow(run) and self._is_saved(run) and self.kind == "recipe"
 
     def _explain(self, got):
@@ -329,6 +329,14 @@ class Analysis:
             if other.end >= run.first_step or other.day in self.record.days_without_last_save
         ]
 
+    def _is_in_doubt(self, run):
+        """Whether it has rivals, or a restart since its parent may have come this far with no cluster."""
+        since = self.record.runs[run.parent.number + 1 : run.number]
+        return bool(self._rivals(run)) or any(
+            other.name == run.name and other not in run.forgotten and 0 < other.first_step < run.first_step
+            for other in since
+        )
+
     def _is_known(self, run):
         """Whether the cluster must know of its checkpoint, since that was marked in a step that was used."""
         parent, last = run.parent, run.first_step - 1
@@ -354,7 +362,7 @@ class Analysis:
         if parent is None or self.kind != "recipe" or not self._is_known(run):
             return False
         is_time_clear = self.record.has_even_clock or run.puts[run.first_step].is_accepted
-        is_sole = run.name == parent.name and not self._rivals(run) and is_time_clear
+        is_sole = run.name == parent.name and not self._is_in_doubt(run) and is_time_clear
         if not (run.names_parent or is_sole):
             return False
         return self._is_saved(run) or self._is_in_memory(run)

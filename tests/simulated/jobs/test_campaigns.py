@@ -516,7 +516,9 @@ def test_a_restart_does_not_follow_a_closed_trial_where_production_has_gone_on_u
     before = [production.weights[step] for step in range(saved_steps)]
     assert chunked_values(campaign)[6] == expected("chunked", before[:4] + trial, Edition())
     last = put_and_end(campaign, "last", range(16, 18), 0)
-    assert chunked_values(campaign)[17] == expected("chunked", before + last, Edition())
+    assert chunked_values(campaign)[17] == expected("chunked", last, Edition())
+    named = put_and_end(campaign, "named", range(16, 18), 0, follows=production.id)
+    assert chunked_values(campaign)[17] == expected("chunked", before + named, Edition())
 
 
 def test_members_of_a_scan_keep_to_their_own_states(tmp_path):
