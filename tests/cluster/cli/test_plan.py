@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.campaign import files
 from tailrace.campaign.recipes import ALL_VERSIONS, COPIES
 from tailrace.cli.plan import imagined_run
 from tailrace.protocol.arrays.assembly import assemble
@@ -254,7 +255,9 @@ def test_it_finds_the_state_from_before_a_rollback_that_only_the_recording_lists
             shutil.copytree(kept / "states", tmp_path / "backup")
     shutil.rmtree(kept / "states")
     shutil.copytree(tmp_path / "backup", kept / "states")
-    (analysis,) = plan(file, "--keep", kept)["analyses"]
+    (abandoned,) = files.read_history(kept / "states").segments
+    assert commands.run("forget", kept, abandoned.run)[0] == 0
+    (analysis,) = plan(file, "--keep", kept, "--first-step", "8")["analyses"]
     assert analysis["resumed"].startswith(
         "goes on from its state after step 3, since it has none after step 7"
     )
