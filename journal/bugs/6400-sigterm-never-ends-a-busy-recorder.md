@@ -4,7 +4,7 @@ State: fixed. Harm: stops. Found by the tester of the feed and of SIGTERM, a mod
 
 ## How it showed
 
-A simulation marked every step, ten times a second. The recorder alone got SIGTERM, and was still saving 20 s and 370 steps later, in two of two tries. Without the marks it ended within a second.
+A simulation marked every step, about 20 times a second. The recorder alone got SIGTERM, and was still saving 20 s and 370 steps later, in two of two tries. Without the marks it ended within a second.
 
 ## Cause
 
