@@ -251,6 +251,8 @@ def test_adopt_brings_back_a_state_and_its_rows_and_may_stay_in_the_script(
     _, state = re.findall(
         r"step-\d+-\w+", str(tailrace.open_results(tmp_path / "kept")["sum"].reason.values[0])
     )
+    afresh = tailrace.open_results(tmp_path / "kept")["sum"].run.values[0]
+    assert run("forget", tmp_path / "kept", afresh)[0] == 0
     link(range(2, 4), f"--adopt=sum={state}")
     link(range(4, 5), f"--adopt=sum={state}")
     assert values(tmp_path / "kept") == sums(5)
@@ -325,10 +327,11 @@ def test_a_state_from_another_directory_is_saved_before_its_analysis_takes_a_ste
 def test_a_restored_list_of_states_neither_revives_a_blow_up_nor_costs_a_state(batch_job, tmp_path):
     kept, list_path = tmp_path / "kept", tmp_path / "kept/states/states.json"
     batch_job(range(2))
-    batch_job(range(2, 4), base=1000)
+    blown_up = batch_job(range(2, 4), base=1000)
     backup = list_path.read_bytes()
     batch_job(range(2, 4))
     list_path.write_bytes(backup)
+    assert run("forget", kept, blown_up)[0] == 0
     folders = set(kept.glob("states/step-*"))
     batch_job(range(4, 5))
     assert values(kept) == sums(4) | {4: 1 + 4}
@@ -577,18 +580,20 @@ def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(
 def test_the_restart_tells_whether_a_copy_without_a_checkpoint_at_its_end_is_a_backup(
     cluster, keeping, tmp_path, first_step, base
 ):
-    def link(steps, base=0):
+    def link(steps, base=0, follows=None):
         with keeping() as command:
-            simulate(cluster.address, steps, base=base)
+            own_id = simulate(cluster.address, steps, follows, base=base)
             assert command.wait() == 0
+        return own_id
 
     link(range(2))
-    link(range(2, 3))
+    last_in_copy = link(range(2, 3))
     shutil.copytree(kept := tmp_path / "kept", tmp_path / "backup")
     link(range(2, 6), base)
     shutil.rmtree(kept)
     (tmp_path / "backup").rename(kept)
-    link(range(first_step, 7))
+    # The cluster remembers the trial, which has put step 2 too.
+    link(range(first_step, 7), follows=last_in_copy if first_step == 3 else None)
     assert values(kept) == sums(7)
 
 
