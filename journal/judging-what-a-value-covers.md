@@ -1,5 +1,7 @@
 # Judging what a value covers
 
+This driver has been replaced by [the generator](one-generator.md).
+
 The seeded campaigns of `tests/simulated/campaign.py` compare sums. To know which sum to expect after an edit, they read the product's own `reason`. They keep one cluster and one time step, and never return to a run that they have left.
 So they found none of the bugs from 4201 to 4223.
 

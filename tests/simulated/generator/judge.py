@@ -55,7 +55,8 @@ def _judge_jobs(record):
                         "whole", again.step, f"{job.name}.{name} changed from {before} to {again}"
                     )
             run = by_id.get(results[-1].run) if results else None
-            if run and job.ending and (job.ending == "closed") == run.is_killed:
+            # A rank that closes behind a cut leaves its run "unconfirmed".
+            if run and job.ending == ("closed" if run.is_killed else "aborted"):
                 yield Violation("whole", None, f"{job.name} says that {run} was {job.ending}")
 
 
