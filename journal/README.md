@@ -105,7 +105,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [gil-failover.md](gil-failover.md) | How does a failover finish while the solver holds the GIL? |
 | [full-windows.md](full-windows.md) | How does a window fill under overload, and stay cheap? |
 | [recording-files.md](recording-files.md) | What does a recording cost in files, and how does it survive its disk? |
-| [testers/](testers) | What did those who tried to break the fixes since `b4ebbfcf` find, what held, and which leads are left? |
+| [testers/](testers) | What did those who tried to break the fixes and rules since `b4ebbfcf` find, what held, and which leads are left? |
 | [one-reader.md](one-reader.md) | How do `replay` and `evaluate` get the same values and times from a file? |
 | [checked-recordings.md](checked-recordings.md) | How does a recording show that it is damaged, or was copied while it grew? |
 | [slurm.md](slurm.md) | How does a chain of batch jobs run unattended? |
