@@ -41,6 +41,7 @@ Unless figures are given, these were rejected on paper, or by a test that existe
 | Nobody saw a run end. | It is a candidate beyond its known end, until a later run begins at or after its last mark. | Preferring a run that is known to have reached the step. That would save most of the 1.4%, and is the guess of 5121. |
 | The latest run has passed the step without a mark there. | It is a candidate all the same. | Going by the marks, as in the study. After a blow-up, a restart from an unmarked checkpoint would then follow the abandoned run, whose early marks are forgotten. That was built first, and started afresh less often: 14% after a forgotten `first_step`, 60% after a blow-up, and 91% in an unnamed scan. |
 | A later restart has closed short of the step. | It is a candidate beside the run that reached the step. | Taking it for a trial, as in the study. That was built first, and brought [5121](bugs/5121-rollback-is-taken-for-a-trial.md) back: `ok` 15,000,135 with no `reason`, where 0.7.0 started afresh. The table above was measured before this change. |
+| An earlier restart began at the same step. | Its parent is a candidate. | Leaving that out, which brought [5565](bugs/5565-second-restart-follows-a-trial.md) back: `ok` 3,000,220 with a trial's steps. Counting restarts at later steps too, as 0.7.0 did, since one mistyped `first_step` would then make a rival (5804). |
 | An aborted run | Its end is known. | Treating it as unknown. Ctrl-C after a forgotten `first_step` would then always cost a `forget`. |
 | `adopt` at an undecided restart | It links that run, and no more. | Dismissing the other candidates, as 0.7.0 did. In an unnamed scan the next member then follows the adopted one. |
 | `forget` of a run that another has gone on from | The shared steps stay. | Dropping the whole run. A rollback that is requeued before its first checkpoint would have no candidate. |

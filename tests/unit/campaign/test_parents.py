@@ -89,11 +89,7 @@ LEGS = [ran("a", 0, 12, (10,), has_ended=False), ran("a+1", 12, 25, (20,), "a")]
             id="a mistyped first step",
         ),
         pytest.param(
-            [
-                ran("a", 0, 20, (20,)).with_checkpoints([30]),
-                ran("b", 30, 35, (), "a"),
-                ran("t", 20, 23, (), "a"),
-            ],
+            [ran("a", 0, 20, (20,)), ran("b", 30, 35, (), "a"), ran("t", 20, 23, (), "a")],
             30,
             "",
             id="a trial after a restart at that step",

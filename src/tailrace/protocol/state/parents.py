@@ -24,11 +24,10 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
         named = parts_named(earlier, new.stated_parent)
         return [_part_before(named, step)] if named else []
     limits = inherited_steps(earlier, lambda run: run.simulation == new.simulation and not run.is_forgotten)
-    runs = [
-        run
-        for run in _whole_runs(earlier)
-        if run.first_step < step <= limits[run.parts[0].run] and not run.has_put_nothing
+    relevant = [
+        run for run in _whole_runs(earlier) if step <= limits[run.parts[0].run] and not run.has_put_nothing
     ]
+    runs = [run for run in relevant if run.first_step < step]
     # The others have been left for good: a later run has begun at or after their last checkpoint.
     last_ones = [
         run
@@ -48,7 +47,11 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
         # A later restart that stopped short may be a trial, or a rollback that has gone on with no cluster.
         found += [run for run in runs[runs.index(found[-1]) + 1 :] if run in last_ones and run.first_step]
     # Without any, the checkpoint is one that the cluster never heard of, and any line of runs may lead to it.
-    return [_part_before(run.parts, step) for run in found or last_ones]
+    found = found or last_ones
+    # An earlier restart at this very step may have read the same checkpoint.
+    followed = {legs.whole_run(run.parts[0].follows) for run in relevant if run.first_step == step}
+    found += [run for run in runs if any(legs.whole_run(part.run) in followed for part in run.parts)]
+    return [_part_before(run.parts, step) for run in runs if run in found]
 
 
 def parts_named(segments: Sequence[Segment], name: str) -> list[Segment]:
