@@ -324,18 +324,20 @@ def test_a_state_from_another_directory_is_saved_before_its_analysis_takes_a_ste
 
 
 @pytest.mark.slow
-def test_a_restored_list_of_states_neither_revives_a_blow_up_nor_costs_a_state(batch_job, tmp_path):
+@pytest.mark.parametrize("forgets", [False, True])
+def test_a_restored_list_of_states_neither_revives_a_blow_up_nor_costs_a_state(batch_job, tmp_path, forgets):
     kept, list_path = tmp_path / "kept", tmp_path / "kept/states/states.json"
     batch_job(range(2))
     blown_up = batch_job(range(2, 4), base=1000)
     backup = list_path.read_bytes()
     batch_job(range(2, 4))
     list_path.write_bytes(backup)
-    assert run("forget", kept, blown_up)[0] == 0
+    assert not forgets or run("forget", kept, blown_up)[0] == 0
     folders = set(kept.glob("states/step-*"))
     batch_job(range(4, 5))
-    assert values(kept) == sums(4) | {4: 1 + 4}
-    assert "the steps between are left out" in tailrace.open_results(kept)["sum"].reason.values[-1]
+    assert values(kept) == (sums(4) | {4: 1 + 4} if forgets else {4: 4})
+    remark = "the steps between are left out" if forgets else "2 earlier runs"
+    assert remark in tailrace.open_results(kept)["sum"].reason.values[-1]
     assert folders <= set(kept.glob("states/step-*"))
 
 

@@ -56,7 +56,8 @@ def _judge_jobs(record):
                     )
             run = by_id.get(results[-1].run) if results else None
             # A rank that closes behind a cut leaves its run "unconfirmed".
-            if run and job.ending == ("closed" if run.is_killed else "aborted"):
+            is_in_doubt = job.ending == "unconfirmed" and record.has_faults
+            if run and job.ending and not is_in_doubt and (job.ending == "closed") == run.is_killed:
                 yield Violation("whole", None, f"{job.name} says that {run} was {job.ending}")
 
 

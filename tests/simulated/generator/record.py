@@ -99,5 +99,6 @@ class Record:
     runs: list[Run] = field(default_factory=list)
     jobs: list[Job] = field(default_factory=list)
     has_even_clock: bool = True
+    has_faults: bool = False
     days_without_last_save: set[int] = field(default_factory=set)
     """The days whose cluster was lost before the recorder had saved its end."""

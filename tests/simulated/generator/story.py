@@ -33,6 +33,7 @@ def play(seed, features=None, note=None, trace=None):
     """Returns the violations. `note` gets the story's events, and `trace` every message."""
     features = features_of(seed) if features is None else frozenset(features)
     rng, record, violations = numbers(seed, "days"), Record(), []
+    record.has_faults = not features.isdisjoint({"faults", "outages", "late-links"})
     runs = rng.choice([2, 3, 4, 4, 5]) if "restarts" in features else 1
     on_first_day = rng.randint(1, runs) if {"keep", "new-clusters"} <= features else runs
     if on_first_day < runs and rng.random() < 0.4:
