@@ -88,3 +88,16 @@ def test_a_recipe_may_use_the_coordinates_of_a_netcdf_file_that_is_gone(tmp_path
         copy = RecipeCopy.of(lambda _: file["r"].values.tolist())
     (tmp_path / "w.nc").unlink()
     assert at_a_run(copy) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("is_consolidated", [False, True])
+def test_a_dataset_that_has_been_loaded_needs_its_store_no_longer(tmp_path, is_removed, is_consolidated):
+    store = {"store": tmp_path / "w", "zarr_format": 2, "consolidated": is_consolidated}
+    xr.Dataset({"w": ("r", [7.0, 7.0])}).to_zarr(**store)
+    loaded = xr.open_zarr(**store).load()
+    copy = RecipeCopy.of(lambda _: float(loaded["w"][1]))
+    shutil.rmtree(tmp_path / "w")
+    if not is_removed:
+        xr.Dataset({"w": ("r", [1])}).to_zarr(**store)
+    assert at_a_run(copy) == 7

@@ -11,6 +11,7 @@ from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from importlib import import_module
+from types import MethodType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -45,10 +46,16 @@ class NamedFiles:
 
     def __init__(self) -> None:
         self._arrays: list[Any] = []
+        self._unread: list[Any] = []
+        """What xarray's Zarr stores hold. A dataset keeps its store to close it, even once it is loaded."""
 
     def reduce(self, item: Any) -> None:
         """Each keeps its own pickle."""
+        if type(item) is MethodType and is_a(store := item.__self__, "xarray.backends.zarr", "ZarrStore"):
+            self._unread += [store.zarr_group, *getattr(store, "_members", {}).values()]
         is_xarrays = is_a(item, "xarray.backends.common", "BackendArray") and hasattr(item, "variable_name")
+        if is_in_zarr_store(item) and any(item is unread for unread in self._unread):
+            return
         if is_xarrays or _zarr_array(item) is not None:
             self._arrays.append(item)
         elif is_a(item, "zarr", "Group") and item.metadata.consolidated_metadata:  # It has all their headers.
