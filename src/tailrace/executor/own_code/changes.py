@@ -109,7 +109,11 @@ class _Variables(pickle.Pickler):
 
 
 def _contents_of_labelled(item: Any) -> tuple[Any, ...] | None:
-    """What an object of xarray or Dask shows its user. Its pickle also has caches, which any read fills."""
+    """What an object of xarray, Dask or Zarr shows its user. Its pickle also has what any read changes."""
+    if is_a(item, "zarr.storage", "MemoryStore"):
+        return (item._store_dict,)
+    if is_a(item, "xarray", "DataTree"):
+        return item.to_dataset(inherit=False), dict(item.children)
     if is_a(item, "xarray", "Dataset"):
         return dict(item.variables), item.attrs
     if is_a(item, "xarray", "DataArray"):
@@ -145,6 +149,10 @@ def _parts_of_code(item: Any) -> tuple[Any, ...] | None:
             return item.fget, item.fset
         case cached_property() | partialmethod():
             return (item.func,)
+        case np.vectorize():  # It keeps the ufunc that its first call makes.
+            return (item.pyfunc,)
+        case _ if any(is_a(item, "pint", f"{kind}Registry") for kind in ("Unit", "Lazy", "Application")):
+            return ()  # It travels by name, like an installed module, and conversions fill its caches.
         case _ if type(item) is caches.CACHE:
             return (item.__wrapped__,)
     return () if jitted.is_numbas(item) or singletons.name_of(item) else None

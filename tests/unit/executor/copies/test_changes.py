@@ -88,6 +88,31 @@ def test_reading_a_dataset_is_no_change_but_writing_to_it_is(opened, use, is_cha
         assert reports(names["f"], [4, 5]) == [Copies(4, is_changed)] * 2
 
 
+@pytest.mark.parametrize(
+    ("held", "use", "is_changed"),
+    [
+        ("pint.UnitRegistry()", "(t * D.m).to('km').magnitude", False),
+        ("pint.get_application_registry()", "(t * D.m).to('mm').magnitude", False),
+        ("functools.cache(lambda: pint.UnitRegistry())", "(t * D().m).to('km').magnitude", False),
+        ("pint.Quantity(np.zeros(2), 'm')", "D.__iadd__(t * D.units)[0].magnitude", True),
+        ("zarr.open_array(f'{PATH}/gain', mode='r')", "D[0]", False),
+        ("zarr.zeros(2)", "D[0]", False),
+        ("zarr.zeros(2)", "D.__setitem__(0, t) or 0", True),
+        ("zarr.zeros(2)", "D.attrs.update(last=float(t)) or 0", True),
+        ("xarray.open_datatree(PATH)", "D['gain'].values[0] + D['inner/gain'].sum()", False),
+        ("xarray.open_datatree(PATH)", "D['inner/gain'].__setitem__(0, t) or 0", True),
+        ("np.vectorize(lambda t: t + 1, otypes=[float])", "D(t)", False),
+        ("np.vectorize(lambda t, seen=[]: seen.append(t) or 0, otypes=[float])", "D(t)", True),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_what_a_library_notes_for_itself_is_no_change(held, use, is_changed, tmp_path):
+    gains = xr.Dataset({"gain": ("x", [1.0, 2.0])})
+    xr.DataTree.from_dict({"/": gains, "inner": gains}).to_zarr(path := tmp_path / "a.zarr")
+    text = f"{HEAD}import pint, xarray, zarr\nPATH = {str(path)!r}\nD = {held}\n"
+    assert reports(script(f"{text}def f(t): return float({use})")["f"], [4, 5])[-1] == Copies(4, is_changed)
+
+
 def test_a_change_counts_from_the_step_that_makes_it():
     alarms = []
     said = reports(lambda time: time == 1 and bool(alarms.append(time)), range(3))
