@@ -51,7 +51,8 @@ class NamedFiles:
 
     def reduce(self, item: Any) -> None:
         """Each keeps its own pickle."""
-        if type(item) is MethodType and is_a(store := item.__self__, "xarray.backends.zarr", "ZarrStore"):
+        store: Any = item.__self__ if type(item) is MethodType else None
+        if is_a(store, "xarray.backends.zarr", "ZarrStore"):
             self._unread += [store.zarr_group, *getattr(store, "_members", {}).values()]
         is_xarrays = is_a(item, "xarray.backends.common", "BackendArray") and hasattr(item, "variable_name")
         if is_in_zarr_store(item) and any(item is unread for unread in self._unread):
