@@ -8,7 +8,7 @@ A model tested the fixes of 6200, 6241, 6242, 6300 to 6302 and 6340 to 6343. It 
   Two paused a worker for 5 s, and one had a stream. All 14 steps were recorded with the right values, and so were the captures. Only the function that counts its calls got a remark on a fresh copy.
 - Strided, late, early and lagged analyses of such a module, through empty legs and replacements at redistributions. None hung on the pins.
 - A replacement at a redistribution whose old job is cancelled, that is replaced again at once, or that raises. With the old job cancelled, two steps passed before the new one began, and its `reason` said so.
-- Twenty recipes that hold arrays of Zarr or netCDF, nine elementwise functions, and 24 functions that only read an object of some library.
+- Eighteen recipes that hold arrays of Zarr or netCDF, nine elementwise functions, and 24 functions that only read an object of some library.
 
 ## What it found
 
