@@ -59,3 +59,7 @@ Unless figures are given, these were rejected on paper, or by a test that existe
 
 Without `follows`, a checkpoint that Tailrace never heard of can pass for one that it has. So can one that a killed run wrote after its last report.
 With `follows`, a batch job that no cluster saw leaves an unknown id, and the next starts afresh where 0.7.0 went on with a gap.
+
+## Later changes
+
+The table above was measured before two cured bugs were found to have come back, [5121 and 5565](testers/changed-tests-after-exact.md). Their fixes add candidates, so restarts without `follows` start afresh somewhat more often than it says.

@@ -16,6 +16,8 @@ From reading: `parents._rivalries` replaces a run that began at or after the ste
 
 A run that began at the step or later proves that its ancestry had come there, so that is a rival.
 
+The rule of stated parents lost this at first. The reviewer, a model, restored it for a restart at that very step, and the lead for one beyond it (`parents.candidates`).
+
 ## Test
 
 [A restart now names its parent, or has only one candidate](../stated-parents.md).

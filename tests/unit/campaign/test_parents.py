@@ -94,6 +94,12 @@ LEGS = [ran("a", 0, 12, (10,), has_ended=False), ran("a+1", 12, 25, (20,), "a")]
             "",
             id="a trial after a restart at that step",
         ),
+        pytest.param(
+            [ran("a", 0, 20, (20,)), ran("b", 40, 45, (), "a"), ran("t", 20, 23, (), "a")],
+            30,
+            "",
+            id="a trial after a restart beyond that step",
+        ),
         pytest.param(LEGS, 10, "a", id="a first leg"),
         pytest.param(LEGS, 20, "a+1", id="a later leg"),
     ],

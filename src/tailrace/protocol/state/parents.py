@@ -48,9 +48,12 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
         found += [run for run in runs[runs.index(found[-1]) + 1 :] if run in last_ones and run.first_step]
     # Without any, the checkpoint is one that the cluster never heard of, and any line of runs may lead to it.
     found = found or last_ones
-    # An earlier restart at this very step may have read the same checkpoint.
-    followed = {legs.whole_run(run.parts[0].follows) for run in relevant if run.first_step == step}
-    found += [run for run in runs if any(legs.whole_run(part.run) in followed for part in run.parts)]
+    # A restart shows that its line has passed the steps from its parent's end to its own first one.
+    by_part = {legs.whole_run(part.run): run for run in runs for part in run.parts}
+    for child in relevant:
+        parent = by_part.get(legs.whole_run(child.parts[0].follows))
+        if parent and (step == child.first_step or parent.end < step < child.first_step):
+            found.append(parent)
     return [_part_before(run.parts, step) for run in runs if run in found]
 
 
