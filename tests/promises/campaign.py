@@ -118,7 +118,13 @@ class Campaign(ExitStack):
 
     def repaired(self) -> None:
         """Waits for a whole cluster, and for results of steps that this run has yet to put."""
-        segment = self.segments[-1]
+        try:
+            self._await_accepted_step(self.segments[-1])
+        except AssertionError:
+            print(*self.segments[-1].describe_ranks(), self.client.status(), sep="\n")
+            raise
+
+    def _await_accepted_step(self, segment: Segment) -> None:
         eventually(lambda: min(segment.positions()) > segment.plan.first_step, "the run's first put")
         eventually(lambda: is_whole(self.client.status(), len(MACHINES)), "a whole cluster")
         first = max(segment.positions())

@@ -3,7 +3,7 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import groupby, pairwise
 from pathlib import Path
 
 import dask.array as da
@@ -107,6 +107,15 @@ class Segment:
         for rank, step in self.told():
             found[rank] = max(found[rank], step + 1)
         return found
+
+    def describe_ranks(self) -> Iterator[str]:
+        """A line for each rank, with the verdicts on all steps that it has put."""
+        told = sorted(self.told().items())
+        for rank in range(self.plan.size):
+            statuses = {step: receipt.status for (owner, step), receipt in told if owner == rank}
+            rows = [(status, [*steps]) for status, steps in groupby(statuses, statuses.get)]
+            verdicts = ", ".join(f"{steps[0]}-{steps[-1]} {status}" for status, steps in rows)
+            yield f"rank {rank} has put {verdicts or 'nothing'}"
 
     def restarts(self) -> list[int]:
         """The steps after the last two checkpoints, where every rank has passed them."""
