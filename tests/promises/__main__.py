@@ -56,6 +56,7 @@ CHECKS = {
     "traffic": "traffic --workers 4 16",
     "mixed": "mixed {out} --seed {seed}",
     "mixed-priorities": "mixed {out} --seed {seed} --priorities 1 -1",
+    "waking": "waking {out} --seed {seed}",
 }
 
 

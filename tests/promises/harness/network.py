@@ -3,7 +3,7 @@
 import ctypes
 import secrets
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import ExitStack, contextmanager
 
 CLONE_NEWNET = 0x40000000
@@ -23,7 +23,8 @@ class Network(ExitStack):
         self._add_namespace(self._name)
         _run(f"ip -n {self._name} link add name switch up type bridge")
         self._nft("add table bridge cuts")
-        self._nft("add chain bridge cuts forward { type filter hook forward priority 0 ; }")
+        for chain in "forward", "waking":
+            self._nft(f"add chain bridge cuts {chain} {{ type filter hook forward priority 0 ; }}")
         return self
 
     def _add_namespace(self, name: str) -> None:
@@ -92,3 +93,42 @@ class Network(ExitStack):
             yield
         finally:
             self._nft("flush chain bridge cuts forward")
+
+    def connections(self, side: Collection[str], others: Collection[str]) -> list[tuple[str, str]]:
+        """Both ends of each open connection from a host of `side` to one of `others`, as `ip:port`."""
+        listing = ["ss", "--tcp", "--numeric", "--no-header", "state", "established"]
+        lines = (
+            line
+            for host in sorted(side)
+            for line in subprocess.check_output([*self.on(host), *listing], text=True).splitlines()
+        )
+        ends = (line.split()[2:4] for line in lines)
+        return [(own, far) for own, far in ends if far.partition(":")[0] in map(self.ips.get, others)]
+
+    @contextmanager
+    def delayed(self, delays_s: Mapping[tuple[str, str], float]):
+        """Drops the packets of each of these `connections` for its own time, both ways."""
+        fields = "ip saddr . tcp sport . ip daddr . tcp dport"
+        self._nft(f"add set bridge cuts asleep {{ typeof {fields} ; flags timeout ; }}")
+        elements = [
+            f"{':'.join(way).replace(':', ' . ')} timeout {1 + int(1000 * delay_s)}ms"
+            for ends, delay_s in delays_s.items()
+            for way in (ends, ends[::-1])
+        ]
+        if elements:
+            self._nft(f"add element bridge cuts asleep {{ {', '.join(elements)} }}")
+        self._nft(f"add rule bridge cuts waking {fields} @asleep drop")
+        try:
+            yield
+        finally:
+            self._nft("flush chain bridge cuts waking ; delete set bridge cuts asleep")
+
+    @contextmanager
+    def without_new_connections(self, links: Iterable[tuple[str, str]]):
+        """The first host of each pair cannot dial the second, but their open connections work."""
+        pairs = ", ".join(f"{self.ips[sender]} . {self.ips[receiver]}" for sender, receiver in links)
+        self._nft(f"add rule bridge cuts waking ip saddr . ip daddr {{ {pairs} }} tcp flags syn drop")
+        try:
+            yield
+        finally:
+            self._nft("flush chain bridge cuts waking")
