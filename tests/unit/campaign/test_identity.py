@@ -278,6 +278,18 @@ def test_a_file_that_was_edited_after_it_ran_is_no_source_and_a_notebooks_cell_i
     assert sources.SourceFile("cell-1").text_of(alone)
 
 
+def test_a_function_keeps_its_text_if_an_edit_after_it_ran_only_moves_it(tmp_path):
+    text = "def f(x): return lambda: 2 * x\ng, h = (lambda x: x + 1), (lambda x: x - 1)\n"
+    (path := tmp_path / "mine.py").write_text(text)
+    codes = [runpy.run_path(str(path))[name].__code__ for name in "fgh"]
+    before = [*map(sources.SourceFile(str(path)).text_of, codes)]
+    assert len({found.digest for found in before}) == 3
+    path.write_text(f"# A comment.\n{text}")
+    assert [*map(sources.SourceFile(str(path)).text_of, codes)] == before
+    path.write_text(f"# A comment.\n{text.replace('2 *', '2.0 *')}")
+    assert [*map(sources.SourceFile(str(path)).text_of, codes)] == [None, *before[1:]]
+
+
 def test_a_package_is_a_library_wherever_it_is_installed(tmp_path):
     (info := tmp_path / "solver-1.0.dist-info").mkdir()
     (info / "RECORD").write_text("solver/__init__.py,,\n")

@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import cached_property
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import find_spec, resolve_name
+from itertools import chain
 from pathlib import Path
 from types import CodeType
 from typing import NamedTuple
@@ -117,14 +118,24 @@ class SourceFile:
         return _text(self._tree, {}) if self._tree and self._tree.body else None
 
     def text_of(self, code: CodeType) -> Text | None:
-        """A function's text. None if this file does not compile to that very function."""
+        """A function's text. None if this file does not compile to that very function, on whichever lines."""
         return _text(node, unread_in_0_6.uses_in(node, code)) if (node := self._find(code)) else None
 
     def _find(self, code: CodeType) -> ast.AST | None:
-        if self._tree is None or not any(code in compiled for compiled in self._compilations(code)):
+        if self._tree is None or (placed := self._in_present_place(code)) is None:
             return None
-        found = [node for node in ast.walk(self._tree) if _may_be(node, code)]
+        found = [node for node in ast.walk(self._tree) if _may_be(node, placed)]
         return found[-1] if found else None  # The walk comes to the innermost last.
+
+    def _in_present_place(self, code: CodeType) -> CodeType | None:
+        """The same code with the positions that it now has, since an edit elsewhere may have moved it."""
+        namesakes = []
+        for compiled in chain.from_iterable(self._compilations(code)):
+            if compiled == code:
+                return code
+            if compiled.co_qualname == code.co_qualname:
+                namesakes.append(compiled)
+        return next((other for other in namesakes if _without_places(other) == _without_places(code)), None)
 
     def _compilations(self, code: CodeType) -> Iterator[Iterator[CodeType]]:
         """Python compiles a file as a whole, and a notebook each statement by itself."""
@@ -135,6 +146,11 @@ class SourceFile:
         )
         for tree in (self._tree, *(ast.Module([statement], []) for statement in around)):
             yield nested_code(compile(tree, self._name, "exec", flags, dont_inherit=True))
+
+
+def _without_places(code: CodeType) -> CodeType:
+    constants = (_without_places(item) if isinstance(item, CodeType) else item for item in code.co_consts)
+    return code.replace(co_firstlineno=1, co_linetable=b"", co_consts=tuple(constants))
 
 
 def _may_be(node: ast.AST, code: CodeType) -> bool:
