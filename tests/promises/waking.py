@@ -37,6 +37,8 @@ RANK_HOSTS = ["ranks", "ranks2"]
 SPLITS = [(2, 2), (4, 1), (1, 4)]
 SIZE, STRIP_ROWS = 4, 40
 THIN = chain.THIN
+ARRAYS = ("phi", "psi")
+"""They have the same values. Only visitors read `psi`, so each visitor changes what the ranks must send."""
 ORDERS = ["old-first", "new-first", "one-by-one"]
 TARGETS = ["ranks", "all-ranks", "worker", "leader", "analyst", "ranks-from-worker", "ranks-with-worker"]
 USED = ("ok", "warmup")
@@ -56,7 +58,7 @@ def play_ranks(address: str, process: int) -> None:
             for rank in range(process, SIZE, len(RANK_HOSTS)):
                 boxes[rank] = argument.boxes(rank)
                 corners = [([s.start for s in box], [s.stop - s.start for s in box]) for box in boxes[rank]]
-                arrays = {"phi": [tailrace.Block(SHAPE, *corner, "float64") for corner in corners]}
+                arrays = {name: [tailrace.Block(SHAPE, *c, "float64") for c in corners] for name in ARRAYS}
                 if rank in bridges:
                     bridges[rank].redistribute(arrays)
                 else:
@@ -68,7 +70,7 @@ def play_ranks(address: str, process: int) -> None:
             for rank, bridge in bridges.items():
                 pieces = [whole[box].copy() for box in boxes[rank]]
                 with Stopwatch() as watch:
-                    pending.append((rank, bridge.put({"phi": pieces}, time_of(argument))))
+                    pending.append((rank, bridge.put(dict.fromkeys(ARRAYS, pieces), time_of(argument))))
                 stalls_s.append(watch.took_s - watch.queued_s)
                 for piece in pieces:
                     piece.fill(SCRIBBLE)
@@ -209,10 +211,10 @@ class Trial:
 
     def _visit(self, chance: random.Random) -> None:
         """Each visitor reads another strip, so that each has another contract."""
-        phi = self._client.array("phi")
+        psi = self._client.array("psi")
         for number in itertools.takewhile(lambda _: not self._is_calm.is_set(), itertools.count()):
             row = chance.randrange(SHAPE[0] - STRIP_ROWS)
-            strip = phi[:, row : row + STRIP_ROWS].sum(axis=2)
+            strip = psi[:, row : row + STRIP_ROWS].sum(axis=2)
             total = tailrace.scan(lambda state, now: (state + now,) * 2, np.zeros(STRIP_ROWS), strip)
             say(f"visitor {number} is submitted")
             job = self._client.submit({f"total{number}": total}, name="visitor", replace=True)
