@@ -39,6 +39,7 @@ The price is that `x.sum(axis=1)` and `np.sum(x, 1)` differ. That errs on the sa
 The worker that compiles a recipe has only its pickle, so the client sends a digest of each function's syntax tree beside it. A
 file may have been edited since Python read it, so the text counts only if it compiles to the very code object. That check needs two
 tries, since a notebook compiles each statement alone, and Python compiles `math.sin(x)` differently when it sees `import math`.
+Since [6440](bugs/6440-comment-added-while-the-program-runs.md), the code may lie on other lines.
 
 Numba pickles its functions with a pickler of its own, where a hook in ours would not see them. So the client finds the functions by the
 same walk that makes the digests.
