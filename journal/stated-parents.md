@@ -63,3 +63,5 @@ With `follows`, a batch job that no cluster saw leaves an unknown id, and the ne
 ## Later changes
 
 The table above was measured before two cured bugs were found to have come back, [5121 and 5565](testers/changed-tests-after-exact.md). Their fixes add candidates, so restarts without `follows` start afresh somewhat more often than it says.
+One story changed sides with the last of them. A mistyped `first_step`, its correction, and then a batch job that no cluster saw make the same calls as an unseen batch job, its successor, and then a trial.
+The first used to follow the correction, so the second followed the trial. Both now start afresh.

@@ -84,9 +84,15 @@ LEGS = [ran("a", 0, 12, (10,), has_ended=False), ran("a+1", 12, 25, (20,), "a")]
         ),
         pytest.param(
             [ran("a", 0, 20, (20,)), ran("m", 200, 201, (), "a"), ran("b", 20, 30, (30,), "a")],
-            40,
+            30,
             "b",
             id="a mistyped first step",
+        ),
+        pytest.param(
+            [ran("a", 0, 20, (20,)), ran("m", 200, 201, (), "a"), ran("b", 20, 30, (30,), "a")],
+            40,
+            "",
+            id="a mistyped first step and then an unseen batch job, which look like a trial",
         ),
         pytest.param(
             [ran("a", 0, 20, (20,)), ran("b", 30, 35, (), "a"), ran("t", 20, 23, (), "a")],

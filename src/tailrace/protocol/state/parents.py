@@ -47,13 +47,11 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
         # A later restart that stopped short may be a trial, or a rollback that has gone on with no cluster.
         found += [run for run in runs[runs.index(found[-1]) + 1 :] if run in last_ones and run.first_step]
     # Without any, the checkpoint is one that the cluster never heard of, and any line of runs may lead to it.
+    # A restart beyond the step shows one such line, and a restart at it may have read the same checkpoint.
+    restarts = [run for run in relevant if run.first_step == step or (run.first_step > step and not found)]
+    followed = {legs.whole_run(run.parts[0].follows) for run in restarts}
     found = found or last_ones
-    # A restart shows that its line has passed the steps from its parent's end to its own first one.
-    by_part = {legs.whole_run(part.run): run for run in runs for part in run.parts}
-    for child in relevant:
-        parent = by_part.get(legs.whole_run(child.parts[0].follows))
-        if parent and (step == child.first_step or parent.end < step < child.first_step):
-            found.append(parent)
+    found += [run for run in runs if any(legs.whole_run(part.run) in followed for part in run.parts)]
     return [_part_before(run.parts, step) for run in runs if run in found]
 
 
