@@ -20,6 +20,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [engine-beat.md](engine-beat.md) | Which outputs are regular, if the engine does not guess? |
 | [one-feed.md](one-feed.md) | How do `job.results`, `watch`, the dashboard and the recorder follow a job? |
 | [one-generator.md](one-generator.md) | How does one seed try all features together, and what does it find? It supersedes `judging-what-a-value-covers.md`. |
+| [cost-of-the-rules.md](cost-of-the-rules.md) | Did the rules that replaced the guesses slow the main job? |
 | [steps-left-behind.md](steps-left-behind.md) | Was "Saved" broken when ranks left steps behind? |
 | [no-step-accepted-for-a-minute.md](no-step-accepted-for-a-minute.md) | Why was no step accepted for a minute? |
 | [missed-rows-in-the-kept-check.md](missed-rows-in-the-kept-check.md) | Why did the long check of `--keep` run out of time? |
