@@ -173,10 +173,19 @@ def test_a_streams_last_steps_outlast_workers_that_all_retire(cluster):
 
 
 def test_a_job_between_two_legs_keeps_retiring_workers_until_its_run_ends(cluster, tmp_path):
-    def recipe(arrays):
+    def pass_gate():
         while (tmp_path / "gate").exists():
             time.sleep(0.01)
-        return {"sum": arrays["u"].sum(axis=1)}
+        return 1.0
+
+    class Gated(float):
+        """A later leg does not run the recipe again, but it opens the copies of its operands."""
+
+        def __reduce__(self):
+            return pass_gate, ()
+
+    def recipe(arrays):
+        return {"sum": (arrays["u"] * Gated(1)).sum(axis=1)}
 
     cluster.job.cancel()
     job = cluster.client.submit(recipe, name="picky")
@@ -186,4 +195,5 @@ def test_a_job_between_two_legs_keeps_retiring_workers_until_its_run_ends(cluste
         bridge.redistribute({"u": [tailrace.Block((2,), (start,), (1,), "float64") for start in (0, 1)]})
         eventually(lambda: job.present_listing().compiling_for and job.directory.placement.jobs[-1].is_over)
         retire_all_and_await(cluster, "job 'picky', which has yet to finish")
+        assert job.present_listing().compiling_for
     assert [worker.wait() for worker in cluster.workers] == [0, 0]
