@@ -210,7 +210,13 @@ def test_a_dict_goes_on_if_its_replacement_was_refused_before_a_redistribution(c
 
 def test_a_leg_that_ends_before_a_job_is_compiled_is_skipped_and_keeps_its_lags(client, rank, gate):
     def growth(passed, arrays):
-        x = passed(arrays)["u"][:, 0]
+        class Gated(float):
+            """A later leg does not run the recipe again, but it opens the copies of its operands."""
+
+            def __reduce__(self):
+                return passed, (1.0,)
+
+        x = arrays["u"][:, 0] * Gated(1)
         return {"x": running_sum(x - x.lag(1))}
 
     client.submit(first, "alert", priority=1)
@@ -218,6 +224,7 @@ def test_a_leg_that_ends_before_a_job_is_compiled_is_skipped_and_keeps_its_lags(
     rank.put(3)
     gate.shut()
     rank.redistribute(client)
+    eventually(gate.is_reached)
     rank.put(2, waits=False)
     rank.redistribute(client)
     gate.open()
