@@ -140,7 +140,7 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
     cluster = stack.enter_context(tailrace.LocalCluster(options.workers, "16GB"))
     client = stack.enter_context(tailrace.Client(cluster.address))
     analyst = rig.Analyst(simulation, client)
-    analyst.checker = CheckerByJob(field, simulation.reference)
+    analyst.checker = CheckerByJob(simulation)
     jobs = [submit_recipe(client, name) for name in options.jobs]
     simulation.join(cluster.address)
     simulation.wait_for_analysis()

@@ -65,9 +65,9 @@ class Phase:
 class Analyst:
     """Reads the jobs' results as they come, and checks them against what the simulation has put."""
 
-    def __init__(self, simulation: Simulation, client: Any) -> None:
+    def __init__(self, simulation: Simulation, client: Any, checker: Any = None) -> None:
         self.simulation, self.client = simulation, client
-        self.checker = Checker(simulation.field, simulation.reference)
+        self.checker = checker or Checker(simulation.field, simulation.reference)
         self._inboxes: dict[str, queue.SimpleQueue] = {}
 
     def follow(self, job: Any) -> None:

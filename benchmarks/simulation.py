@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from multiprocessing.connection import Connection, wait
 from typing import Any, Self
 
@@ -77,22 +77,28 @@ class Ranks:
         self.field, self.ranks, self.index = field, ranks, index
         self.arrivals = np.frombuffer(arrivals, np.int64)
         self.chunks = [[field.variant(rank, number) for number in range(VARIANTS)] for rank in ranks]
-        self.copies = [variants[0].copy(order="K") for variants in self.chunks]
         self.connect = tailrace.Bridge  # Imports now, outside the measured join time and memory.
         self.bridges: list[Any] = []
 
-    def reference(self) -> Reference:
+    @cached_property
+    def copies(self) -> list[np.ndarray]:
+        return [variants[0].copy(order="K") for variants in self.chunks]
+
+    def reference(self) -> Reference | None:
         pairs = zip(self.ranks, self.chunks, strict=True)
         return Reference.merge(Reference.of(self.field, rank, variants) for rank, variants in pairs)
 
     def join(self, address: str, first_step: int, arrays: int) -> None:
+        os.environ["TAILRACE_LAUNCH"] = "benchmark"  # Unlike `launch=`, this lets older releases run too.
+        connect = partial(self.connect, address, size=self.field.ranks, first_step=first_step)
+        self.bridges = [connect(rank=rank, arrays=self.declaration(rank, arrays)) for rank in self.ranks]
+
+    def declaration(self, rank: int, arrays: int) -> dict[str, tailrace.Block]:
         names = ["x", *(f"unread{number}" for number in range(1, arrays))]
-        connect = partial(
-            self.connect, address, size=self.field.ranks, first_step=first_step, launch="benchmark"
-        )
-        self.bridges = [
-            connect(rank=rank, arrays=dict.fromkeys(names, self.field.block(rank))) for rank in self.ranks
-        ]
+        return dict.fromkeys(names, self.field.block(rank))
+
+    def arrays(self, rank: int, step: int, chunk: Any) -> dict[str, np.ndarray]:
+        return {"x": chunk}
 
     def wait_for_primaries(self) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -125,7 +131,7 @@ class Ranks:
             _sleep_until(due)
             row["began"] = time.monotonic()
             for bridge, chunk in zip(self.bridges, given, strict=False):
-                arrays, now = {"x": chunk}, time_of(step)
+                arrays, now = self.arrays(bridge.rank, step, chunk), time_of(step)
                 began = time.monotonic()
                 receipt = bridge.put(arrays, time=now, wait=pace.wait)
                 ended = time.monotonic()
@@ -197,7 +203,7 @@ def _serve(pipe: Connection, cores: Sequence[int], player: type[Ranks], *argumen
 class Simulation:
     """Has a process for each entry of `cores`, which lists the cores that the process may use."""
 
-    def __init__(self, field: Field, cores: Sequence[Sequence[int]], player: type[Ranks] = Ranks) -> None:
+    def __init__(self, field: Any, cores: Sequence[Sequence[int]], player: type[Ranks] = Ranks) -> None:
         context = multiprocessing.get_context("forkserver")
         self.field = field
         self._arrivals = context.RawArray("q", len(cores))
@@ -211,7 +217,8 @@ class Simulation:
             self._pipes.append(near)
             far.close()
         self.pids = [process.pid for process in self._processes]
-        self.reference = Reference.merge(self.call("reference"))
+        parts = self.call("reference")
+        self.reference = Reference.merge(parts) if all(parts) else None
 
     def __enter__(self) -> Self:
         return self

@@ -14,7 +14,9 @@ import argparse
 import os
 import sys
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -23,9 +25,9 @@ from threadpoolctl import threadpool_limits
 
 import tailrace
 from benchmarks import rig, usage
-from benchmarks.scale.bridges import submit_recipe
+from benchmarks.scale import bridges
 from benchmarks.simulation import Pace, Simulation
-from benchmarks.workload import Checker, Field, Reference, ten_jobs
+from benchmarks.workload import Checker, Field, ten_jobs
 from tailrace.executor.process import NAME_PREFIX
 from tailrace.net import loops
 
@@ -35,7 +37,8 @@ CORES_PER_WORKER = 2
 class CheckerByJob(Checker):
     """Under overload the jobs skip different steps, so each has its own right answers."""
 
-    def __init__(self, field: Field, reference: Reference) -> None:
+    def __init__(self, simulation: Simulation) -> None:
+        field, reference = simulation.field, simulation.reference
         super().__init__(field, reference)
         self._checkers = {name: Checker(field, reference) for name in ten_jobs()}
 
@@ -50,39 +53,53 @@ class CheckerByJob(Checker):
             self.worst_error = max(self.worst_error, checker.worst_error)
 
 
-def parse() -> argparse.Namespace:
-    parser = rig.parser(__doc__)
+def add_options(parser: argparse.ArgumentParser, jobs: list[str]) -> None:
     add = parser.add_argument
     add("--ranks", type=int, default=512)
-    add("--heavy", type=int, default=4, help="ranks with ten times the median; a divisor of --ranks, or 0")
     add("--workers", type=int, default=8, help=f"with {CORES_PER_WORKER} cores each, which they share")
-    add("--chunk", type=int, nargs=3, default=(150, 125, 64), metavar="N", help="a rank's float32 block")
     add("--processes", type=int, default=32, help="that play the ranks")
-    add("--jobs", nargs="+", choices=ten_jobs(), default=list(ten_jobs()))
+    add("--jobs", nargs="+", choices=jobs, default=jobs)
     add("--steps", type=int, default=20, help="timed steps")
     add("--warm", type=int, default=5, help="untimed steps before them, one at a time")
     add("--period", type=float, default=1.0, help="seconds a step")
     add("--memory-limit", default="32GB", help="of each worker; the jobs reserve far more than they use")
+
+
+def parse() -> argparse.Namespace:
+    parser = rig.parser(__doc__)
+    add_options(parser, list(ten_jobs()))
+    add = parser.add_argument
+    add("--heavy", type=int, default=4, help="ranks with ten times the median; a divisor of --ranks, or 0")
+    add("--chunk", type=int, nargs=3, default=(150, 125, 64), metavar="N", help="a rank's float32 block")
     options = parser.parse_args()
     if options.ranks % (options.heavy or 1):
         parser.error("--heavy must divide --ranks")
     return options
 
 
-def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
-    field = Field(options.ranks, tuple(options.chunk), options.seed, heavy=options.heavy)
+def measure(
+    options: argparse.Namespace,
+    stack: ExitStack,
+    simulate: Callable[[list[list[int]]], Simulation],
+    checker_of: Callable[[Simulation], Any],
+    recipe: Callable[[str, Any], dict[str, Any]],
+) -> dict[str, Any]:
+    """`simulate` takes the cores of each process, and `recipe` a job's name and the arrays."""
     cores, count = sorted(os.sched_getaffinity(0)), CORES_PER_WORKER * options.workers
     workers_cores, other_cores = cores[:count], cores[count:] or cores
-    simulation = stack.enter_context(Simulation(field, [other_cores] * min(options.processes, options.ranks)))
+    simulation = stack.enter_context(simulate([other_cores] * min(options.processes, options.ranks)))
     usage.pin([os.getpid()], workers_cores)  # The workers and all their children inherit this.
     cluster = stack.enter_context(tailrace.LocalCluster(options.workers, options.memory_limit))
     usage.pin([os.getpid(), *cluster.scheduler.pids], other_cores)
     stack.enter_context(threadpool_limits(1))
     client = stack.enter_context(tailrace.Client(cluster.address))
-    analyst, roles = rig.Analyst(simulation, client), rig.roles_of(simulation, cluster)
-    analyst.checker = CheckerByJob(field, simulation.reference)
+    analyst = rig.Analyst(simulation, client, checker_of(simulation))
+    roles, step_mb = rig.roles_of(simulation, cluster), round(simulation.field.step_bytes / 1e6)
 
-    jobs = [submit_recipe(client, name) for name in options.jobs]
+    jobs = [
+        client.submit(partial(recipe, name), name=name, priority=int(name == "alert"))
+        for name in options.jobs
+    ]
     simulation.join(cluster.address)
     simulation.wait_for_analysis()
     for name, job in zip(options.jobs, jobs, strict=True):
@@ -97,7 +114,7 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
     used = {role: seconds - before[role] for role, seconds in _cpu_seconds(roles).items()}
     analysed = {name: int(np.isfinite(moments).sum()) for name, moments in phase.arrived.items()}
     return {
-        "setup": {"step_mb": round(field.step_bytes / 1e6), "steps": options.steps, "seed": options.seed},
+        "setup": {"step_mb": step_mb, "steps": options.steps, "seed": options.seed},
         "steps": analysed,
         "stall_ms": rig.milliseconds(phase.played.slowest("stall")),
         "alert_ms": rig.milliseconds(phase.delays_s("alert")) if "alert" in analysed else None,
@@ -123,8 +140,9 @@ def _cpu_seconds(roles: usage.Roles) -> dict[str, float]:
 def main() -> None:
     options = parse()
     loops.raise_file_limit()
+    field = Field(options.ranks, tuple(options.chunk), options.seed, heavy=options.heavy)
     with ExitStack() as stack:
-        figures = measure(options, stack)
+        figures = measure(options, stack, partial(Simulation, field), CheckerByJob, bridges.recipe)
     rig.report(figures, options.json)
 
 

@@ -38,6 +38,13 @@ def test_the_target_machine_checks_each_job_with_a_heavy_rank():
     assert (figures["answers"]["checked"], figures["answers"]["wrong"]) == (2 * 3, 0)
 
 
+def test_the_wide_mix_checks_each_diagnostic():
+    figures = json.loads(
+        benchmark("wide --ranks 4 --workers 2 --processes 2 --cells 8 8 8 --warm 1 --steps 1 --json")
+    )
+    assert (figures["answers"]["checked"], figures["answers"]["wrong"]) == (10 * 2, 0)
+
+
 def test_scale_of_steps_stores_figures_and_draws_them(tmp_path):
     results, image = tmp_path / "scale.json", tmp_path / "scale.png"
     benchmark(f"scale.steps {TINY} --steps 4 --period 0.25 --results {results} --image {image}")

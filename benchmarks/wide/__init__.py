@@ -1,0 +1,1 @@
+"""A second mix of jobs, on fields as plasma codes hold them."""
