@@ -157,12 +157,12 @@ class Keeper:
         self._directory.caller.ends_with_cluster = True
         try:
             self._confirmer.begin(self._campaign.id, self._recipe_ids)
-            logger.info(
-                "Recording job %r in %s. Ctrl-C stops the recording, and not the job.",
-                self._campaign.name,
-                self._recorder.directory,
-            )
             with self._termination.on_sigterm():
+                logger.info(
+                    "Recording job %r in %s. Ctrl-C stops the recording, and not the job.",
+                    self._campaign.name,
+                    self._recorder.directory,
+                )
                 error = self._keep()
         except ClusterStopped:
             error = self._after_stop()
@@ -269,6 +269,7 @@ class Keeper:
     def _look(self) -> None:
         """Asks the root worker, and the scheduler only if the root has news of the jobs or cannot tell."""
         directory, stats = self._directory, None
+        self._termination.begin_look()
         with suppress(ClusterError):
             stats = loops.call(directory.probe_root()) if directory.placement.members else None
         placement = directory.placement
@@ -287,8 +288,9 @@ class Keeper:
         self._placement = placement
         self._find_recipes()
         self._progress.see(placement, stats, self._programs.values())
-        pipelines = (pipeline for program in self._programs.values() for pipeline in program.pipelines)
-        self._termination.follow(pipelines, self._progress)
+        if not stats or stats.version == placement.version:  # Otherwise the progress is of other programs.
+            pipelines = (pipeline for program in self._programs.values() for pipeline in program.pipelines)
+            self._termination.follow(pipelines, self._progress)
 
     def _find_recipes(self) -> None:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""

@@ -27,7 +27,7 @@ class Termination:
         """The pipelines and versions of the states that are to be saved."""
         self.drained: set[int] = set()
         """The pipelines that will get no further step before the kill. It is empty until the signal."""
-        self._is_requested = self._was_root_leaving = False
+        self._is_requested = self._was_requested_before_look = self._was_root_leaving = False
 
     @contextmanager
     def on_sigterm(self) -> Iterator[None]:
@@ -42,12 +42,16 @@ class Termination:
         finally:
             signal.signal(signal.SIGTERM, before)
 
+    def begin_look(self) -> None:
+        """Only a look at the cluster that began after the signal shows all that was committed before it."""
+        self._was_requested_before_look = self._is_requested
+
     def follow(self, pipelines: Iterable[Pipeline], progress: RunProgress) -> None:
         """The root worker knows of its own signal at once, and the run state only once a scheduler does.
 
         Settled goals move again only if the workers' signal comes late, since skipped steps never end.
         """
-        is_requested, is_retiring = self._is_requested, progress.is_retiring
+        is_requested, is_retiring = self._was_requested_before_look, progress.is_retiring
         has_news = progress.is_root_leaving != self._was_root_leaving
         if not (is_requested or is_retiring) or (self.is_settled and not has_news):
             return

@@ -17,6 +17,7 @@ def test_the_goals_take_up_a_late_signal_to_the_workers_and_then_chase_no_skippe
     def goal_at(step, is_leaving, has_open_steps):
         headway = Headway(0, FOREVER, Watermark(step), False, has_open_steps)
         progress = SimpleNamespace(is_root_leaving=is_leaving, is_retiring=is_leaving, of=lambda _: headway)
+        termination.begin_look()
         termination.follow([PIPELINE], progress)
         return termination.is_settled, termination.last_results[PIPELINE.id]
 
@@ -25,3 +26,12 @@ def test_the_goals_take_up_a_late_signal_to_the_workers_and_then_chase_no_skippe
     assert goal_at(5, False, True) == goal_at(6, False, True) == (True, 4)
     assert goal_at(7, True, True) == (False, 6)
     assert goal_at(9, True, False) == goal_at(20, True, False) == (True, 8)
+
+
+def test_a_look_that_began_before_the_signal_sets_no_goals():
+    termination, before_the_run = Termination(), SimpleNamespace(is_root_leaving=False, is_retiring=False)
+    termination.begin_look()
+    with termination.on_sigterm():
+        signal.raise_signal(signal.SIGTERM)
+    termination.follow([], before_the_run)
+    assert not termination.is_settled
