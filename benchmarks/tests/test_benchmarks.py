@@ -40,7 +40,7 @@ def test_the_target_machine_checks_each_job_with_a_heavy_rank():
 
 def test_the_wide_mix_checks_each_diagnostic():
     figures = json.loads(
-        benchmark("wide --ranks 4 --workers 2 --processes 2 --cells 8 8 8 --warm 1 --steps 1 --json")
+        benchmark("wide --ranks 4 --workers 2 --processes 2 --cells 16 8 8 --warm 1 --steps 1 --json")
     )
     assert (figures["answers"]["checked"], figures["answers"]["wrong"]) == (10 * 2, 0)
 

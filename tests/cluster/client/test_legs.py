@@ -497,21 +497,29 @@ def test_zipped_shards_that_keep_up_go_on_in_each_leg(client, rank, pool):
 
 
 def test_a_recording_has_skipped_rows_for_the_legs_that_had_no_program(cluster, client, rank, tmp_path):
-    shut, kept = tmp_path / "shut", tmp_path / "kept"
+    shut, reached, kept = tmp_path / "shut", tmp_path / "reached", tmp_path / "kept"
     (path := tmp_path / "edge.py").write_text(
         "import os, time\n"
-        "def analyses(arrays):\n"
+        "def passed():\n"
         f"    while os.path.exists({str(shut)!r}):\n"
+        f"        open({str(reached)!r}, 'w').close()\n"
         "        time.sleep(0.02)\n"
-        "    return {'x': arrays['u'][:, 0]}\n"
+        "    return 1.0\n"
+        "class Gated(float):  # A later leg opens the copies of a recipe's operands, and runs nothing else.\n"
+        "    def __reduce__(self):\n"
+        "        return passed, ()\n"
+        "def analyses(arrays):\n"
+        "    return {'x': arrays['u'][:, 0] * Gated(1)}\n"
     )
     client.submit(first, "alert", priority=1)
     with Command("submit", cluster.address, path, "--keep", kept) as command:
         command.line("Recording job")
         for is_last in False, True:
             rank.put(2)
+            reached.unlink(missing_ok=True)
             shut.touch()
             rank.redistribute(client)
+            eventually(reached.exists)
             rank.put(2, waits=False)
             if not is_last:
                 rank.redistribute(client)

@@ -42,23 +42,24 @@ def test_the_solvers_thread_makes_no_full_pass_between_a_puts_call_and_its_retur
 
 @pytest.mark.usefixtures("eager_collector")
 def test_no_thread_starts_a_pass_while_a_put_is_at_work(bridge):
-    receipts, generations_in_put, generations = [], set(), set()
+    """The callback is built in. One in Python could lose the GIL, and report an earlier pass in mid-put."""
+    receipts, latest_by_phase, started_in_put = [], {}, []
     work = bridge._put
 
     def watched_work(*arguments):
-        nonlocal is_in_put
-        is_in_put = True
+        latest_by_phase.clear()
         receipt = work(*arguments)
-        is_in_put = False
+        started_in_put.append(latest_by_phase.get("start"))
         return receipt
 
-    bridge._put, is_in_put = watched_work, False
-    gc.callbacks.append(
-        lambda _, info: (generations_in_put if is_in_put else generations).add(info["generation"])
-    )
+    bridge._put, before = watched_work, gc.get_stats()
+    gc.callbacks.append(latest_by_phase.__setitem__)
     for _ in range(5000):
         receipts.append([bridge.put({"x": [0.0] * 4})])
-    assert (generations_in_put, generations) == (set(), {0, 1, 2})
+    assert started_in_put == [None] * 5000
+    assert all(
+        now["collections"] > then["collections"] for now, then in zip(gc.get_stats(), before, strict=True)
+    )
 
 
 @pytest.mark.parametrize("is_enabled", [True, False])
