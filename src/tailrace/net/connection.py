@@ -16,7 +16,7 @@ from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
 from tailrace.net import _sender, bulk, contact, frames, handshake, loops, powers, sockets
-from tailrace.net.filling import Fillers
+from tailrace.net.filling import CACHED_BYTES, Fillers
 from tailrace.net.frames import FrameReader
 from tailrace.net.gateway import Gateway
 from tailrace.net.handshake import HandshakeReader, Purpose
@@ -33,8 +33,6 @@ BACKLOG_BYTES = 256 << 20
 """About the most that waits in the transport. At 2 GiB uvloop closes the link."""
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
-CACHED_BYTES = 512 << 10
-"""The most that the event loop reads at once, so that it is checked while it is in the core's own cache."""
 TURN_BYTES = 2 << 20
 """After this much, a link lets the loop see to the others, so that no alert waits behind whole pieces."""
 REJECTED = "the peer hung up in the handshake, as one with another token does"
@@ -430,9 +428,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         parts: list[Payload] = []
         for body in bodies:
-            if self._segments:
-                parts.append(self._segments.prefix_for(body))
-            parts.append(body)
+            parts += self._segments.parts_for(body) if self._segments else [body]
         self.traffic.bytes_out += (size_bytes := sum(map(len, parts)))
         if size_bytes <= segments.COPIED_BYTES:
             self._transport.write(b"".join(parts))

@@ -11,6 +11,8 @@ from tailrace.net.threads import Pool
 
 LEAST_BYTES = 16 << 20
 """The event loop receives less than this by itself, since a thread would cost more than it saves."""
+CACHED_BYTES = 512 << 10
+"""The most that is read at once, so that it is checked while it is in the core's own cache."""
 THREADS = 3
 WAKE_BYTES = 1 << 20
 POLL_TIMEOUT_MS = 10
@@ -64,7 +66,7 @@ def _receive(own: socket.socket, buffer: memoryview, note_read: Callable[[int], 
                 and time.monotonic() < deadline
                 and poll.poll(POLL_TIMEOUT_MS)
             ):
-                if not (size_bytes := own.recv_into(buffer[filled:])):
+                if not (size_bytes := own.recv_into(buffer[filled:][:CACHED_BYTES])):
                     break
                 filled += size_bytes
                 note_read(size_bytes)

@@ -4,7 +4,8 @@
  * all the queues of a process. It puts each buffer that it has written on a list, because giving a buffer back
  * needs the GIL. Python calls `release` when the peer confirms a piece, or when the thread signals an eventfd.
  *
- * The thread also computes the tag of each segment's body (stream/tags.py), with the OpenSSL that bulk.py finds.
+ * The thread also computes the tag of each segment's body (segments.h), a stretch at a time as the body leaves.
+ * It tags one body after another, so the link's tagger is never begun again in the middle of one.
  *
  * A borrowed buffer's pages go to the socket by way of a pipe, uncopied. pages.py has the rule for those.
  *
@@ -31,31 +32,31 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "segments.h"
+
 #define NEVER INT64_MAX
 #define NS_PER_S 1000000000
-#define BUFFERS_PER_WRITE 64
-#define PIPE_BYTES (256 << 10) /* All of a user's pipes share a limit, which is 64 MiB by default. */
+#define PARTS_PER_WRITE 96
+#define STRETCH_BYTES (256 << 10) /* It stays in the core's cache. All of a user's pipes share 64 MiB by default. */
 #define FIRST_SOCKET 2
-#define KEY_BYTES 32
-#define NONCE_BYTES 12
-#define TAG_BYTES 16
-#define EVP_CTRL_GCM_GET_TAG 0x10
 #define CAPSULE_NAME "tailrace.net._sender.Queue"
 
+/* One segment. */
 typedef struct Item {
     struct Item *next;
-    Py_buffer view;
-    Py_ssize_t written_bytes;
-    int64_t due_ns; /* The earliest time at which it may be written. */
-    bool borrowed;
-    bool lacks_tag; /* It is to hold the tag of the next item, which has yet to be computed. */
-    unsigned char nonce[NONCE_BYTES], tag[TAG_BYTES];
+    Header header;
+    Py_buffer body;
+    unsigned char tag[TAG_BYTES];
+    Py_ssize_t tagged_bytes;  /* Of the body. */
+    Py_ssize_t written_bytes; /* Of the whole segment. */
+    int64_t due_ns;           /* The earliest time at which it may be written. */
+    bool borrowed, has_tag;
 } Item;
 
 typedef struct Queue {
     struct Queue *next_active;
     Item *first, *last;
-    void *cipher;   /* OpenSSL's context with the link's key, or NULL if Python computes the tags. */
+    Tagger bodies;
     int fd;         /* The queue's own duplicate of the socket, or -1 before `attach` and after `close`. */
     int error;      /* The errno of the write that failed, or 0. */
     int pipe[2];    /* For borrowed buffers, or -1 until the first of them. */
@@ -65,17 +66,6 @@ typedef struct Queue {
     bool closed;
     bool abandoned; /* Python no longer refers to the queue. */
 } Queue;
-
-/* They are found at run time, so that building needs no headers of OpenSSL. */
-static struct {
-    const void *(*aes_256_gcm)(void);
-    void *(*new_context)(void);
-    void (*free_context)(void *context);
-    int (*control)(void *context, int request, int size, void *answer);
-    int (*begin)(void *context, const void *algorithm, void *engine, const void *key, const void *nonce);
-    int (*update)(void *context, void *output, int *output_bytes, const void *input, int input_bytes);
-    int (*finish)(void *context, void *output, int *output_bytes);
-} openssl;
 
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static Queue *active;
@@ -121,7 +111,7 @@ static void tidy(Queue *queue) {
         if (queue->pipe[0] >= 0) close(queue->pipe[0]), close(queue->pipe[1]);
         queue->fd = -1;
     }
-    if (queue->abandoned && queue->cipher) openssl.free_context(queue->cipher);
+    if (queue->abandoned) close_tagger(&queue->bodies);
     if (queue->abandoned) free(queue);
 }
 
@@ -141,72 +131,95 @@ static void nudge(void) {
     eventfd_write(nudge_fd, 1);
 }
 
-static struct iovec unwritten(const Item *item) {
-    return (struct iovec){(char *)item->view.buf + item->written_bytes, item->view.len - item->written_bytes};
+static Py_ssize_t size_of(const Item *item) {
+    return sizeof item->header + item->body.len + TAG_BYTES;
 }
 
-/* Puts the next pages of a borrowed item into the pipe, unless it has some. Returns whether that worked. */
-static bool fill_pipe(Queue *queue, const Item *item) {
+/* Tags the next stretch of the body, unless an earlier one is still unwritten. */
+static void tag_ahead(Tagger *tagger, Item *item) {
+    Py_ssize_t written_bytes = Py_MAX(0, item->written_bytes - (Py_ssize_t)sizeof item->header);
+    if (item->has_tag || item->tagged_bytes > written_bytes) return;
+    if (!item->tagged_bytes) begin_tag(tagger, item->header.serial, "body");
+    Py_ssize_t size_bytes = Py_MIN(STRETCH_BYTES, item->body.len - item->tagged_bytes);
+    add_to_tag(tagger, (char *)item->body.buf + item->tagged_bytes, size_bytes);
+    item->tagged_bytes += size_bytes;
+    if ((item->has_tag = item->tagged_bytes == item->body.len)) finish_tag(tagger, item->tag);
+}
+
+enum { HEADER, BODY, TAG, PARTS };
+
+/* Sets what may be written now of each of the item's parts. */
+static void find_parts(Item *item, struct iovec *parts) {
+    parts[HEADER] = (struct iovec){&item->header, sizeof item->header};
+    parts[BODY] = (struct iovec){item->body.buf, item->tagged_bytes};
+    parts[TAG] = (struct iovec){item->tag, item->has_tag ? TAG_BYTES : 0};
+    for (size_t part = 0, left = item->written_bytes, passed; left; part++, left -= passed) {
+        passed = Py_MIN(left, parts[part].iov_len);
+        parts[part] = (struct iovec){(char *)parts[part].iov_base + passed, parts[part].iov_len - passed};
+    }
+}
+
+/* Puts the pages into the pipe, unless it still has some. Returns whether that worked. */
+static bool fill_pipe(Queue *queue, const struct iovec *pages) {
     if (queue->piped_bytes) return true;
     if (queue->pipe[0] < 0) {
         if (pipe2(queue->pipe, O_CLOEXEC | O_NONBLOCK) < 0) return false;
-        fcntl(queue->pipe[0], F_SETPIPE_SZ, PIPE_BYTES);
+        fcntl(queue->pipe[0], F_SETPIPE_SZ, STRETCH_BYTES);
     }
-    struct iovec rest = unwritten(item);
-    ssize_t count = vmsplice(queue->pipe[1], &rest, 1, SPLICE_F_NONBLOCK);
+    ssize_t count = vmsplice(queue->pipe[1], pages, 1, SPLICE_F_NONBLOCK);
     queue->piped_bytes = Py_MAX(0, count);
     return count > 0;
 }
 
-static ssize_t drain_pipe(Queue *queue, const Item *item) {
-    int more = item->written_bytes + queue->piped_bytes < item->view.len ? SPLICE_F_MORE : 0;
-    ssize_t count = splice(queue->pipe[0], NULL, queue->fd, NULL, queue->piped_bytes, SPLICE_F_NONBLOCK | more);
+static ssize_t drain_pipe(Queue *queue) {
+    ssize_t count = splice(queue->pipe[0], NULL, queue->fd, NULL, queue->piped_bytes, SPLICE_F_NONBLOCK | SPLICE_F_MORE);
     if (count > 0) queue->piped_bytes -= count;
     return count;
 }
 
-/* If OpenSSL fails, the tag stays zero. The peer takes that for damage, and asks for the body again. */
-static void fill_tag(void *cipher, Item *item) {
-    const Py_buffer *body = &item->next->view;
-    int ignored;
-    if (openssl.begin(cipher, NULL, NULL, NULL, item->nonce) == 1 &&
-        (!body->len || openssl.update(cipher, NULL, &ignored, body->buf, body->len) == 1) &&
-        openssl.finish(cipher, item->tag, &ignored) == 1)
-        openssl.control(cipher, EVP_CTRL_GCM_GET_TAG, TAG_BYTES, item->tag);
-    item->lacks_tag = false;
+/* Writes about a stretch of the items, or less if the socket is full. It needs no mutex. */
+static ssize_t write_items(Queue *queue, Item **items, size_t count) {
+    struct iovec parts[PARTS_PER_WRITE], *own = parts;
+    int flags = MSG_DONTWAIT | MSG_NOSIGNAL;
+    for (size_t i = 0, size_bytes = 0; i < count && size_bytes < STRETCH_BYTES; i++) {
+        tag_ahead(&queue->bodies, items[i]);
+        find_parts(items[i], own);
+        if (items[i]->borrowed && own[HEADER].iov_len) {
+            own++, flags |= MSG_MORE;
+            break;
+        }
+        /* Some containers forbid vmsplice. The bytes are then copied like any others. */
+        if (items[i]->borrowed && own[BODY].iov_len && fill_pipe(queue, &own[BODY])) return drain_pipe(queue);
+        size_bytes += own[BODY].iov_len;
+        own += PARTS;
+        if (!items[i]->has_tag) {
+            flags |= MSG_MORE;
+            break;
+        }
+    }
+    return sendmsg(queue->fd, &(struct msghdr){.msg_iov = parts, .msg_iovlen = own - parts}, flags);
 }
 
-/* Writes as much as the socket takes now. The mutex is let go of during the write. */
+/* Writes the next of what is due. The mutex is let go of during the write. */
 static void write_some(Queue *queue) {
-    struct iovec parts[BUFFERS_PER_WRITE];
-    Item *items[BUFFERS_PER_WRITE];
-    struct msghdr message = {.msg_iov = parts};
+    Item *items[PARTS_PER_WRITE / PARTS], *item = queue->first;
+    size_t item_count = 0;
     int64_t now = now_ns();
-    Item *item = queue->first;
-    Item *first = item;
-    do {
-        items[message.msg_iovlen] = item;
-        parts[message.msg_iovlen++] = unwritten(item);
-        item = item->next;
-    } while (item && item->due_ns <= now && !item->borrowed && message.msg_iovlen < BUFFERS_PER_WRITE);
+    do items[item_count++] = item;
+    while ((item = item->next) && item->due_ns <= now && item_count < PARTS_PER_WRITE / PARTS);
     queue->writing = true;
     pthread_mutex_unlock(&mutex);
-    for (size_t i = 0; i < message.msg_iovlen; i++)
-        if (items[i]->lacks_tag) fill_tag(queue->cipher, items[i]);
-    /* Some containers forbid vmsplice. The bytes are then copied like any others. */
-    ssize_t count = first->borrowed && fill_pipe(queue, first)
-                        ? drain_pipe(queue, first)
-                        : sendmsg(queue->fd, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    ssize_t count = write_items(queue, items, item_count);
     int error = count < 0 ? errno : 0;
     pthread_mutex_lock(&mutex);
     queue->writing = false;
     if (error != EAGAIN && error != EINTR) queue->error = error;
-    while (count >= 0 && (item = queue->first)) { /* An empty body is finished along with its tag. */
-        Py_ssize_t part = Py_MIN(count, item->view.len - item->written_bytes);
+    while (count > 0) {
+        item = queue->first;
+        Py_ssize_t part = Py_MIN(count, size_of(item) - item->written_bytes);
         count -= part;
         item->written_bytes += part;
-        if (item->written_bytes < item->view.len) break;
-        finish_first(queue);
+        if (item->written_bytes == size_of(item)) finish_first(queue);
     }
 }
 
@@ -344,7 +357,7 @@ static void after_fork_in_child(void) {
 static void release_items(Item *item) {
     for (Item *next; item; item = next) {
         next = item->next;
-        PyBuffer_Release(&item->view);
+        PyBuffer_Release(&item->body);
         free(item);
     }
 }
@@ -377,29 +390,6 @@ static void abandon(PyObject *capsule) {
     end(PyCapsule_GetPointer(capsule, CAPSULE_NAME), true);
 }
 
-/* Only this takes OpenSSL's locks. The thread never does, so a forked child cannot inherit one that it holds. */
-static void *new_cipher(const void *key) {
-    void *cipher = openssl.new_context();
-    if (!cipher || openssl.begin(cipher, openssl.aes_256_gcm(), NULL, key, NULL) == 1) return cipher;
-    openssl.free_context(cipher);
-    return NULL;
-}
-
-static int as_address(PyObject *number, void **address) {
-    return (*address = PyLong_AsVoidPtr(number)) != NULL;
-}
-
-static PyObject *use_openssl(PyObject *Py_UNUSED(module), PyObject *addresses) {
-    if (!PyArg_ParseTuple(addresses, "O&O&O&O&O&O&O&", as_address, &openssl.aes_256_gcm, as_address,
-                          &openssl.new_context, as_address, &openssl.free_context, as_address, &openssl.control,
-                          as_address, &openssl.begin, as_address, &openssl.update, as_address, &openssl.finish))
-        return NULL;
-    void *trial = new_cipher((char[KEY_BYTES]){0});
-    if (!trial) Py_RETURN_FALSE;
-    openssl.free_context(trial);
-    Py_RETURN_TRUE;
-}
-
 static PyObject *start(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     if (finished_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
     return PyLong_FromLong(finished_fd);
@@ -420,14 +410,14 @@ static PyObject *release(PyObject *Py_UNUSED(module), PyObject *arguments) {
 }
 
 static PyObject *create(PyObject *Py_UNUSED(module), PyObject *key) {
-    if (key != Py_None && (!openssl.finish || PyBytes_Size(key) != KEY_BYTES))
+    if (!openssl.finish || PyBytes_Size(key) != KEY_BYTES)
         return PyErr_Format(PyExc_ValueError, "a key has %d bytes, and needs `use_openssl` first", KEY_BYTES);
     Queue *queue = calloc(1, sizeof *queue);
     if (!queue) return PyErr_NoMemory();
     queue->fd = queue->pipe[0] = -1;
     PyObject *capsule = PyCapsule_New(queue, CAPSULE_NAME, abandon);
     if (!capsule) free(queue);
-    else if (key != Py_None && !(queue->cipher = new_cipher(PyBytes_AsString(key)))) {
+    else if (!open_tagger(&queue->bodies, PyBytes_AsString(key))) {
         Py_DECREF(capsule);
         return PyErr_NoMemory();
     }
@@ -466,25 +456,23 @@ static PyObject *forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
     return PyLong_FromUnsignedLong(count);
 }
 
-enum { HEADER, TAG, BODY, PARTS };
-
-/* Makes the item for one part of a (header, nonce, body, is_borrowed). Returns NULL with a Python error set. */
-static Item *make_item(const Queue *queue, PyObject *segment, int part) {
+/* Makes the item for a (header, body, is_borrowed). Returns NULL with a Python error set. */
+static Item *make_item(PyObject *segment) {
     Item *item = calloc(1, sizeof *item);
     if (!item) return (Item *)PyErr_NoMemory();
-    PyObject *contents = PyTuple_GetItem(segment, part);
-    if (!contents || PyObject_GetBuffer(contents, &item->view, PyBUF_SIMPLE) < 0) {
-        free(item);
-        return NULL;
+    PyObject *header;
+    int borrowed;
+    if (PyArg_ParseTuple(segment, "Sy*p", &header, &item->body, &borrowed)) {
+        item->borrowed = borrowed;
+        if (PyBytes_Size(header) == sizeof item->header) {
+            memcpy(&item->header, PyBytes_AsString(header), sizeof item->header);
+            return item;
+        }
+        PyBuffer_Release(&item->body);
+        PyErr_Format(PyExc_ValueError, "a header has %zu bytes", sizeof item->header);
     }
-    if (part == TAG && queue->cipher && item->view.len == NONCE_BYTES) {
-        memcpy(item->nonce, item->view.buf, NONCE_BYTES);
-        PyBuffer_Release(&item->view);
-        item->view = (Py_buffer){.buf = item->tag, .len = TAG_BYTES};
-        item->lacks_tag = true;
-    }
-    item->borrowed = part == BODY && PyTuple_GetItem(segment, PARTS) == Py_True;
-    return item;
+    free(item);
+    return NULL;
 }
 
 static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -495,14 +483,14 @@ static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
     int64_t due_ns = now_ns() + (int64_t)(delay_s * NS_PER_S);
     Item *first = NULL, *last = NULL;
     Py_ssize_t size_bytes = 0;
-    for (Py_ssize_t i = 0; i < PARTS * PyList_Size(segments); i++) {
-        Item *item = make_item(queue, PyList_GetItem(segments, i / PARTS), i % PARTS);
+    for (Py_ssize_t i = 0; i < PyList_Size(segments); i++) {
+        Item *item = make_item(PyList_GetItem(segments, i));
         if (!item) {
             release_items(first);
             return NULL;
         }
         item->due_ns = due_ns;
-        size_bytes += item->view.len;
+        size_bytes += size_of(item);
         if (last) last = last->next = item;
         else first = last = item;
     }
@@ -537,21 +525,19 @@ static PyObject *close_queue(PyObject *Py_UNUSED(module), PyObject *capsule) {
 }
 
 static PyMethodDef methods[] = {
-    {"use_openssl", use_openssl, METH_VARARGS,
-     "use_openssl(*addresses): takes the functions that compute tags. Returns whether they work."},
+    {"use_openssl", use_openssl, METH_O, "use_openssl(table): takes the functions that compute tags. Returns whether they work."},
     {"start", start, METH_NOARGS,
      "Starts the thread if need be. Returns a descriptor that is readable when `release` has work."},
     {"release", release, METH_VARARGS,
      "release([queue]): lets go of the buffers that have been written or dropped. If the queue is being written, "
      "the descriptor becomes readable afterwards."},
-    {"create", create, METH_O, "create(key or None): a new queue, which has no socket yet."},
+    {"create", create, METH_O, "create(key): a new queue, which has no socket yet."},
     {"attach", attach, METH_VARARGS, "attach(queue, fd): gives an open queue its socket, once."},
     {"own", own, METH_VARARGS, "own(fd): keeps a socket out of the children that are forked from now on."},
     {"forks", forks, METH_NOARGS, "How many times this process has forked."},
     {"push", push, METH_VARARGS,
-     "push(queue, segments, delay_s): adds a list of (header, nonce, body, is_borrowed) to the queue, to be "
-     "written no sooner than the delay. The body's tag takes the place of a nonce that is not empty. "
-     "Returns the number of bytes."},
+     "push(queue, segments, delay_s): adds a list of (header, body, is_borrowed) to the queue, to be written no "
+     "sooner than the delay. Each body is followed by its tag. Returns the number of bytes."},
     {"error", error, METH_O, "error(queue): the errno of the write that failed, or 0."},
     {"close", close_queue, METH_O, "close(queue): drops whatever is unwritten, without waiting."},
     {NULL},

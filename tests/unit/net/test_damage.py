@@ -36,7 +36,7 @@ class End:
     def write(self):
         if self.unsent or self.segments.owes_header:
             for body in segments.take_bodies(self.unsent or [b""]):
-                self.in_flight += self.segments.prefix_for(body) + body
+                self.in_flight += b"".join(self.segments.parts_for(body))
 
     def read(self, peer, most_bytes):
         room = self.segments.room()

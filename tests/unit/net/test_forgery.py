@@ -1,12 +1,18 @@
 """Whoever sits between two ends and lacks the token gets nothing of their own delivered, on any link."""
 
-import os
+import ctypes
+import random
+import subprocess
+import sys
 
 import pytest
 import uvloop
+from cryptography.hazmat.backends.openssl import backend
 
-from tailrace.net import bulk, frames, handshake
-from tailrace.net.stream import segments
+from tailrace.net import frames, handshake
+from tailrace.net.stream import openssl, segments
+from tailrace.net.stream.tags import Tagger
+from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat, Wait
 from tests.unit.wires import USES, Direction, wire
@@ -58,7 +64,7 @@ def test_a_strangers_segment_is_dropped(use, size_bytes, monkeypatch):
             stranger = strangers_end(up, down, use, monkeypatch)
             stranger.header_for(b"first")
             body = frames.head(allowed_on(use), size_bytes) + bytes(size_bytes)
-            up.inserted = stranger.prefix_for(body) + body
+            up.inserted = b"".join(stranger.parts_for(body))
             assert await passes(link.dialler, link.far, allowed_on(use), b"second")
 
     uvloop.run(exchange())
@@ -117,13 +123,57 @@ def test_no_nonce_serves_twice_and_no_key_is_sent(use):
     assert len(set(nonces)) == len(nonces) > 3 and key not in sent + answered
 
 
-def test_a_rank_with_no_openssl_for_its_thread_sends_all_the_same(monkeypatch):
-    monkeypatch.setattr(bulk, "THREAD_COMPUTES_TAGS", False)
+@pytest.mark.parametrize("is_lent", [False, True])
+def test_each_tag_of_the_native_sender_has_a_nonce_of_its_own_while_bodies_queue_up_and_go_again(is_lent):
+    """A tag that is right for its own serial and its own bytes shares its nonce with no other."""
+    piece = pages.allocate(6 << 20).data if is_lent else memoryview(bytearray(6 << 20))
+    piece[:] = random.Random(0).randbytes(len(piece))
+    sent = [(Beat(), payload) for payload in (piece, b"small", piece[:300_000], piece, b"")] * 2
 
     async def exchange():
-        async with wire(Use.BULK) as link:
-            for size_bytes in (0, 10, 1 << 20):
-                assert await passes(link.dialler, link.far, Beat(), os.urandom(size_bytes))
-            assert link.accepted[0].damaged_frames == 0
+        async with wire(Use.BULK, up := Direction(1 << 20, 14 << 20, 40 << 20)) as link:
+            for frame in sent:
+                link.dialler.send(*frame)
+                link.dialler.drain()
+            assert [await link.far.get() for _ in sent] == sent
+            assert link.accepted[0].damaged_frames >= 2
+            return memoryview(bytes(up.seen))[HANDSHAKE_BYTES:], Tagger(link.dialler._segments.tagger.key)
 
-    uvloop.run(exchange())
+    rest, tagger = uvloop.run(exchange())
+    serials = []
+    while rest:
+        header, header_tag = rest[: segments.HEADER_BYTES], rest[segments.HEADER_BYTES : segments.BODY_START]
+        serial, _, _, size_bytes, *_ = segments.FIELDS.unpack_from(header, segments.MARK_BYTES)
+        segment, rest = (
+            rest[: segments.OVERHEAD_BYTES + size_bytes],
+            rest[segments.OVERHEAD_BYTES + size_bytes :],
+        )
+        assert header_tag == tagger.tag(bytes(header[segments.SERIAL]) + segments.HEADER, header)
+        assert segment[-16:] == tagger.tag(segments.body_nonce(header), segment[segments.BODY_START : -16])
+        serials.append(serial)
+    assert serials == list(range(1, len(serials) + 1)) and len(serials) > 2 * len(sent)
+
+
+def test_the_thread_calls_the_openssl_of_cryptography(monkeypatch):
+    monkeypatch.setattr(openssl, "NAMES", ["OpenSSL_version_num"])
+    (address,) = next(openssl._candidates())
+    assert ctypes.CFUNCTYPE(ctypes.c_ulong)(address)() == backend.openssl_version_number()
+
+
+WITHOUT_SYMBOLS = """
+import os, uvloop
+from tests.unit.net.test_forgery import Beat, Use, openssl, passes, wire
+
+async def exchange():
+    async with wire(Use.BULK) as link:
+        for size_bytes in (0, 10, 1 << 20):
+            assert await passes(link.dialler, link.far, Beat(), os.urandom(size_bytes))
+        assert link.accepted[0].damaged_frames == 0
+
+openssl.SYMBOL_TABLE = 12345
+uvloop.run(exchange())
+"""
+
+
+def test_a_rank_whose_cryptography_has_been_stripped_sends_all_the_same(pytestconfig):
+    subprocess.run([sys.executable, "-c", WITHOUT_SYMBOLS], cwd=pytestconfig.rootpath, check=True)

@@ -96,11 +96,11 @@ class Forger(Direction):
     def change(self, data):
         if not self.tagger:
             return data
-        mark, body = data[: segments.MARK_BYTES], self.forge(data[segments.OVERHEAD_BYTES :])
+        mark, body = data[: segments.MARK_BYTES], self.forge(data[segments.BODY_START : -16])
         serial, its_round, number, _, *counts = segments.FIELDS.unpack_from(data, len(mark))
         header = mark + segments.FIELDS.pack(serial, its_round, number, len(body), *counts)
         header += self.tagger.tag(header[segments.SERIAL] + segments.HEADER, header)
-        return header + self.tagger.tag(segments.body_nonce(header), body) + body
+        return header + body + self.tagger.tag(segments.body_nonce(header), body)
 
 
 @encrypted_use

@@ -24,7 +24,7 @@ from tailrace.net import connection, contact, frames, handshake, loops, sockets
 from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
-from tailrace.net.stream.segments import OVERHEAD_BYTES, Segments
+from tailrace.net.stream.segments import BODY_START, OVERHEAD_BYTES, Segments
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.state_machine import SCHEDULER, Dial, Ending, Send, Use
@@ -76,7 +76,7 @@ class Link:
 
     def answer(self, body):
         """Sends a segment from the peer, which confirms all that it has read."""
-        self.peer.sendall(self.segments.prefix_for(body) + body)
+        self.peer.sendall(b"".join(self.segments.parts_for(body)))
 
     def read_until(self, message):
         while message not in [heard for heard, _ in self.heard]:
@@ -380,7 +380,7 @@ def test_borrowed_pages_are_used_again_only_once_the_peer_has_returned_them():
     expected = borrowed_piece(pool, link)
     size_bytes = len(frames.head(Beat(), BIG_BYTES)) + BIG_BYTES + 2 * OVERHEAD_BYTES
     sent = link.peer.recv(size_bytes, socket.MSG_WAITALL)
-    assert sent.endswith(expected)
+    assert sent[:-16].endswith(expected)
     link.answer(frames.head(Beat(), 0))
     assert link.next() == Beat() and not pool.idle
     link.segments.feed(sent)
@@ -437,5 +437,5 @@ def test_a_paused_peer_reads_no_later_step_from_the_pages_that_it_borrowed():
     on_loop(link.connection.close)
     eventually(lambda: len(pool) == 0)
     pool.take(BIG_BYTES)[:] = bytes(BIG_BYTES)
-    start = len(frames.head(Beat(), BIG_BYTES)) + 2 * OVERHEAD_BYTES
+    start = len(frames.head(Beat(), BIG_BYTES)) + OVERHEAD_BYTES + BODY_START
     assert link.peer.recv(30_000, socket.MSG_WAITALL)[start:] == expected[: 30_000 - start]

@@ -1,7 +1,7 @@
 """Finds the bytes that were damaged or forged on their way, and has them sent again. This module does no I/O.
 
 TCP's checksum has 16 bits, and no secret. Each direction of a link is therefore cut into numbered segments.
-A segment is a header, its tag, the body's tag, and the body. Only the peer can make tags (`tags.py`).
+A segment is a header, its tag, the body, and the body's tag. Only the peer can make tags (`tags.py`).
 The receiver passes a body on only once it has checked it, and the sender keeps it until that is confirmed.
 
 Every header says how many segments its sender has received, and how many damaged ones it has met. The rule
@@ -30,13 +30,15 @@ SERIAL = slice(MARK_BYTES, MARK_BYTES + 8)
 """The place of a header's serial, which counts all headers of its direction, so that no nonce repeats."""
 HEADER, BODY = b"head", b"body"
 """A nonce is the serial, and one of these."""
-FIELDS = struct.Struct("<QIQIQI")
-"""The segment's serial, round, number and size, and its sender's counts of received and damaged segments."""
+FIELDS = struct.Struct("<QIQIQIQ")
+"""The segment's serial, round, number and size, its sender's counts of received and damaged segments, and how
+many bytes of bodies that sender has granted the other end."""
+UNLIMITED = 2**64 - 1
 HEADER_BYTES = MARK_BYTES + FIELDS.size
-TAGS = struct.Struct(f"{TAG_BYTES}s{TAG_BYTES}s")
-OVERHEAD_BYTES = HEADER_BYTES + TAGS.size
+BODY_START = HEADER_BYTES + TAG_BYTES
+OVERHEAD_BYTES = BODY_START + TAG_BYTES
 MAX_BODY_BYTES = 64 << 20
-"""A body leaves only once its tag is known, which takes several milliseconds at this size."""
+"""Damage costs no more than this, and an event loop that tags a body itself takes milliseconds for it."""
 COPIED_BYTES = 16 << 10
 """Parts up to this size are copied into one body with their neighbours.
 
@@ -80,7 +82,6 @@ class _LargeBody(NamedTuple):
     is_in_place: bool
     """Whether the buffer is the next reader's own."""
     running_tag: RunningTag
-    expected_tag: bytes
 
 
 class Segments(Reader):
@@ -96,6 +97,8 @@ class Segments(Reader):
         """Whether the peer waits for a segment, even if that has an empty body."""
         self.unconfirmed: deque[Payload] = deque()
         """The bodies that the peer may yet ask for, oldest first."""
+        self.granted = UNLIMITED
+        """How many bytes of bodies the peer may send in all, if it is a rank."""
         self.tagger, self._peers_tagger = Tagger(keys.sending), Tagger(keys.receiving)
         self._mark, self._reader, self._unsent = keys.mark, reader, unsent
         self._serial = self._peers_serial = 0
@@ -117,20 +120,20 @@ class Segments(Reader):
         return self._failed_tries >= HOPELESS_TRIES
 
     def header_for(self, body: Payload) -> bytes:
-        """Makes the body the next segment. The caller sends this header, the body's tag and the body."""
+        """Makes the body the next segment. The caller sends this header, the body and the body's tag."""
         number = self._confirmed + len(self.unconfirmed)
         self._serial += 1
-        fields = FIELDS.pack(self._serial, self._round, number, len(body), self._received, self._damaged)
-        header = self._mark + fields
+        answer = (self._received, self._damaged, self.granted)
+        header = self._mark + FIELDS.pack(self._serial, self._round, number, len(body), *answer)
         self.owes_header, self._bytes_to_confirm = False, 0
         if body:
             self.unconfirmed.append(body)
         return header + self.tagger.tag(header[SERIAL] + HEADER, header)
 
-    def prefix_for(self, body: Payload) -> bytes:
-        """Like `header_for`, but with the body's tag too."""
+    def parts_for(self, body: Payload) -> list[Payload]:
+        """Like `header_for`, but returns the whole segment."""
         header = self.header_for(body)
-        return header + self.tagger.tag(body_nonce(header), body)
+        return [header, body, self.tagger.tag(body_nonce(header), body)]
 
     def advance(self, size_bytes: int) -> None:
         """Reads each stretch of a large body as it comes, while it is still in the processor's cache."""
@@ -139,18 +142,20 @@ class Segments(Reader):
         super().advance(size_bytes)
 
     def _parse(self, ready: memoryview) -> int:
+        if self._large_body:
+            return self._end_large_body(ready)
         if self._seeks_mark and (dropped_bytes := self._seek_mark(ready)):
             return dropped_bytes
-        if len(ready) < OVERHEAD_BYTES:
+        if len(ready) < BODY_START:
             return 0
         header = bytes(ready[:HEADER_BYTES])
-        header_tag, body_tag = TAGS.unpack_from(ready, HEADER_BYTES)
-        serial, its_round, number, size_bytes, received, damaged = FIELDS.unpack_from(header, MARK_BYTES)
+        header_tag = ready[HEADER_BYTES:BODY_START]
+        serial, its_round, number, size_bytes, received, damaged, _ = FIELDS.unpack_from(header, MARK_BYTES)
         is_genuine = compare_digest(self._peers_tagger.tag(header[SERIAL] + HEADER, header), header_tag)
         # An old header would turn the counts back. The latest one is parsed again while its body comes.
         if not is_genuine or serial < self._peers_serial:
             self._note_damage()
-            return OVERHEAD_BYTES
+            return BODY_START
         self._peers_serial = serial
         self._note_answer(received, damaged)
         if its_round != self._damaged:
@@ -158,14 +163,15 @@ class Segments(Reader):
         elif number != self._received:  # The search has passed over a header whose mark was damaged.
             self._note_damage()
         elif size_bytes > READ_BYTES:
-            self._await_large_body(size_bytes, body_nonce(header), body_tag)
+            self._await_large_body(size_bytes, body_nonce(header))
+        elif len(ready) < OVERHEAD_BYTES + size_bytes:
+            return 0
         else:
-            if len(body := ready[OVERHEAD_BYTES : OVERHEAD_BYTES + size_bytes]) < size_bytes:
-                return 0
-            if self._accept(size_bytes, self._peers_tagger.tag(body_nonce(header), body), body_tag):
+            body, tag = ready[BODY_START:][:size_bytes], ready[BODY_START + size_bytes :][:TAG_BYTES]
+            if self._accept(size_bytes, self._peers_tagger.tag(body_nonce(header), body), tag):
                 self._reader.feed(body)
             return OVERHEAD_BYTES + len(body)
-        return OVERHEAD_BYTES
+        return BODY_START
 
     def _seek_mark(self, ready: memoryview) -> int:
         """Returns how many bytes lie before the next mark, which may have begun in the last few."""
@@ -173,26 +179,31 @@ class Segments(Reader):
         self._seeks_mark = place < 0
         return max(0, len(ready) - MARK_BYTES) if self._seeks_mark else place
 
-    def _await_large_body(self, size_bytes: int, nonce: bytes, expected: bytes) -> None:
+    def _await_large_body(self, size_bytes: int, nonce: bytes) -> None:
         if size_bytes > MAX_BODY_BYTES:
             raise ClusterError(f"the peer sent an oversized segment ({size_bytes} bytes)")
         room = self._reader.room()
         is_in_place = size_bytes <= len(room)
         self.unfilled = room[:size_bytes] if is_in_place else memoryview(bytearray(size_bytes))
         running_tag = RunningTag(self._peers_tagger.key, nonce)
-        self._large_body = _LargeBody(self.unfilled, is_in_place, running_tag, expected)
+        self._large_body = _LargeBody(self.unfilled, is_in_place, running_tag)
 
     def _finish(self) -> None:
-        assert self._large_body
-        (body, is_in_place, running_tag, expected), self._large_body = self._large_body, None
-        if not self._accept(len(body), running_tag.finish(), expected):
-            return
-        if is_in_place:
-            self._reader.filled(len(body))
-        else:
-            self._reader.feed(body)
+        """A large body has come. Its tag is the next thing to be parsed."""
 
-    def _accept(self, size_bytes: int, found: bytes, expected: bytes) -> bool:
+    def _end_large_body(self, ready: memoryview) -> int:
+        assert self._large_body
+        if len(ready) < TAG_BYTES:
+            return 0
+        (body, is_in_place, running_tag), self._large_body = self._large_body, None
+        if self._accept(len(body), running_tag.finish(), ready[:TAG_BYTES]):
+            if is_in_place:
+                self._reader.filled(len(body))
+            else:
+                self._reader.feed(body)
+        return TAG_BYTES
+
+    def _accept(self, size_bytes: int, found: bytes, expected: Payload) -> bool:
         """Counts a body with these tags as received or as damaged. Returns whether it is intact."""
         if not compare_digest(found, expected):
             self._note_damage()
