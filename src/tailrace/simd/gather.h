@@ -10,6 +10,7 @@
 #define STREAM_BYTES (256 << 10) /* Less may well fit in the cache, and stay there until it is sent. */
 #define SHORT_COPY_BYTES 128 /* Shorter runs are collected in the cache before they are copied. */
 #define SHORT_RUN_BYTES 512 /* The same, before they are narrowed or surveyed. */
+#define SHORT_JOINT_BYTES 1024 /* The same, before one loop both surveys and copies them. */
 #define AHEAD_BYTES 2048
 #define BATCH_PARTS 16
 #define BAND_WIDTH_BYTES 128 /* A band takes this much from each place in memory that it visits. */
@@ -36,6 +37,7 @@ typedef struct {
 /* One part: how it is made, and how far that has come. Its array is walked as runs of neighbouring bytes. */
 typedef struct Move {
     struct Move *follower; /* Another part of the very same array, which is given the stretches of this walk. */
+    struct Move *copy; /* For a survey: the follower whose plain copy is made in the survey's own loop. */
     Py_buffer source;
     Py_ssize_t gap, offset;
     int real_bytes, narrow_bytes; /* The widths of a float before and after narrowing, or 0 for a plain copy. */
@@ -159,7 +161,7 @@ static void begin_move(Move *move, char *piece, Axis *axes) {
     plan_band(move);
     int is_in_place = move->to == move->from && !depth && !move->real_bytes; /* The simulation computed it there. */
     move->left_bytes = is_in_place ? 0 : source->len;
-    move->follower = NULL, move->is_prefetched = !move->real_bytes, move->is_streamed = part_bytes(move) >= STREAM_BYTES;
+    move->follower = move->copy = NULL, move->is_prefetched = !move->real_bytes, move->is_streamed = part_bytes(move) >= STREAM_BYTES;
     if (move->is_surveyed) begin_survey(move->survey, source, move->is_fortran);
     if (move->packing) {
         move->packing->next_scale = move->part + codes_bytes(source->len / move->real_bytes);
@@ -259,10 +261,11 @@ INLINE const char *next_from_band(Move *move, Py_ssize_t *size_bytes) {
 /* Returns the array's next stretch: in place if its runs are long, and otherwise collected in `staged`. */
 INLINE const char *next_stretch(Move *move, char *staged, Py_ssize_t *size_bytes) {
     Py_ssize_t run = move->run_bytes, size = 0;
+    Py_ssize_t short_bytes = move->copy ? SHORT_JOINT_BYTES : move->real_bytes ? SHORT_RUN_BYTES : SHORT_COPY_BYTES;
     const char *stretch = staged;
     if (move->band.memory) {
         stretch = next_from_band(move, &size);
-    } else if (!move->depth || run >= (move->real_bytes ? SHORT_RUN_BYTES : SHORT_COPY_BYTES)) {
+    } else if (!move->depth || run >= short_bytes) {
         stretch = move->from, size = Py_MIN(STRETCH_BYTES, run - move->run_done_bytes);
         if (!move->is_prefetched) prefetch_ahead(stretch, size);
         move->from += size;
@@ -272,9 +275,11 @@ INLINE const char *next_stretch(Move *move, char *staged, Py_ssize_t *size_bytes
         }
     } else {
         const Axis *fastest = move->axes + move->depth - 1;
+        /* A copy keeps memory busy by itself, unless over a fifth of that lies between the runs. */
+        int needs_burst = (move->real_bytes && !move->copy) || 4 * fastest->stride > 5 * run;
         for (Py_ssize_t room = Py_MIN(STRETCH_BYTES, move->left_bytes) / run, count; room; room -= count) {
             count = Py_MIN(room, fastest->count - fastest->index);
-            if (move->real_bytes && fastest->stride <= 2 * run) prefetch_ahead(move->from, count * fastest->stride);
+            if (needs_burst && fastest->stride <= 2 * run) prefetch_ahead(move->from, count * fastest->stride);
             pick(staged + size, move->from, count, fastest->stride, run);
             size += count * run;
             skip_runs(move, count);
@@ -315,6 +320,24 @@ static void pack_stretch(const Loops *loops, Move *move, const char *stretch, Py
     }
 }
 
+INLINE void survey_stretch(const Loops *loops, Move *move, const char *stretch, Py_ssize_t size, const Streaming *copy) {
+    if (move->narrow_bytes == sizeof(float)) loops->survey32(move->survey, stretch, size / sizeof(float), copy);
+    else loops->survey64(move->survey, stretch, size / sizeof(double), copy);
+    if (move->survey->seen == move->survey->size) memcpy(move->to, &move->survey->summary, sizeof(Summary));
+}
+
+/* Surveys a stretch and streams it to the survey's `copy` in the same loop. */
+INLINE void survey_and_copy(const Loops *loops, Move *survey, const char *stretch, Py_ssize_t size, const char *ahead) {
+    Move *copy = survey->copy;
+    Py_ssize_t head = Py_MIN(size, (Py_ssize_t)(-(uintptr_t)copy->to % CACHE_LINE_BYTES));
+    Streaming lines = {copy->to + head, stretch + head, ahead, (size - head) & -CACHE_LINE_BYTES};
+    Py_ssize_t done = head + lines.size_bytes;
+    stream(copy->to, stretch, head);
+    survey_stretch(loops, survey, stretch, size, &lines);
+    if (done < size) __builtin_prefetch(ahead + lines.size_bytes), stream(copy->to + done, stretch + done, size - done);
+    copy->to += size;
+}
+
 /* Copies, narrows, packs or surveys one stretch. */
 INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t size) {
     if (move->packing) {
@@ -328,13 +351,8 @@ INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t
         (move->narrow_bytes == sizeof(float) ? loops->to_single : to_half)(narrowed, stretch, size);
         stretch = narrowed, size *= move->narrow_bytes;
     }
-    if (move->is_surveyed) {
-        if (move->narrow_bytes == sizeof(float)) loops->survey32(move->survey, stretch, size / sizeof(float));
-        else loops->survey64(move->survey, stretch, size / sizeof(double));
-        if (move->survey->seen == move->survey->size) memcpy(move->to, &move->survey->summary, sizeof(Summary));
-        return;
-    }
-    write_out(move, stretch, size);
+    if (move->is_surveyed) survey_stretch(loops, move, stretch, size, NULL);
+    else write_out(move, stretch, size);
 }
 
 /* Makes a plain copy band by band, straight into the piece, so that its rows may have any length. */
@@ -359,7 +377,10 @@ static void advance(const Loops *loops, Move *move, uintptr_t limit) {
     do {
         Py_ssize_t size;
         const char *stretch = next_stretch(move, staged, &size);
-        for (Move *part = move; part; part = part->follower) take(loops, part, stretch, size);
+        const char *ahead = (stretch == staged ? move->from : stretch) + PREFETCH_BYTES;
+        if (move->copy) survey_and_copy(loops, move, stretch, size, ahead);
+        for (Move *part = move->copy ? move->follower : move; part; part = part->follower)
+            if (part != move->copy) take(loops, part, stretch, size);
     } while (move->left_bytes && (uintptr_t)move->from < limit);
     if (band->across) free(band->memory);
 }
@@ -377,7 +398,9 @@ static void lead(Move *survey, Move **moves, Py_ssize_t count) {
         if (other->packing && survey->band.across) continue;
         if (other != survey && other->left_bytes && is_same_array(&other->source, &survey->source)) {
             other->left_bytes = 0, other->follower = survey->follower, survey->follower = other;
-            survey->is_prefetched |= other->is_prefetched && other->is_streamed;
+            if (other->real_bytes || !other->is_streamed) continue;
+            survey->is_prefetched = 1;
+            if (survey->narrow_bytes == survey->real_bytes && !((uintptr_t)other->to % 4)) survey->copy = other;
         }
     }
 }

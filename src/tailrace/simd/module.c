@@ -25,8 +25,8 @@
 typedef struct {
     void (*chain32)(Chain *);
     void (*chain64)(Chain *);
-    void (*survey32)(Survey *, const char *, Py_ssize_t);
-    void (*survey64)(Survey *, const char *, Py_ssize_t);
+    void (*survey32)(Survey *, const char *, Py_ssize_t, const Streaming *);
+    void (*survey64)(Survey *, const char *, Py_ssize_t, const Streaming *);
     int (*moments32)(const Samples *, double *);
     int (*moments64)(const Samples *, double *);
     void (*project)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, const double *, double *);

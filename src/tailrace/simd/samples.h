@@ -26,6 +26,13 @@ typedef struct {
     int32_t ranks[2 * STRETCH_FLOATS]; /* Each position's C order in its row, times STRETCH_FLOATS, row after row. */
 } Survey;
 
+/* Whole cache lines that are to be written past the cache. As many are fetched meanwhile, from `ahead` on. */
+typedef struct {
+    char *to;
+    const char *from, *ahead;
+    Py_ssize_t size_bytes;
+} Streaming;
+
 typedef void Narrow(char *to, const char *stretch, Py_ssize_t size);
 
 /* A packed part has a 16-bit code for each value, padding up to a multiple of 8 bytes, and then a double for each

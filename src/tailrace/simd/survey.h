@@ -54,7 +54,14 @@ TARGET static void TYPED(record)(Survey *survey, int side, KEY key, const BITS *
         *place = TYPED(find)(survey, bits, size, flip, low, high, *place);
 }
 
-TARGET static void TYPED(survey)(Survey *survey, const char *stretch, Py_ssize_t size) {
+#if LANES == 16
+#define STREAM_VECTOR(to, vector) _mm512_stream_si512((void *)(to), (__m512i)(vector))
+#else
+#define STREAM_VECTOR(to, vector) _mm256_stream_si256((void *)(to), (__m256i)(vector))
+#endif
+
+/* Given a `copy`, the same loop makes that too, and so its arithmetic is hidden behind the wait for memory. */
+TARGET static void TYPED(survey)(Survey *survey, const char *stretch, Py_ssize_t size, const Streaming *copy) {
     const BITS *bits = (const BITS *)stretch;
     const KEY flip = survey->of_magnitudes ? ~KEY_MAX : KEY_MAX;
     KEY least = KEY_MAX, most = ~KEY_MAX, inside = 0;
@@ -66,7 +73,34 @@ TARGET static void TYPED(survey)(Survey *survey, const char *stretch, Py_ssize_t
         survey->bars[0] = KEY_MAX, survey->bars[1] = ~KEY_MAX;
     }
     const UNSIGNED floor = survey->floor, quiet_keys = survey->quiet_keys;
-    for (Py_ssize_t i = 0; i < size; i++) {
+    Py_ssize_t done = 0;
+#if LANES >= 8
+    if (copy) {
+        enum { WIDTH = LANES * sizeof(float) / sizeof(KEY) };
+        typedef KEY Keys __attribute__((vector_size(WIDTH * sizeof(KEY)), may_alias, aligned(1)));
+        typedef UNSIGNED Distances __attribute__((vector_size(sizeof(Keys))));
+        const Streaming lines = *copy;
+        Keys insides = {0}, leasts = insides + least, mosts = insides + most;
+        for (Py_ssize_t line = 0; line < lines.size_bytes; line += CACHE_LINE_BYTES) {
+            __builtin_prefetch(lines.ahead + line);
+            for (Py_ssize_t part = 0, at = line; part < CACHE_LINE_BYTES; part += sizeof(Keys), at += sizeof(Keys)) {
+                Keys keys = FLIPPED(*(const Keys *)(stretch + at), flip), lower, higher;
+                STREAM_VECTOR(lines.to + at, *(const Keys *)(lines.from + at));
+                for (int lane = 0; lane < WIDTH; lane++)
+                    lower[lane] = Py_MIN(leasts[lane], keys[lane]), higher[lane] = Py_MAX(mosts[lane], keys[lane]);
+                leasts = lower, mosts = higher, insides -= (Distances)keys - floor < quiet_keys;
+            }
+        }
+        KEY lanes[3][WIDTH];
+        *(Keys *)lanes[0] = leasts, *(Keys *)lanes[1] = mosts, *(Keys *)lanes[2] = insides;
+        _Pragma("GCC unroll 1") for (int lane = 0; lane < WIDTH; lane++)
+            least = Py_MIN(least, lanes[0][lane]), most = Py_MAX(most, lanes[1][lane]), inside += lanes[2][lane];
+        done = lines.size_bytes / sizeof(KEY);
+    }
+#else
+    if (copy) stream(copy->to, copy->from, copy->size_bytes);
+#endif
+    for (Py_ssize_t i = done; i < size; i++) {
         KEY key = FLIPPED(bits[i], flip);
         least = key < least ? key : least;
         most = key > most ? key : most;
@@ -117,3 +151,4 @@ TARGET static void TYPED(to_half)(char *to, const char *stretch, Py_ssize_t size
 }
 
 #undef BITS
+#undef STREAM_VECTOR

@@ -7,6 +7,7 @@ import pickle
 import platform
 import random
 from contextlib import contextmanager, nullcontext
+from itertools import product
 
 import numpy as np
 import pytest
@@ -20,7 +21,14 @@ from tailrace.graph.compile.contract import readings
 from tailrace.graph.compile.traffic import Traffic, readers_of
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.assembly import assemble
-from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
+from tailrace.protocol.arrays.summaries import (
+    LEVELS,
+    SUMMARISED,
+    SUMMARY,
+    BoxSummary,
+    SummarySpec,
+    native_reduction,
+)
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.wire import documents, pushdown, tasks
 from tailrace.protocol.wire.tiles import Clause
@@ -334,6 +342,20 @@ def test_the_first_of_equal_extremes_is_found_in_a_fortran_array_of_any_shape(sh
         for layout in LAYOUTS[:2]:
             summary = summarise(layout(values), spec)
             assert (summary.lowest_at, summary.highest_at) == (values.argmin(), values.argmax())
+
+
+@pytest.mark.parametrize("dtype", SUMMARISED)
+@pytest.mark.parametrize("row", [17, 64, 150, 1023])
+def test_one_loop_copies_and_surveys_at_any_alignment(dtype, row, lanes):
+    whole = np.random.default_rng(row).normal(size=(200_000 // row, row + 3)).astype(dtype)
+    reduction = native_reduction(dtype, "", SummarySpec(LEVELS.pack(-1, 2), False, True, True))
+    for x, offset in product((whole, whole[:, 1:-2], whole[:, 1:-2].T, whole[:, ::2]), (0, 2, 28)):
+        piece = memoryview(bytearray(64 + offset + x.nbytes))
+        _, fortran = _native.gather(piece, [(x, 0, 0, reduction), (x, 64, 64 + offset, None)], True)
+        assert piece[64 + offset :] == x.tobytes("CF"[fortran])
+        outside = np.count_nonzero((x < -1) | (x > 2))
+        found = outside, x.argmin(), x.argmax(), x.min(), x.max(), ()
+        assert BoxSummary.unpack(piece, 0, ()) == found
 
 
 def test_a_job_of_summaries_needs_no_memory_but_its_pass_must_fit_in_the_put_timeout(ranks):
