@@ -17,7 +17,7 @@ import numpy as np
 
 from tailrace.executor import bytecode
 from tailrace.executor.kernels.histories import LagState, WindowState
-from tailrace.executor.kernels.running_means import LoggedMean
+from tailrace.executor.kernels.logs import Logged
 from tailrace.executor.program import ABSENT, PADDED_STEPS
 from tailrace.protocol.control.jobs import StateMap, StateSlot
 
@@ -67,7 +67,7 @@ def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]
     for slot in (slot for slot in (*states.slots, *states.history) if slot.number in carried):
         value = carried[slot.number]
         if slot.kind == "value":
-            stored[slot.number] = value.replay() if isinstance(value, LoggedMean) else value
+            stored[slot.number] = value.replay() if isinstance(value, Logged) else value
         elif (record := to_record(value, slot)) is not None:
             stored[slot.number] = record
     return stored

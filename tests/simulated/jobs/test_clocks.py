@@ -5,7 +5,7 @@ import pytest
 
 import tailrace
 from tailrace.executor import packing
-from tailrace.executor.kernels import running_means
+from tailrace.executor.kernels import logs
 from tailrace.scheduler.placement import memory_plan
 from tests.simulated import campaign
 from tests.simulated.borders import Borders
@@ -67,8 +67,8 @@ def test_an_average_covers_every_step_since_the_time_last_went_back(seed, is_lar
 def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(seed, monkeypatch):
     monkeypatch.setattr(campaign, "recipe", recipe_in_floats)
     monkeypatch.setattr(memory_plan, "RUN_AHEAD_SHARE", 0)
-    monkeypatch.setattr(running_means, "SMALL_MEAN_BYTES", 0)
-    monkeypatch.setitem(running_means.LOG_LENGTHS, np.dtype(float), 4)
+    monkeypatch.setattr(logs, "SMALL_BYTES", 0)
+    monkeypatch.setattr(logs, "log_length", lambda *sizes: 4)
     monkeypatch.setattr(packing, "APART_BYTES", 1)
     check_averages(seed)
 

@@ -8,7 +8,7 @@ import pytest
 from tailrace import offline, time_average
 from tailrace.campaign import stored_values
 from tailrace.executor import packing
-from tailrace.executor.kernels import running_means
+from tailrace.executor.kernels import logs
 from tailrace.executor.runner import Runner
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.wire import blobs, tasks
@@ -32,7 +32,7 @@ def test_the_log_changes_no_bit(dtype, before, monkeypatch):
         return sim.run(time_average(before(sim["x"])))
 
     logged = results()
-    monkeypatch.setattr(running_means, "SMALL_MEAN_BYTES", np.inf)
+    monkeypatch.setattr(logs, "SMALL_BYTES", np.inf)
     np.testing.assert_equal(logged, results())
 
 
@@ -73,10 +73,8 @@ def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_sam
     mean = time_average(sim["x"])
     analysis = mean.map(lambda step: step.map_blocks(doubled, dtype=float)) - mean.lag(2)
     replayed, spec, runner = sim.values(analysis), sim.compile(analysis), Runner()
-    replay, lengths, found = running_means.LoggedMean.replay, [], []
-    monkeypatch.setattr(
-        running_means.LoggedMean, "replay", lambda log: lengths.append(len(log.shares)) or replay(log)
-    )
+    replay, lengths, found = logs.Logged.replay, [], []
+    monkeypatch.setattr(logs.Logged, "replay", lambda log: lengths.append(len(log.notes)) or replay(log))
     states = dict.fromkeys(spec.state_bytes, packing.PackedState(b"", {}))
     runner.receive(tasks.Load(0, 0, [0, 0], STATIC_STEP, spec.result_bytes), spec.program.pack())
     for step in range(9):
@@ -92,4 +90,4 @@ def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_sam
             states |= offline.saved_states(emitted := runner.work(), states)
             found += [pickle.loads(value) for said, value in emitted if type(said) is tasks.Outcome and value]
     np.testing.assert_array_equal(found, replayed)
-    assert lengths == [1, 1, 2]
+    assert lengths == [1, 1, 3, 1]

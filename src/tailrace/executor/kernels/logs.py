@@ -1,0 +1,100 @@
+"""A large chunk of state that a built-in analysis carries as an older value and a log of the steps since.
+
+Such a state changes in every element on every step, and has more bytes than the step has. Sending it to the
+standby each time would cost more than computing it. So it is saved only every few steps. The saved value and
+the log's steps are all blobs (see `protocol.wire.blobs`), so only the newest step travels. The executor
+updates a value of its own in place, and one that takes over replays the log.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.packing import Cached, read_only
+
+LONGEST_LOG = 16
+"""It bounds the work of an executor that takes over."""
+SMALL_BYTES = 1 << 20
+"""A chunk of up to this size keeps no log. Such a state may lie on another worker than its update does."""
+
+Update: TypeAlias = Callable[[Array, Array, Sequence[Array], Sequence[Any]], None]
+"""`update(out, value, steps, notes)` writes into `out` what becomes of the value, and `out` may be `value`.
+
+The value has taken in `steps[0]`. Each later step has a note, which is something small, such as its weight.
+It must give the same bits whether the steps come together or one at a time, and pickle by its name.
+"""
+
+
+@dataclass
+class Logged(Cached):
+    """Stands for the value that `replay` returns. Its cache is that very value."""
+
+    update: Update
+    saved: Array
+    steps: tuple[Array, ...]
+    """The last step that `saved` has taken in, and each step since."""
+    notes: tuple[Any, ...]
+    length: int
+    """The value is saved again once the log has this many notes."""
+
+    def extended(self, step: Array, note: Any) -> "Logged":
+        return Logged(self.update, self.saved, (*self.steps, step), (*self.notes, note), self.length)
+
+    def replay(self) -> Array:
+        if not self.notes:
+            return self.saved
+        out = np.empty(self.saved.shape, self.saved.dtype, "F" if self.steps[-1].flags.fnc else "C")
+        self.update(out, self.saved, self.steps, self.notes)
+        return out
+
+
+def log_length(value_bytes: int, step_bytes: int) -> int:
+    """The longest with which a state and what a step adds to it take no more memory than two plain states.
+
+    Each step then sends the standby one and a half times its own bytes.
+    """
+    return max(1, min(LONGEST_LOG, 2 * value_bytes // max(1, step_bytes)))
+
+
+def updated(update: Update, value: Array | Logged, previous: Array, step: Array, note: Any) -> Array:
+    """The value after the step."""
+    # A replayed value has the step's order in memory, and sums round differently in the other one.
+    if isinstance(value, Logged) and value.cache is not None and value.cache.flags.fnc == step.flags.fnc:
+        cached: Array = value.cache
+        value.cache = None
+        update(cached, cached, (previous, step), (note,))
+        return cached
+    return _log(update, value, previous, 1).extended(step, note).replay()
+
+
+def carried(
+    update: Update,
+    length: int,
+    turn: int,
+    after: Array,
+    value: Array | Logged,
+    previous: Array,
+    step: Array,
+    note: Any,
+) -> Array | Logged:
+    """What the state keeps for `after`, which `updated` has returned for the remaining arguments.
+
+    A chunk's first log is shorter by its `turn`, so that the chunks do not all save their values together.
+    """
+    if length == 1 or after.nbytes <= SMALL_BYTES:
+        return read_only(after)
+    log = _log(update, value, previous, length - turn).extended(step, note)
+    if len(log.notes) == log.length:  # A blob must not change, so it is no cache.
+        return Logged(update, read_only(after), (step,), (), length)
+    log.cache = after
+    return log
+
+
+def _log(update: Update, value: Array | Logged, previous: Array, length: int) -> Logged:
+    """A state that is new, or has come from an earlier run, has a plain value. This starts a log for it."""
+    if isinstance(value, Logged):
+        return value
+    return Logged(update, read_only(value), (read_only(previous),), (), length)
