@@ -1,6 +1,6 @@
 # 1007: Jobs need several times the memory that they did
 
-State: partly fixed. Harm: stops. Found by the tester of the language's fixes.
+State: fixed. Harm: stops. Found by the tester of the language's fixes.
 
 ## How it showed
 
@@ -23,7 +23,11 @@ arithmetic on all its steps when it is due (`graph/compile/narrow_windows.py`). 
 If a sum, a mean or an extreme of the window takes in spatial axes, each step is reduced before it enters the window. So
 `(n * phi).window(6).mean((1, 2, 3))` carries six numbers.
 
-**What remains:** a window of the arithmetic of two arrays, or of a derivative of a product, is float64 if it is reduced over its steps alone,
+The plan also counted two whole versions of every lag and window, and a third in the executor, although a step adds only one segment to a large one.
+It now counts what a step renews (`state_sizes` in `graph/compile/states.py`). A restored history is cut into segments, or it would stay whole until its last value had left.
+That wins back nearly all that float64 costs: see [the cost](#cost).
+
+**What stays float64:** a window of the arithmetic of two arrays, or of a derivative of a product, is float64 if it is reduced over its steps alone,
 or is under a variance or an alert, or is transposed or combined with another array first. The manual promises float64 for the terms of a sum, and a product of two
 float32 numbers has 48 significant bits, so four bytes for each element cannot hold a moving mean's terms.
 A recipe's window of up to 64 MiB is float64 too, and so is any in an analysis whose scans are fed by a lag or window, since saved states hold its results.
@@ -38,9 +42,20 @@ are leased again, and warm up after a restart while the state goes on.
 longer shields its stencil from the widening. It counts pieces in the type of the result, and runs in both types.
 
 `test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` and the four tests after it in `test_precision.py`.
-The one for a moving mean of two arrays is expected to fail.
+`test_history_memory.py` has the plan. It replaces an expected failure, which asked for a state of four bytes an element, and no moving mean in float64 can have that.
 
 ## Cost
+
+These are the least limits in GB for a dict on two workers, with two arrays of 128 MB on 64 ranks. Each window is reduced over its steps.
+
+| Window | With two versions | With what a step renews |
+|---|---|---|
+| `(n * phi).window(6)`, float64 | 11.4 | 7.2 |
+| `(n * phi).window(20)`, float64 | 35.6 | 19.7 |
+| `(n * phi).window(64)`, float64 | 111.9 | 59.9 |
+| `(+(n * phi)).window(20)`, float32 as in 0.5.0 | 17.9 | 9.9 |
+
+So the float64 window of 20 needs a tenth more than the float32 one did. A recipe that keeps the window with its checkpoints gains less, since each checkpoint holds all of it.
 
 For a field of 8 MB on two workers, a window `(x / 3).window(6)` that carries its operand has 101 MB of state, as in 0.5.0. It asks for a limit of 629 MB
 (489 MB in 0.5.0), and takes 59 ms of CPU a step (23 ms). The figures below are from before windows carried their operands.

@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
-from tailrace.executor.kernels.histories import LagState, WindowState
+from tailrace.executor.kernels.histories import LagState, WindowState, in_segments
 from tailrace.executor.kernels.logs import Logged
 from tailrace.executor.program import ABSENT, PADDED_STEPS
 from tailrace.protocol.control.jobs import StateMap, StateSlot
@@ -150,9 +150,12 @@ def _from_record(record: Any, slot: StateSlot, failed_steps: int) -> LagState | 
     if slot.kind == "window":
         # One that fills up again keeps its count, or it would not hop in step with the others any more.
         held = 0 if failed_steps else int(present[::-1].cumprod().sum())
-        return WindowState(last, length, (values[-held:],) if held else ())
+        return WindowState(last, length, in_segments(values[-held:], slot.length) if held else ())
     if present.all() and values.ndim > 1:
-        return LagState(last, (values,), is_resumed=True, failed_steps=failed_steps)
+        return LagState(last, in_segments(values, slot.length), is_resumed=True, failed_steps=failed_steps)
+    if values.ndim > 1:
+        segments = [values[n : n + 1] if exists else (ABSENT,) for n, exists in enumerate(present)]
+        return LagState(last, tuple(segments), is_resumed=True, failed_steps=failed_steps)
     segment = tuple(copy(value) if exists else ABSENT for value, exists in zip(values, present, strict=True))
     is_timed = "time_before" in (record if isinstance(record, dict) else record.dtype.names)
     time_before = float(record["time_before"]) if is_timed else nan

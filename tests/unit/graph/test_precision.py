@@ -195,12 +195,6 @@ def test_a_window_that_is_reduced_over_space_carries_one_number_for_each_step(re
     assert sum(carried.values()) == sum(reduced_first.values()) < PLAIN.nbytes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1007")
-def test_a_moving_mean_of_the_quotient_of_two_arrays_needs_no_more_memory_than_float32_steps():
-    carried = SIM.compile((PHI / N).window(4).mean(1)).state_bytes
-    assert sum(carried.values()) <= 1.01 * PLAIN.nbytes
-
-
 @pytest.mark.parametrize("hop", [1, 2])
 @pytest.mark.parametrize("f", [lambda n: n * n[:, ::-1], lambda n: n / n.lag(1), lambda n: (n * n).lag(1)])
 @pytest.mark.parametrize(

@@ -64,6 +64,19 @@ def _concatenated(arrays: Sequence[Any]) -> NDArray[Any]:
     return np.concatenate(arrays, out=np.empty(shape, np.result_type(*{array.dtype for array in arrays})))
 
 
+def longest_segment(length: Any, value_bytes: Any) -> Any:
+    """The most values in a segment of large ones, and so the most that a step renews. It takes arrays too."""
+    return np.maximum(1, np.minimum(SEGMENT_SHARE * length, SEGMENT_BYTES / np.maximum(value_bytes, 1)) // 1)
+
+
+def in_segments(values: NDArray[Any], length: int) -> tuple[Segment, ...]:
+    """Cuts the stacked values of a restored history, so that their memory is freed as they leave it."""
+    if not _is_large(values[0]):
+        return (values,)
+    size = int(longest_segment(length, values[0].nbytes))
+    return tuple(values[start : start + size] for start in range(0, len(values), size))
+
+
 def _joined(older: Segment, newer: Segment, length: int) -> Segment | None:
     """Both as one segment, or None if they should stay apart. Large ones join only with their equals."""
     if isinstance(older, tuple) or isinstance(newer, tuple):

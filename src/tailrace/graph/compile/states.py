@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.executor import packing
 from tailrace.executor.kernels import histories
 from tailrace.executor.program import SAVE
 from tailrace.executor.templates import Several, Varying
@@ -77,6 +78,14 @@ def state_sizes(graph: Graph) -> tuple[Amounts, Amounts]:
     for slots in graph.slots:
         if slots.kind == "value" and slots.field.turnover:
             shares[slots.recalls], is_marked = slots.field.turnover, True
+        elif slots.kind != "value" and not slots.field.opaque and slots.field.dtype.kind in "biufc":
+            value_bytes = graph.homes.nbytes[slots.recalls] // slots.lengths
+            if (are_blobs := value_bytes >= packing.APART_BYTES).any():
+                # A step makes one segment, and the oldest stays until its last value has left.
+                lengths = slots.lengths[are_blobs]
+                new = histories.longest_segment(lengths, value_bytes[are_blobs])
+                shares[slots.recalls[are_blobs]] = np.column_stack([new / lengths, 1 + (new - 1) / lengths])
+                is_marked = True
     recalls = graph.mask(*(slots.recalls for slots in graph.slots)).nonzero()[0]
     renewed, held = (shares[recalls].T * graph.homes.nbytes[recalls]).round().astype(int)
     partitions = graph.homes.partitions[recalls]
