@@ -14,7 +14,7 @@ from statistics import median
 import uvloop
 
 from tailrace.net import connection, contact
-from tailrace.net.filling import Fillers
+from tailrace.net.pump import Pump
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat
@@ -55,14 +55,14 @@ def ring_of_pieces():
 
 
 async def receive(listener: socket.socket) -> None:
-    next_piece, fillers = ring_of_pieces(), Fillers()
+    next_piece, pump = ring_of_pieces(), Pump()
 
     def accept():
         end = End(answers=True)
         end.connection = connection.Connection(
             end, "token", dialled=False, allocate=lambda _, size: next_piece(size)
         )
-        end.connection.fillers = fillers
+        end.connection.pump = pump
         return end.connection
 
     await (await asyncio.get_running_loop().create_server(accept, sock=listener)).serve_forever()

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 from tailrace.net import contact
 from tailrace.net.connection import Connection
-from tailrace.net.filling import Fillers
+from tailrace.net.pump import Pump
 from tailrace.protocol.state_machine import Use
 from tests.system import PATIENCE_S
 
@@ -54,11 +54,12 @@ async def pump(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, chang
 async def wire(use=Use.PLAIN, up=None, down=None, name="peer", names=("peer",)):
     """Yields the `dialler`, the connections that were `accepted`, and the events `near` and `far`."""
     near, far, accepted = Events(), Events(), []
+    threads = Pump()
     up, down = up or Direction(), down or Direction()
 
     def accept():
         accepted.append(made := Connection(far, "token", dialled=False))
-        made.names, made.fillers = names, Fillers()
+        made.names, made.pump = names, threads
         return made
 
     async def relay(from_dialler, to_dialler):
@@ -73,5 +74,5 @@ async def wire(use=Use.PLAIN, up=None, down=None, name="peer", names=("peer",)):
             await dialler.open(contact.join(*middle.sockets[0].getsockname()), name)
             yield SimpleNamespace(dialler=dialler, accepted=accepted, near=near, far=far)
     finally:
-        for part in (dialler, *accepted, middle, server):
+        for part in (dialler, *accepted, middle, server, threads):
             part.close()

@@ -15,11 +15,11 @@ from time import perf_counter
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, bulk, contact, frames, handshake, loops, powers, sockets
-from tailrace.net.filling import CACHED_BYTES, Fillers
+from tailrace.net import _sender, bulk, contact, frames, handshake, loops, powers, pump, sockets
 from tailrace.net.frames import FrameReader
 from tailrace.net.gateway import Gateway
 from tailrace.net.handshake import HandshakeReader, Purpose
+from tailrace.net.pump import Pump, Turn
 from tailrace.net.stream import segments
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import Segments
@@ -33,8 +33,8 @@ BACKLOG_BYTES = 256 << 20
 """About the most that waits in the transport. At 2 GiB uvloop closes the link."""
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
-TURN_BYTES = 2 << 20
-"""After this much, a link lets the loop see to the others, so that no alert waits behind whole pieces."""
+CACHED_BYTES = 512 << 10
+"""The most that the event loop reads at once, so that it is checked while it is in the core's own cache."""
 REJECTED = "the peer hung up in the handshake, as one with another token does"
 
 
@@ -78,8 +78,10 @@ class Connection(asyncio.BufferedProtocol):
         self.greeted_at = -inf
         """When the latest bytes of the handshake were read, by `perf_counter`."""
         self.traffic = Traffic()
-        self.fillers: Fillers | None = None
+        self.pump: Pump | None = None
         """Set it to have large payloads received in threads."""
+        self.turn = Turn()
+        """The place in the pump's order of the payload that is coming."""
         self.shared: Callable[[int, int], memoryview] | None = None
         """Set it before `adopt` if the peer leaves payloads in shared memory. See `FrameReader`."""
         self.may_lend: Callable[[Payload], bool] | None = None
@@ -88,7 +90,9 @@ class Connection(asyncio.BufferedProtocol):
         """Set it at the accepting end to have analysts put through to workers."""
         self.dials_gateway = False
         """Set it before `open`, whose address is then the scheduler's, and whose name a worker's."""
-        self._held = self._filling = self._yields = False
+        self._held = self._is_paused = False
+        self._pumped_bytes: int | None = None
+        """While the pump has the link: how much of the body `traffic` has counted."""
         self._listener: Listener | None = listener
         self._dialled, self._use = dialled, use
         self._allowed: set[type[Message]] = set()
@@ -216,7 +220,17 @@ class Connection(asyncio.BufferedProtocol):
     def hold(self, held: bool) -> None:
         """Stops reading for the time being, or goes on."""
         self._held = held
-        self._pause_or_resume()
+        if self._pumped_bytes is None:
+            self._choose_reader()
+        elif held:  # The caller does not expect to be given a frame.
+            asyncio.get_running_loop().call_soon(self._stop_pump_if_held)
+
+    def count_pumped(self) -> None:
+        """Brings `heard` and `traffic` up to date with what the pump has read, or has yet to."""
+        if self._pumped_bytes is not None and self.pump and self._segments:
+            before_bytes, self._pumped_bytes = self._pumped_bytes, self._segments.landed_bytes
+            if self._pumped_bytes > before_bytes or self.pump.is_backed_up(self._segments.stream):
+                self._count(self._pumped_bytes - before_bytes)
 
     def close(self) -> None:
         """Drops whatever is unsent, and tells the listener nothing more."""
@@ -259,6 +273,8 @@ class Connection(asyncio.BufferedProtocol):
             self._reader = HandshakeReader(self._shake_hands(self.token, self._transport))
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if outcome := self._stop_pump():
+            self._pumped(*outcome)
         if self._deserves_second_dial:
             self._transport = None
             self._cancel_timer()
@@ -283,63 +299,63 @@ class Connection(asyncio.BufferedProtocol):
         return self._reader.room()[:CACHED_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
+        assert self._reader
         self._count(nbytes)
-        self._digest(nbytes)
-        if self.traffic.bytes_in % TURN_BYTES < nbytes and self.is_in_transfer:
-            self._yield_turn(True)
-            asyncio.get_running_loop().call_soon(self._yield_turn, False)
-
-    def _yield_turn(self, yields: bool) -> None:
-        self._yields = yields
-        self._pause_or_resume()
+        self._digest(self._reader.filled, nbytes)
 
     def _count(self, size_bytes: int) -> None:
-        """Notes bytes that have come. Whoever reads the socket calls it: the event loop, or else a thread."""
         self.heard = self.proven and not self.is_hopeless
         if not self.proven:
             self.greeted_at = perf_counter()
         self.traffic.bytes_in += size_bytes
 
-    def _digest(self, size_bytes: int) -> None:
-        """Parses what has come, and has a thread receive the rest if that is a large payload."""
-        assert self._reader
+    def _digest(self, parse: Callable[..., None], *arguments: object) -> None:
         if self._writer:
             self._writer.release()  # The peer may have confirmed a payload, whose buffer is then free.
         try:
-            self._reader.filled(size_bytes)
+            parse(*arguments)
         except ClusterError as error:
             self._give_up(str(error))
         if self._segments and (self._segments.owes_header or self._tls):
             self.drain()
-        if self.fillers and self._reader.unfilled and not (self._held or self._is_closing()):
-            self._fill_in_thread(self.fillers, self._reader)
+        if self._is_paused or (self.pump and self._segments and self._segments.unfilled):
+            self._choose_reader()
 
-    def _fill_in_thread(self, fillers: Fillers, reader: Reader) -> None:
-        def note_read(size_bytes: int) -> None:
-            self._count(size_bytes)
-            reader.advance(size_bytes)
-
-        done = partial(self._filled, self.traffic.bytes_in)
-        self._filling = fillers.fill(self._fd, reader.room(), note_read, done)
-        if self._filling:
-            self._pause_or_resume()
-
-    def _filled(self, before_bytes: int, error: OSError | None) -> None:
-        """A thread has received more of a large payload, and gives the socket back."""
-        self._filling = False
-        if self._is_closing():
+    def _choose_reader(self, *, may_pump: bool = True) -> None:
+        """Leaves the socket to the pump for a large body, and else to the event loop, unless it is held."""
+        if not self._transport or self._transport.is_closing():
             return
-        if error:
-            self._end(sockets.ending_of_error(error.errno))
-            return
-        self._pause_or_resume()
-        if self.traffic.bytes_in > before_bytes:
-            self._digest(0)
+        checker = self._segments
+        is_large = may_pump and checker and checker.unfilled and len(checker.unfilled) >= pump.LEAST_BYTES
+        if self.pump and checker and is_large and self._pumped_bytes is None and not self._held:
+            landed_bytes = checker.landed_bytes
+            if self.pump.fill(checker.stream, self._fd, checker.room(), self.turn, self._pumped):
+                self._pumped_bytes = landed_bytes
+        if self._is_paused != (is_paused := self._held or self._pumped_bytes is not None):
+            self._is_paused = is_paused
+            (self._transport.pause_reading if is_paused else self._transport.resume_reading)()
 
-    def _pause_or_resume(self) -> None:
-        if self._transport and not self._transport.is_closing():
-            paused = self._held or self._filling or self._yields
-            (self._transport.pause_reading if paused else self._transport.resume_reading)()
+    def _pumped(self, size_bytes: int, tail: bytes, error: int) -> None:
+        """The pump gives the socket back. If the stream has ended, the event loop will find that too."""
+        assert self._segments and self._pumped_bytes is not None
+        new_bytes, self._pumped_bytes = self._segments.landed_bytes - self._pumped_bytes + len(tail), None
+        if new_bytes:
+            self._count(new_bytes)
+        if error:  # The kernel reports it only once.
+            self._end(sockets.ending_of_error(error))
+        elif size_bytes or tail:
+            self._digest(self._segments.pumped, size_bytes, tail)
+        else:
+            self._choose_reader(may_pump=False)
+
+    def _stop_pump(self) -> tuple[int, bytes, int] | None:
+        if self._pumped_bytes is not None and self.pump and self._segments:
+            return self.pump.end(self._segments.stream)
+        return None
+
+    def _stop_pump_if_held(self) -> None:
+        if self._held and (outcome := self._stop_pump()):
+            self._pumped(*outcome)
 
     @property
     def _socket(self) -> socket.socket:
@@ -470,6 +486,8 @@ class Connection(asyncio.BufferedProtocol):
 
     def _abort(self) -> None:
         self._cancel_timer()
+        self._stop_pump()
+        self._pumped_bytes = None
         for reader in filter(None, (self._reader, *self._inner_readers)):
             reader.stopped = True
         if self._transport:

@@ -15,6 +15,7 @@ from tailrace.net import connection, frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
+from tailrace.net.pump import Pump
 from tailrace.protocol.state_machine import (
     SCHEDULER,
     TICK_S,
@@ -58,6 +59,8 @@ class Shell(Generic[M]):
         self.trouble = ""
         """Why the scheduler could not be reached the last time, if it could not."""
         self.connections: dict[Link, Connection] = {}
+        self.pump: Pump | None = None
+        """Set it to have the links' large payloads received in threads."""
         self._scheduler = scheduler
         self._locator = Locator(scheduler, self.longest_pause_s)
         self._scheduler_link: Link | None = None
@@ -102,7 +105,7 @@ class Shell(Generic[M]):
         made = Connection(
             _Listener(self, link), token, dialled=dialled, allocate=partial(self.allocate, link)
         )
-        made.names = self.names
+        made.names, made.pump = self.names, self.pump
         self.connections[link] = made
         return made
 
@@ -158,7 +161,7 @@ class Shell(Generic[M]):
         made = Connection(
             _Listener(self, link), token, dialled=True, use=use, allocate=partial(self.allocate, link)
         )
-        self.connections[link] = made
+        self.connections[link], made.pump = made, self.pump
         if use is Use.SCHEDULER_LINK:
             self._watched_link = link
         if address == SCHEDULER:

@@ -20,9 +20,9 @@ from msgspec.structs import replace
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
-from tailrace.net.filling import Fillers
 from tailrace.net.frames import INLINE
 from tailrace.net.locator import Locator
+from tailrace.net.pump import Pump, Turn
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
 from tailrace.net.threads import Pool
@@ -72,7 +72,6 @@ from tailrace.worker.ingest.door import FILES_NEEDED, Door
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
 from tailrace.worker.ingest.link_timer import LinkTimer
-from tailrace.worker.ingest.turns import Turns
 from tailrace.worker.meter import Meter
 from tailrace.worker.state_machine import Store
 from tailrace.worker.step_timer import StepTimer
@@ -189,9 +188,8 @@ class _StoreShell(Shell[Store]):
         self._started_bytes = self._private_bytes = _private_bytes()
         self._intake = Intake(self.connections)
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
-        self._fillers = Fillers()
+        self.pump: Pump = Pump()
         self._deposits = Deposits(self._arena, self._make_room_and_take)
-        self._reading_turns = Turns()
         self._executors: dict[Link, Executor] = {}
         self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
         self._meter = Meter(machine, self._intake, self._executors)
@@ -271,17 +269,15 @@ class _StoreShell(Shell[Store]):
 
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, TileCopy):
-            self.connections[link].fillers = self._fillers
-            priority = self.machine.view.priority_of(message.key) if size_bytes >= LARGE_BYTES else 0
-            self._intake.begin(link, message.key, size_bytes, priority)
             if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
                 return memoryview(bytearray(size_bytes))
-            uncommitted = self.machine.view.run_state.schedule.uncommitted
-            is_behind = bool(uncommitted) and message.key.step > uncommitted[0]
-            self._reading_turns.begin(self.connections[link], size_bytes, is_behind=is_behind)
+            turn = self.connections[link].turn = Turn(
+                self.machine.view.priority_of(message.key), message.key.step
+            )
+            self._intake.begin(link, message.key, size_bytes, turn.priority)
             return self._take_buffer(link, size_bytes)
+        self.connections[link].turn = Turn()
         if isinstance(message, Blob):
-            self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
         if size_bytes < REUSED_STATE_BYTES:
             return super().allocate(link, message, size_bytes)
@@ -290,7 +286,6 @@ class _StoreShell(Shell[Store]):
             isinstance(message, Copy) and message.key.kind is Kind.PROGRAM
         )
         if is_state or may_be_table:
-            self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
         if size_bytes >= MAPPED_BYTES:
             self._measure_store()
@@ -469,6 +464,8 @@ class _StoreShell(Shell[Store]):
     def tick(self) -> None:
         self.door.tick()
         self.set_phase()
+        for connection in self.connections.values():
+            connection.count_pumped()
         self._intake.tick(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)
         self._meter.tick()
@@ -503,6 +500,7 @@ class _StoreShell(Shell[Store]):
     def stop(self) -> None:
         self.door.close()
         super().stop()
+        self.pump.close()
         for executor in self._executors.values():
             executor.kill()
         self._arena.close()

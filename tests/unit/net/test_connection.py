@@ -9,12 +9,9 @@ import numpy as np
 import pytest
 import uvloop
 
-from tailrace.net import contact, frames, loops, sockets
+from tailrace.net import contact, loops, sockets
 from tailrace.net.connection import Connection
-from tailrace.net.filling import Fillers
-from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.wire.messages import Beat
-from tests.unit.wires import wire
 
 
 class Inbox(asyncio.Queue):
@@ -47,55 +44,6 @@ def test_more_than_2_gib_can_be_queued_at_once(count, size_bytes):
             assert await inbox.get() == (size_bytes, 7)
         sender.close()
         server.close()
-
-    uvloop.run(exchange())
-
-
-@pytest.mark.parametrize("fate", ["pauses", "closes", "resets"])
-def test_a_thread_gives_the_socket_back_whatever_the_sender_does(fate, monkeypatch):
-    monkeypatch.setattr("tailrace.net.filling.LEAST_BYTES", 2 << 20)
-    payload = np.random.default_rng(0).bytes(24 << 20)
-    frame = frames.head(Beat(), len(payload)) + payload
-
-    async def exchange():
-        loop, heard, listener = asyncio.get_running_loop(), asyncio.Queue(), mock.Mock()
-        listener.received = lambda message, payload: heard.put_nowait(bytes(payload))
-        listener.lost = lambda reason, ending: heard.put_nowait(ending)
-        receiver = Connection(listener, None, dialled=False)
-        receiver.fillers = mock.Mock(wraps=Fillers())
-        server = await loop.create_server(lambda: receiver, "127.0.0.1")
-        with socket.create_connection(server.sockets[0].getsockname()) as sender:
-            await asyncio.to_thread(sender.sendall, frame + frame[: 9 << 20])
-            if fate == "pauses":
-                await asyncio.sleep(0.05)
-                await asyncio.to_thread(sender.sendall, frame[9 << 20 :] + frames.head(Beat(), 0))
-            elif fate == "resets":
-                sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        for expected in [payload, *([payload, b""] if fate == "pauses" else []), Ending.CLOSED]:
-            assert await asyncio.wait_for(heard.get(), 30) == expected
-        assert receiver.fillers.fill.called
-        if fate == "pauses":
-            assert receiver.traffic.bytes_in == 2 * len(frame) + len(frames.head(Beat(), 0))
-        server.close()
-
-    uvloop.run(exchange())
-
-
-def test_a_large_payload_is_read_over_many_turns_of_the_loop(monkeypatch):
-    turn_bytes, payload = 32 << 10, bytes(4 << 20)
-    monkeypatch.setattr("tailrace.net.connection.TURN_BYTES", turn_bytes)
-    monkeypatch.setattr("tailrace.net.connection.CACHED_BYTES", turn_bytes // 2)
-
-    async def exchange():
-        async with wire() as link:
-            link.dialler.send(Beat(), payload)
-            link.dialler.drain()
-            totals_bytes = [0]
-            while link.far.empty():
-                await asyncio.sleep(0)
-                totals_bytes.append(sum(end.traffic.bytes_in for end in link.accepted))
-            assert await link.far.get() == (Beat(), payload)
-            assert np.diff(totals_bytes).max() < 2 * turn_bytes
 
     uvloop.run(exchange())
 

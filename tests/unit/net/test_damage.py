@@ -99,11 +99,11 @@ def test_a_sender_keeps_few_bytes_for_a_peer_that_never_speaks():
     assert not sender.segments.unconfirmed
 
 
-@pytest.fixture(params=["loop", "thread"])
+@pytest.fixture(params=["loop", "pump"])
 def either_reader(request, monkeypatch):
-    """Has payloads of a few megabytes received by the event loop, or by a thread as larger ones are."""
-    if request.param == "thread":
-        monkeypatch.setattr("tailrace.net.filling.LEAST_BYTES", 2 << 20)
+    """Has the accepting end receive large payloads by its pump, or by the event loop as the dialler does."""
+    if request.param == "loop":
+        monkeypatch.setattr("tailrace.net.pump.LEAST_BYTES", 1 << 30)
 
 
 @pytest.mark.parametrize("use", USES)

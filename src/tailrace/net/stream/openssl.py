@@ -17,7 +17,7 @@ import numpy as np
 from cryptography.hazmat.bindings import _rust
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender
+from tailrace.net import _receiver, _sender
 
 NAMES = (
     "EVP_aes_256_gcm",
@@ -42,9 +42,10 @@ SYMBOL_TABLE = 2
 
 @cache
 def functions() -> bytes:
-    """The table that a native module's `use_openssl` takes. `_sender` has it afterwards."""
+    """The table that a native module's `use_openssl` takes. Those of `net` have it afterwards."""
     for addresses in _candidates():
-        if _sender.use_openssl(table := struct.pack(f"{len(NAMES)}P", *addresses)):
+        table = struct.pack(f"{len(NAMES)}P", *addresses)
+        if _sender.use_openssl(table) and _receiver.use_openssl(table):
             return table
     raise ClusterError(
         "there is no OpenSSL with AES-GCM that Tailrace's threads can call: "

@@ -46,7 +46,6 @@ class Reader(ABC):
             self._finish()
 
     def advance(self, size_bytes: int) -> None:
-        """Like `filled` within a buffer, but nothing is passed on. So another thread may call it."""
         assert self.unfilled is not None
         self.unfilled = self.unfilled[size_bytes:]
 

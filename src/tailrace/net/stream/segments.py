@@ -12,17 +12,17 @@ for sending again is go-back-N:
 3. The receiver drops everything up to that round. A damaged header does not say where the next one is, so
    the receiver searches for the link's mark, with which each header begins.
 
-The link stays open, so the state machines notice only a delay.
+The link stays open, so the state machines notice only a delay. `net/incoming.h` is the receiver's part.
 """
 
 import struct
 from collections import deque
-from hmac import compare_digest
-from typing import NamedTuple
 
 from tailrace.errors import ClusterError
+from tailrace.net import _receiver
+from tailrace.net.stream import openssl
 from tailrace.net.stream.parsing import READ_BYTES, Reader
-from tailrace.net.stream.tags import TAG_BYTES, LinkKeys, RunningTag, Tagger
+from tailrace.net.stream.tags import TAG_BYTES, LinkKeys, Tagger
 from tailrace.protocol.state_machine import Payload
 
 MARK_BYTES = 8
@@ -45,6 +45,8 @@ COPIED_BYTES = 16 << 10
 A larger part keeps its buffer in use until it is confirmed. So a receiver that has more than this to confirm
 does so at once, and otherwise waits until it has something to send anyway.
 """
+CONFIRMED_TOGETHER_BYTES = 16 << 20
+"""Bodies that follow each other closely are confirmed by one header, up to this many bytes of them."""
 HOPELESS_TRIES = 3
 """A link counts as silent while the same segment has come damaged this often, so that work moves off it."""
 
@@ -77,13 +79,6 @@ def body_nonce(header: Payload) -> bytes:
     return bytes(header[SERIAL]) + BODY
 
 
-class _LargeBody(NamedTuple):
-    buffer: memoryview
-    is_in_place: bool
-    """Whether the buffer is the next reader's own."""
-    running_tag: RunningTag
-
-
 class Segments(Reader):
     """Both directions of one link."""
 
@@ -99,16 +94,21 @@ class Segments(Reader):
         """The bodies that the peer may yet ask for, oldest first."""
         self.granted = UNLIMITED
         """How many bytes of bodies the peer may send in all, if it is a rank."""
-        self.tagger, self._peers_tagger = Tagger(keys.sending), Tagger(keys.receiving)
+        self.coming_bytes = 0
+        """The size of the body that is coming, if its header has."""
+        self.tagger = Tagger(keys.sending)
+        openssl.functions()
+        self.stream = _receiver.open_stream(keys.receiving, keys.mark)
         self._mark, self._reader, self._unsent = keys.mark, reader, unsent
-        self._serial = self._peers_serial = 0
+        self._serial = 0
         self._round = self._confirmed = 0
         """The peer's counts of damaged and of received segments."""
-        self._damaged = self._received = 0
+        self._damaged = self._received = self._received_bytes = 0
         self._failed_tries = 0
         self._bytes_to_confirm = 0
-        self._seeks_mark = False
-        self._large_body: _LargeBody | None = None
+        self._large_body: memoryview | None = None
+        self._is_in_place = False
+        """Whether the large body lies in the next reader's own buffer."""
 
     @property
     def damaged(self) -> int:
@@ -118,6 +118,11 @@ class Segments(Reader):
     @property
     def is_hopeless(self) -> bool:
         return self._failed_tries >= HOPELESS_TRIES
+
+    @property
+    def landed_bytes(self) -> int:
+        """How much of the large body has come. It grows while the pump has the link."""
+        return _receiver.landed(self.stream)
 
     def header_for(self, body: Payload) -> bytes:
         """Makes the body the next segment. The caller sends this header, the body and the body's tag."""
@@ -137,88 +142,58 @@ class Segments(Reader):
 
     def advance(self, size_bytes: int) -> None:
         """Reads each stretch of a large body as it comes, while it is still in the processor's cache."""
-        assert self._large_body and self.unfilled is not None
-        self._large_body.running_tag.update(self.unfilled[:size_bytes])
+        assert self.unfilled is not None
+        _receiver.add(self.stream, self.unfilled[:size_bytes])
         super().advance(size_bytes)
 
+    def pumped(self, size_bytes: int, tail: bytes) -> None:
+        """The pump has received and read this much more of a large body, and `tail` behind it."""
+        assert self.unfilled is not None
+        self.unfilled = self.unfilled[size_bytes:] or None
+        self.feed(tail)
+
     def _parse(self, ready: memoryview) -> int:
-        if self._large_body:
-            return self._end_large_body(ready)
-        if self._seeks_mark and (dropped_bytes := self._seek_mark(ready)):
-            return dropped_bytes
-        if len(ready) < BODY_START:
+        used_bytes, checked, coming_bytes, received, received_bytes, damaged, tries, *answer, _ = (
+            _receiver.parse(self.stream, ready)
+        )
+        if not used_bytes:
             return 0
-        header = bytes(ready[:HEADER_BYTES])
-        header_tag = ready[HEADER_BYTES:BODY_START]
-        serial, its_round, number, size_bytes, received, damaged, _ = FIELDS.unpack_from(header, MARK_BYTES)
-        is_genuine = compare_digest(self._peers_tagger.tag(header[SERIAL] + HEADER, header), header_tag)
-        # An old header would turn the counts back. The latest one is parsed again while its body comes.
-        if not is_genuine or serial < self._peers_serial:
-            self._note_damage()
-            return BODY_START
-        self._peers_serial = serial
-        self._note_answer(received, damaged)
-        if its_round != self._damaged:
-            self._seeks_mark = True
-        elif number != self._received:  # The search has passed over a header whose mark was damaged.
-            self._note_damage()
-        elif size_bytes > READ_BYTES:
-            self._await_large_body(size_bytes, body_nonce(header))
-        elif len(ready) < OVERHEAD_BYTES + size_bytes:
-            return 0
-        else:
-            body, tag = ready[BODY_START:][:size_bytes], ready[BODY_START + size_bytes :][:TAG_BYTES]
-            if self._accept(size_bytes, self._peers_tagger.tag(body_nonce(header), body), tag):
+        is_intact = damaged == self._damaged
+        self._bytes_to_confirm += OVERHEAD_BYTES * (received - self._received)
+        self._bytes_to_confirm += received_bytes - self._received_bytes
+        self._received, self._received_bytes, self._damaged = received, received_bytes, damaged
+        self.coming_bytes, self._failed_tries = coming_bytes, tries
+        self.owes_header |= not is_intact
+        self._note_answer(*answer)
+        if (body := self._large_body) is not None:  # Its tag is all that has been parsed.
+            self._large_body = None
+            if is_intact and self._is_in_place:
+                self._reader.filled(len(body))
+            elif is_intact:
                 self._reader.feed(body)
-            return OVERHEAD_BYTES + len(body)
-        return BODY_START
+        elif checked:
+            self._reader.feed(checked)
+        if coming_bytes > READ_BYTES:
+            self._await_large_body(coming_bytes)
+        return used_bytes
 
-    def _seek_mark(self, ready: memoryview) -> int:
-        """Returns how many bytes lie before the next mark, which may have begun in the last few."""
-        place = bytes(ready).find(self._mark)
-        self._seeks_mark = place < 0
-        return max(0, len(ready) - MARK_BYTES) if self._seeks_mark else place
+    def feed(self, data: Payload) -> None:
+        super().feed(data)
+        is_due = (
+            not self.coming_bytes or self._bytes_to_confirm + self.coming_bytes > CONFIRMED_TOGETHER_BYTES
+        )
+        self.owes_header |= is_due and self._bytes_to_confirm > COPIED_BYTES
 
-    def _await_large_body(self, size_bytes: int, nonce: bytes) -> None:
+    def _await_large_body(self, size_bytes: int) -> None:
         if size_bytes > MAX_BODY_BYTES:
             raise ClusterError(f"the peer sent an oversized segment ({size_bytes} bytes)")
         room = self._reader.room()
-        is_in_place = size_bytes <= len(room)
-        self.unfilled = room[:size_bytes] if is_in_place else memoryview(bytearray(size_bytes))
-        running_tag = RunningTag(self._peers_tagger.key, nonce)
-        self._large_body = _LargeBody(self.unfilled, is_in_place, running_tag)
+        self._is_in_place = size_bytes <= len(room)
+        self.unfilled = room[:size_bytes] if self._is_in_place else memoryview(bytearray(size_bytes))
+        self._large_body = self.unfilled
 
     def _finish(self) -> None:
         """A large body has come. Its tag is the next thing to be parsed."""
-
-    def _end_large_body(self, ready: memoryview) -> int:
-        assert self._large_body
-        if len(ready) < TAG_BYTES:
-            return 0
-        (body, is_in_place, running_tag), self._large_body = self._large_body, None
-        if self._accept(len(body), running_tag.finish(), ready[:TAG_BYTES]):
-            if is_in_place:
-                self._reader.filled(len(body))
-            else:
-                self._reader.feed(body)
-        return TAG_BYTES
-
-    def _accept(self, size_bytes: int, found: bytes, expected: Payload) -> bool:
-        """Counts a body with these tags as received or as damaged. Returns whether it is intact."""
-        if not compare_digest(found, expected):
-            self._note_damage()
-            return False
-        self._failed_tries = 0
-        if size_bytes:
-            self._received += 1
-            self._bytes_to_confirm += OVERHEAD_BYTES + size_bytes
-            self.owes_header |= self._bytes_to_confirm > COPIED_BYTES
-        return True
-
-    def _note_damage(self) -> None:
-        self._damaged += 1
-        self._failed_tries += 1
-        self.owes_header = self._seeks_mark = True
 
     def _note_answer(self, received: int, damaged: int) -> None:
         if received - self._confirmed > len(self.unconfirmed):

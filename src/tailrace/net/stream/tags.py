@@ -6,7 +6,6 @@ So each direction of each link has a key of its own, and counts its segments.
 
 from typing import NamedTuple
 
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from tailrace.protocol.state_machine import Payload
@@ -30,17 +29,3 @@ class Tagger:
 
     def tag(self, nonce: bytes, contents: Payload) -> bytes:
         return self._cipher.encrypt(nonce, b"", contents)
-
-
-class RunningTag:
-    """Gives the same as `Tagger.tag`, for contents that come in stretches."""
-
-    def __init__(self, key: bytes, nonce: bytes) -> None:
-        self._encryptor = Cipher(algorithms.AES(key), modes.GCM(nonce)).encryptor()
-
-    def update(self, stretch: Payload) -> None:
-        self._encryptor.authenticate_additional_data(stretch)
-
-    def finish(self) -> bytes:
-        self._encryptor.finalize()
-        return self._encryptor.tag
