@@ -18,7 +18,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.features.analyses import CUTS, FEATURES, SHAPES, SPACE, grid, on_last_step
-from tailrace.executor.kernels.chains import DOUBLE, IDENTITIES, Chain
+from tailrace.executor.kernels.chains import DOUBLE, Chain, identity
 from tailrace.executor.kernels.reducers import Fold
 from tailrace.executor.runner import Runner
 from tests.unit.harness import Simulation
@@ -95,7 +95,7 @@ def compare_rivals(x, y):
     product = Chain(3, ((np.subtract, (0, 1)), (np.multiply, (3, 2))), DOUBLE)
 
     def chain(x, y):
-        return product.reduce(rows, x, IDENTITIES[x.dtype].reduce(rows, x) / length, y)[:, 0]
+        return product.reduce(rows, x, identity(x.dtype).reduce(rows, x) / length, y)[:, 0]
 
     def with_numexpr(x, y):
         mean = numexpr.evaluate("sum(x * one, axis=1)", {"x": x, "one": np.ones(())})[:, None] / length

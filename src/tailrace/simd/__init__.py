@@ -1,1 +1,1 @@
-"""The inner loops of the executors, in C, compiled once for each instruction set."""
+"""The loops that read every byte of a field: some in C, and some that LLVM compiles from a program."""

@@ -2,23 +2,11 @@ from typing import Any, TypeAlias
 
 from numpy.typing import NDArray
 
-def chain(
-    code: bytes,
-    is_single: bool,
-    operands: tuple[_Array, ...],
-    walk: bytes,
-    ending: int,
-    out: _Array,
-    squares: _Array = ...,
-    /,
-) -> tuple[int, int]:
-    """Run a `chains.Chain` in float32 or float64. Returns whether it overflowed, and whether it underflowed.
+def complete(kind: str, plan: NDArray[Any], /) -> None:
+    """Fill in the functions and the state's size of a structure that begins with a `Kernel`."""
 
-    The arrays hold booleans or aligned floats. `walk` has two int64 for each axis, the fastest first: its
-    number and its length. `ending` is -1 to store the values in `out`, or the code of the operation that
-    reduces them into it. It must then be contiguous along the fastest axis, unless that is reduced. Sums are
-    float64. `squares`, if given, gets the same for the squares of the values.
-    """
+def run(kernel: int, arrays: tuple[NDArray[Any], ...], /) -> int:
+    """Run the kernel at this address from its beginning to its end, without the GIL, and return its flags."""
 
 _Reduction: TypeAlias = tuple[Any, ...]
 """A float's bytes before and after narrowing, whether it is packed, and a `SummarySpec`'s fields.
@@ -92,13 +80,6 @@ def fold(values: _Array, scales: _Array, places: _Array, transposed: bool, out: 
     a patch grows from one to the next, and the axes from the fastest in memory to the slowest. With
     `transposed`, the axes are the field's in reverse, and so are those of `out`. Any strides will do, but a
     short or strided last axis is slow.
-    """
-
-def histogram(arrays: tuple[_Array, ...], out: _Array, /) -> None:
-    """Add each sample's weight, or 1, to its bin in the float64 array `out`. A last bin includes its end.
-
-    The arrays are contiguous and flat: ascending float64 edges for each axis, then equally many float32 or
-    float64 samples for each axis, and then perhaps their weights.
     """
 
 def limit_lanes(lanes: int, /) -> None:

@@ -1,8 +1,7 @@
-/* Adds up samples in the bins of a histogram of any number of axes, in one pass over their memory. */
+/* The kernel that adds up samples in the bins of a histogram of any number of axes. A walk computes the samples. */
 
-#define HISTOGRAM_AXES 32
+#define HISTOGRAM_AXES 40
 #define HISTOGRAM_BATCH 512
-#define MOST_BINS (1 << 29) /* In all axes together. Places then fit an int. */
 #define EVEN_MARGIN 0.25
 /* An addition to a bin waits for the one before it. So up to FEW_BINS bins have several counters each, which
  * neighbouring samples use in turn. */
@@ -18,25 +17,43 @@ typedef struct {
 
 typedef void PlaceOnAxis(const Bins *, const double *, int, int *);
 
+static PlaceOnAxis *place_on_axis; /* The one for this processor. */
+
 typedef struct {
-    const Py_buffer *values, *edges; /* For each axis: float32 or float64 samples, and ascending float64 edges. */
-    int axes;
-    const Py_buffer *weights; /* NULL if each sample counts once. */
-    double *totals;
+    Kernel kernel;
+    const Walk *walk; /* Its outputs are the variables, and then perhaps the weights. */
+    int64_t all_bins, axes, bins[];
 } Histogram;
 
-/* Returns a batch of the samples as float64. They are converted into `room` if they are float32. */
-static const double *as_doubles(const Py_buffer *view, Py_ssize_t first, int count, double *room) {
-    if (view->itemsize == sizeof(double))
-        return (const double *)view->buf + first;
-    for (int n = 0; n < count; n++)
-        room[n] = ((const float *)view->buf)[first + n];
-    return room;
+typedef union {
+    int64_t count;
+    double weight;
+} Counter;
+
+typedef struct {
+    int64_t done;
+    AnyDouble *totals;
+    Bins axes[HISTOGRAM_AXES];
+    /* A batch of each output of the walk, the counters, and the walk's state. The first counters take the samples that
+     * lie outside the edges. */
+    _Alignas(CACHE_LINE_BYTES) double batches[][HISTOGRAM_BATCH];
+} Counting;
+
+INLINE int64_t counter_rows(const Histogram *histogram) {
+    return histogram->all_bins <= FEW_BINS ? 1 + histogram->all_bins : 0;
 }
 
-static Bins bins_between(const Py_buffer *view) {
-    const double *edges = view->buf;
-    int bins = *view->shape - 1;
+INLINE Counter (*counters_of(const Histogram *histogram, Counting *counting))[COUNTERS] {
+    return (void *)(counting->batches + histogram->walk->outputs);
+}
+
+static int64_t histogram_state_bytes(const Kernel *kernel) {
+    const Histogram *histogram = (const Histogram *)kernel;
+    return CACHE_LINE_BYTES + sizeof(Counting) + histogram->walk->outputs * HISTOGRAM_BATCH * sizeof(double) +
+           counter_rows(histogram) * COUNTERS * sizeof(Counter) + histogram->walk->kernel.state_bytes;
+}
+
+static Bins bins_between(const double *edges, int bins) {
     double scale = bins / (edges[bins] - *edges), furthest = 0;
     for (int n = 0; n <= bins && furthest < EVEN_MARGIN; n++) {
         double distance = fabs((edges[n] - *edges) * scale - n);
@@ -45,36 +62,74 @@ static Bins bins_between(const Py_buffer *view) {
     return (Bins){edges, bins, scale, furthest + 8 * DBL_EPSILON * bins};
 }
 
-static void fill_histogram(PlaceOnAxis *place_on_axis, const Histogram *work) {
-    Bins axes[HISTOGRAM_AXES];
-    int bins = 1;
-    for (int axis = 0; axis < work->axes; axis++) {
-        axes[axis] = bins_between(work->edges + axis);
-        bins *= axes[axis].bins;
-    }
-    /* The first row counts the samples outside the edges. */
-    int64_t counters[1 + FEW_BINS][COUNTERS];
-    int counted_bins = !work->weights && bins <= FEW_BINS ? bins : 0;
-    memset(counters, 0, (1 + counted_bins) * sizeof *counters);
-    double room[HISTOGRAM_BATCH];
-    Py_ssize_t samples = *work->values->shape;
-    for (Py_ssize_t first = 0; first < samples; first += HISTOGRAM_BATCH) {
-        int count = Py_MIN(HISTOGRAM_BATCH, samples - first);
-        int places[HISTOGRAM_BATCH] = {0};
-        for (int axis = 0; axis < work->axes; axis++)
-            place_on_axis(axes + axis, as_doubles(work->values + axis, first, count, room), count, places);
-        if (counted_bins && count == HISTOGRAM_BATCH) {
-            for (const int *place = places; place < places + HISTOGRAM_BATCH; place += COUNTERS)
-                for (int turn = 0; turn < COUNTERS; turn++)
-                    (counters + 1)[place[turn]][turn]++;
-            continue;
-        }
-        const double *weights = work->weights ? as_doubles(work->weights, first, count, room) : NULL;
+static void begin_histogram(const Kernel *kernel, void *state, char *const *arrays) {
+    const Histogram *histogram = (const Histogram *)kernel;
+    const Walk *walk = histogram->walk;
+    Counting *counting = aligned(state);
+    int64_t operands = walk->kernel.arrays - walk->outputs;
+    counting->done = 0, counting->totals = (AnyDouble *)arrays[kernel->arrays - 1];
+    Modes modes = default_modes();
+    for (int axis = 0; axis < histogram->axes; axis++)
+        counting->axes[axis] = bins_between((const double *)arrays[operands + axis], histogram->bins[axis]);
+    restore_modes(modes);
+    memset(counting->totals, 0, histogram->all_bins * sizeof(double));
+    memset(counters_of(histogram, counting), 0, counter_rows(histogram) * COUNTERS * sizeof(Counter));
+    char *own[WALK_ARRAYS] = {NULL};
+    memcpy(own, arrays, operands * sizeof *own);
+    begin_walk(&walk->kernel, counters_of(histogram, counting) + counter_rows(histogram), own);
+}
+
+/* Counts the next batch. Batches start at fixed places of the walk, so each sample has a fixed counter. */
+static void count_batch(const Histogram *histogram, Counting *counting, Walking *walking, int count) {
+    const Walk *walk = histogram->walk;
+    for (int64_t n = 0; n < walk->outputs; n++)
+        walking->arrays[walk->kernel.arrays - walk->outputs + n] =
+            (char *)((uintptr_t)counting->batches[n] - counting->done * sizeof(double));
+    Modes modes = default_modes();
+    for (counting->done += count; walking->done < counting->done;)
+        walk_box(walk, walking, counting->done - walking->done);
+    walking->flags |= restore_modes(modes);
+    int places[HISTOGRAM_BATCH] = {0};
+    for (int axis = 0; axis < histogram->axes; axis++)
+        place_on_axis(counting->axes + axis, counting->batches[axis], count, places);
+    for (int n = count; n % COUNTERS; n++)
+        places[n] = -1;
+    const double *weights = walk->outputs > histogram->axes ? counting->batches[histogram->axes] : NULL;
+    Counter(*counters)[COUNTERS] = counters_of(histogram, counting) + 1;
+    if (!counter_rows(histogram)) {
         for (int n = 0; n < count; n++)
             if (places[n] >= 0)
-                work->totals[places[n]] += weights ? weights[n] : 1;
-    }
-    for (int bin = 0; bin < counted_bins; bin++)
+                counting->totals[places[n]] += weights ? weights[n] : 1;
+    } else if (weights)
+        for (int n = 0; n < count; n += COUNTERS)
+            for (int turn = 0; turn < COUNTERS; turn++)
+                counters[places[n + turn]][turn].weight += weights[n + turn];
+    else
+        for (int n = 0; n < count; n += COUNTERS)
+            for (int turn = 0; turn < COUNTERS; turn++)
+                counters[places[n + turn]][turn].count++;
+}
+
+static void add_to_histogram(const Kernel *kernel, void *state, int64_t end, const Fetch *fetch) {
+    const Histogram *histogram = (const Histogram *)kernel;
+    Counting *counting = aligned(state);
+    Walking *walking = aligned(counters_of(histogram, counting) + counter_rows(histogram));
+    Modes modes = default_modes();
+    for (int count; (count = Py_MIN(HISTOGRAM_BATCH, kernel->size - counting->done)) && counting->done + count <= end;)
+        count_batch(histogram, counting, walking, count);
+    restore_modes(modes);
+}
+
+static int finish_histogram(const Kernel *kernel, void *state) {
+    const Histogram *histogram = (const Histogram *)kernel;
+    Counting *counting = aligned(state);
+    add_to_histogram(kernel, state, kernel->size, NULL);
+    Counter(*counters)[COUNTERS] = counters_of(histogram, counting);
+    int has_weights = histogram->walk->outputs > histogram->axes;
+    Modes modes = default_modes();
+    for (int64_t row = 1; row < counter_rows(histogram); row++)
         for (int turn = 0; turn < COUNTERS; turn++)
-            work->totals[bin] += counters[1 + bin][turn];
+            counting->totals[row - 1] += has_weights ? counters[row][turn].weight : counters[row][turn].count;
+    restore_modes(modes);
+    return ((Walking *)aligned(counters + counter_rows(histogram)))->flags;
 }

@@ -8,6 +8,7 @@
 #include <float.h>
 #include <math.h>
 #include <stdarg.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -16,15 +17,14 @@
 #define INLINE static inline __attribute__((always_inline))
 #define OUT_OF_LINE static __attribute__((noinline))
 
+#include "kernel.h"
+#include "walk.h"
 #include "fold.h"
 #include "histogram.h"
 #include "samples.h"
 #include "stack.h"
-#include "cursor.h"
 
 typedef struct {
-    void (*chain32)(Chain *);
-    void (*chain64)(Chain *);
     void (*survey32)(Survey *, const char *, Py_ssize_t, const Streaming *);
     void (*survey64)(Survey *, const char *, Py_ssize_t, const Streaming *);
     int (*moments32)(const Samples *, double *);
@@ -45,8 +45,6 @@ typedef struct {
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
 #ifdef __x86_64__
-#include <immintrin.h>
-
 #define VARIANT(name) name##_avx512
 #define TARGET __attribute__((target("avx512f,avx512dq,avx512vl,fma,f16c")))
 #define LANES 16
@@ -83,81 +81,65 @@ static const Loops *widest_loops(long lanes) {
 static void choose_loops(long lanes) {
     loops = widest_loops(lanes);
     narrow_loops = widest_loops(Py_MIN(lanes, FEW_FEATURES));
+    place_on_axis = loops->place_on_axis;
 }
 
-/* Returns whether the instructions are valid, and within the chain's limits. */
-static int read_instructions(Chain *chain, const char *code, Py_ssize_t code_bytes) {
-    chain->length = code_bytes / sizeof(Instruction);
-    if (chain->operands < 1 || chain->operands > CHAIN_OPERANDS || chain->length > CHAIN_INSTRUCTIONS)
-        return 0;
-    memcpy(chain->instructions, code, chain->length * sizeof(Instruction));
-    int valid = 1;
-    for (const Instruction *next = chain->instructions; next < chain->instructions + chain->length; next++)
-        valid &= next->code < OPERATIONS && Py_MAX(next->slot, next->condition) < CHAIN_SLOTS;
-    return valid;
-}
+static const struct {
+    const char *name;
+    Kernel functions;
+    int64_t (*state_bytes)(const Kernel *);
+} kinds[] = {
+    {"walk", {begin_walk, add_to_walk, finish_walk}, walk_state_bytes},
+    {"variance", {begin_variance, add_to_variance, finish_variance}, variance_state_bytes},
+    {"histogram", {begin_histogram, add_to_histogram, finish_histogram}, histogram_state_bytes},
+    {NULL},
+};
 
-/* Returns whether the array fits the chain's walk and the ending. */
-static int start_result(Result *result, const Chain *chain, int ending, int is_single, const Py_buffer *view) {
-    result->ending = ending, result->subtotal = result->subtotal_stretches = 0;
-    if (!start_cursor(&result->out, view, chain->walk, chain->axes))
-        return 0;
-    Py_ssize_t stride = result->out.axis->stride;
-    int is_dense = !stride || stride == view->itemsize || !chain->size;
-    switch (ending) {
-    case STORE: return stride || chain->size <= 1;
-    case ADD: return is_dense && view->itemsize == sizeof(double);
-    case MINIMUM:
-    case MAXIMUM: return is_dense && view->itemsize == (is_single ? sizeof(float) : sizeof(double));
-    default: return 0;
-    }
-}
-
-/* The views are the operands' and then the results'. Returns whether they all fit the walk and the ending. */
-static int start_cursors(Chain *chain, int ending, int is_single, const Py_buffer *views) {
-    chain->size = 1;
-    for (int n = 0; n < chain->axes; n++)
-        chain->size *= chain->walk[n][1];
-    int fits = chain->axes <= PyBUF_MAX_NDIM;
-    for (Py_ssize_t slot = 0; fits && slot < chain->operands; slot++)
-        fits = start_cursor(chain->cursors + slot, views + slot, chain->walk, chain->axes);
-    views += chain->operands;
-    return fits && start_result(&chain->of_values, chain, ending, is_single, views) &&
-           (!chain->has_squares || start_result(&chain->of_squares, chain, ending, is_single, views + 1));
-}
-
-static PyObject *chain(PyObject *module, PyObject *args) {
-    Chain chain;
-    PyObject *operands, *outs[2] = {NULL}, *result = NULL;
-    const char *code;
-    Py_ssize_t code_bytes, walk_bytes;
-    int is_single, ending;
-    if (!PyArg_ParseTuple(args, "y#pO!y#iO|O", &code, &code_bytes, &is_single, &PyTuple_Type, &operands, &chain.walk,
-                          &walk_bytes, &ending, outs, outs + 1))
+static PyObject *complete(PyObject *module, PyObject *args) {
+    const char *name;
+    Py_buffer plan;
+    if (!PyArg_ParseTuple(args, "sw*", &name, &plan))
         return NULL;
-    chain.operands = PyTuple_Size(operands), chain.axes = walk_bytes / sizeof *chain.walk;
-    chain.has_squares = outs[1] != NULL;
-    if (!read_instructions(&chain, code, code_bytes))
-        return PyErr_Format(PyExc_ValueError, "a chain is too long or empty, or has a step that is not valid");
-    Py_buffer views[CHAIN_OPERANDS + 2];
-    int held = 0, arrays = chain.operands + 1 + chain.has_squares;
-    for (; held < arrays; held++) {
-        int is_operand = held < chain.operands;
-        PyObject *array = is_operand ? PyTuple_GetItem(operands, held) : outs[held - chain.operands];
-        if (PyObject_GetBuffer(array, views + held, is_operand ? PyBUF_RECORDS_RO : PyBUF_RECORDS))
-            break;
+    Kernel *kernel = plan.buf;
+    int n = 0;
+    while (kinds[n].name && strcmp(kinds[n].name, name))
+        n++;
+    int fits = kinds[n].name && plan.len > (Py_ssize_t)sizeof(Kernel) && kernel->arrays <= WALK_ARRAYS;
+    if (fits) {
+        memcpy(kernel, &kinds[n].functions, offsetof(Kernel, size));
+        kernel->state_bytes = kinds[n].state_bytes(kernel);
     }
-    if (held == arrays && start_cursors(&chain, ending, is_single, views)) {
-        int raised;
+    PyBuffer_Release(&plan);
+    return fits ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "this is not the plan of a kernel");
+}
+
+static PyObject *run(PyObject *module, PyObject *args) {
+    PyObject *arrays, *result = NULL;
+    unsigned long long address;
+    if (!PyArg_ParseTuple(args, "KO!", &address, &PyTuple_Type, &arrays))
+        return NULL;
+    const Kernel *kernel = (const Kernel *)(uintptr_t)address;
+    if (PyTuple_Size(arrays) != kernel->arrays)
+        return PyErr_Format(PyExc_ValueError, "this kernel takes %d arrays", (int)kernel->arrays);
+    Py_buffer views[WALK_ARRAYS];
+    char *firsts[WALK_ARRAYS];
+    int held = 0, flags;
+    for (; held < kernel->arrays; held++) {
+        int is_last = held + 1 == kernel->arrays;
+        if (PyObject_GetBuffer(PyTuple_GetItem(arrays, held), views + held, is_last ? PyBUF_STRIDED : PyBUF_STRIDED_RO))
+            break;
+        firsts[held] = views[held].buf;
+    }
+    void *state = held == kernel->arrays ? malloc(kernel->state_bytes) : NULL;
+    if (state) {
         Py_BEGIN_ALLOW_THREADS
-        feclearexcept(FE_OVERFLOW | FE_UNDERFLOW);
-        if (chain.size)
-            (is_single ? loops->chain32 : loops->chain64)(&chain);
-        raised = fetestexcept(FE_OVERFLOW | FE_UNDERFLOW);
+        kernel->begin(kernel, state, firsts);
+        flags = kernel->finish(kernel, state);
         Py_END_ALLOW_THREADS
-        result = Py_BuildValue("ii", raised & FE_OVERFLOW, raised & FE_UNDERFLOW);
-    } else if (held == arrays)
-        PyErr_SetString(PyExc_ValueError, "a chain takes aligned floats that fit its walk and its ending");
+        result = PyLong_FromLong(flags);
+    } else if (!PyErr_Occurred())
+        PyErr_NoMemory();
+    free(state);
     while (held)
         PyBuffer_Release(views + --held);
     return result;
@@ -443,41 +425,6 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     return PyErr_Format(PyExc_ValueError, "fold takes aligned floats with two axes or more, and arrays that fit them");
 }
 
-/* The views are each axis' edges, then each axis' samples, and then perhaps the weights. */
-static int can_bin(const Py_buffer *views, int count, const Py_buffer *out) {
-    int axes = count / 2, fits = axes > 0;
-    double bins = 1;
-    for (int n = 0; fits && n < count; n++) {
-        fits = views[n].ndim == 1 && has_rows(views + n, n < axes ? "d" : "fd", *views[Py_MIN(n, axes)].shape);
-        if (fits && n < axes)
-            bins *= Py_MAX(0, *views[n].shape - 1);
-    }
-    return fits && bins > 0 && bins <= MOST_BINS && bins == doubles(out);
-}
-
-static PyObject *histogram(PyObject *module, PyObject *args) {
-    PyObject *arrays;
-    Py_buffer views[2 * HISTOGRAM_AXES + 1], out;
-    if (!PyArg_ParseTuple(args, "O!w*", &PyTuple_Type, &arrays, &out))
-        return NULL;
-    int held = 0;
-    while (held < Py_MIN(PyTuple_Size(arrays), 2 * HISTOGRAM_AXES + 1) &&
-           !PyObject_GetBuffer(PyTuple_GetItem(arrays, held), views + held, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT))
-        held++;
-    int fits = held == PyTuple_Size(arrays) && can_bin(views, held, &out);
-    Histogram work = {views + held / 2, views, held / 2, held % 2 ? views + held - 1 : NULL, out.buf};
-    Py_BEGIN_ALLOW_THREADS
-    if (fits)
-        fill_histogram(loops->place_on_axis, &work);
-    Py_END_ALLOW_THREADS
-    while (held)
-        PyBuffer_Release(views + --held);
-    PyBuffer_Release(&out);
-    if (fits || PyErr_Occurred())
-        return fits ? Py_NewRef(Py_None) : NULL;
-    return PyErr_Format(PyExc_ValueError, "histogram takes up to 32 axes of aligned floats, and arrays that fit them");
-}
-
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
     long lanes;
     if (!PyArg_ParseTuple(args, "l", &lanes))
@@ -487,7 +434,8 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"chain", chain, METH_VARARGS, NULL},
+    {"complete", complete, METH_VARARGS, NULL},
+    {"run", run, METH_VARARGS, NULL},
     {"gather", gather, METH_VARARGS, NULL},
     {"unpack", unpack, METH_VARARGS, NULL},
     {"compress", compress, METH_VARARGS, NULL},
@@ -496,7 +444,6 @@ static PyMethodDef methods[] = {
     {"decode", decode, METH_VARARGS, NULL},
     {"encode", encode, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
-    {"histogram", histogram, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},
 };

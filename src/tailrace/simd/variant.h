@@ -6,7 +6,6 @@
 #define UNSIGNED uint32_t
 #define KEY_MAX INT32_MAX
 #include "moments.h"
-#include "chain.h"
 #include "survey.h"
 #include "pack.h"
 #include "fold.h"
@@ -22,7 +21,6 @@
 #define UNSIGNED uint64_t
 #define KEY_MAX INT64_MAX
 #include "moments.h"
-#include "chain.h"
 #include "survey.h"
 #include "pack.h"
 #include "fold.h"
@@ -42,7 +40,7 @@ TARGET static void VARIANT(to_single)(char *to, const char *stretch, Py_ssize_t 
 }
 
 static const Loops VARIANT(loops) = {
-    VARIANT(chain32),   VARIANT(chain64),   VARIANT(survey32), VARIANT(survey64),
+    VARIANT(survey32),  VARIANT(survey64),
     VARIANT(moments32), VARIANT(moments64), VARIANT(project),  VARIANT(decode),
     VARIANT(encode),    VARIANT(to_half32), VARIANT(to_half64), VARIANT(to_single),
     VARIANT(fold32),    VARIANT(fold64),    VARIANT(place_on_axis),

@@ -1,19 +1,19 @@
 """The kernels against plain NumPy, on every instruction set that this processor has."""
 
 import itertools
-import sys
 
 import numpy as np
 import pytest
 
 from tailrace.analyses.peaks import Levels
-from tailrace.executor.kernels.chains import IDENTITIES, Chain, identity_for
+from tailrace.executor.kernels.chains import Chain, identity
 from tailrace.executor.kernels.gradients import gradient
 from tailrace.executor.kernels.moments import merge_moments, piece_moments
 from tailrace.executor.kernels.reducers import Fold, Variance
 from tailrace.executor.kernels.samples.statistics import Histogram
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
+from tests.unit.processors import LANES, limited_to
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -34,11 +34,10 @@ LAYOUTS = {
 layouts = pytest.mark.parametrize("layout", LAYOUTS.values(), ids=LAYOUTS)
 
 
-@pytest.fixture(autouse=True, params=[16, 8, 4])
+@pytest.fixture(autouse=True, params=LANES)
 def lanes(request):
-    _native.limit_lanes(request.param)
-    yield
-    _native.limit_lanes(sys.maxsize)
+    with limited_to(request.param):
+        yield
 
 
 @pytest.fixture
@@ -71,6 +70,7 @@ def subsets(ndim):
 
 
 @layouts
+@pytest.mark.parametrize("lanes", [16], indirect=True)  # tests/unit/simd shows that the others give its bits.
 @pytest.mark.parametrize(("given", "dtype"), [("f4", "f4"), ("f4", "f8"), ("f8", "f8"), ("f8", "f4")])
 @pytest.mark.parametrize("shape", [(1,), (256,), (3, 31, 17), (100, 3), (40_001,)])
 def test_a_chain_equals_numpy_however_it_is_broadcast_and_reduced(rng, layout, given, dtype, shape):
@@ -86,10 +86,10 @@ def test_a_chain_equals_numpy_however_it_is_broadcast_and_reduced(rng, layout, g
                     chain.reduce(fold, *operands), fold.start(expected), strict=True
                 )
             total, variance = Fold(axes, np.add, DOUBLE), Variance(axes, DOUBLE, 0)
-            for reducer in filter(chain.can_reduce, (total, variance)):
+            for reducer in total, variance:
                 found = chain.reduce(reducer, *operands)
                 np.testing.assert_allclose(found, reducer.start(expected), 1e-13, 1e-12, strict=True)
-            found = identity_for(variance, chain.dtype).reduce(variance, layout(expected))
+            found = identity(chain.dtype).reduce(variance, layout(expected))
             np.testing.assert_allclose(found, variance.start(expected), 1e-13, 1e-12, strict=True)
 
 
@@ -98,7 +98,7 @@ def test_a_chain_equals_numpy_however_it_is_broadcast_and_reduced(rng, layout, g
 def test_a_sum_has_the_same_bits_in_a_part_of_a_larger_piece(rng, dtype, axes):
     piece, fold = np.exp(9 * rng.normal(size=(9, 60, 150))).astype(dtype), Fold(axes, np.add, DOUBLE)
     for part in piece[1:, 2:, 3:], piece[:, ::2], piece[..., ::3], piece.T[5:], unaligned(piece):
-        sums = [IDENTITIES[piece.dtype].reduce(fold, values) for values in (part, part.copy("K"))]
+        sums = [identity(piece.dtype).reduce(fold, values) for values in (part, part.copy("K"))]
         np.testing.assert_array_equal(*sums)
 
 
@@ -106,7 +106,7 @@ def test_a_sum_has_the_same_bits_in_a_part_of_a_larger_piece(rng, dtype, axes):
 def test_a_variance_keeps_its_digits_however_far_the_first_values_are_from_the_mean(rng, step):
     fluctuations = np.round(1024 * rng.normal(size=16_000)) / 1024 + step * (np.arange(16_000) < 1000)
     variance = Variance((0,), DOUBLE, 0)
-    found = variance.finish(IDENTITIES[DOUBLE].reduce(variance, 1e12 + fluctuations))
+    found = variance.finish(identity(DOUBLE).reduce(variance, 1e12 + fluctuations))
     assert found[0] == pytest.approx(fluctuations.var(), rel=3e-14)
 
 
@@ -116,12 +116,12 @@ def test_a_variance_keeps_its_digits_however_far_the_first_values_are_from_the_m
 def test_the_variance_of_a_constant_with_one_odd_value_is_numpys(odd, place):
     values, variance = np.full(700, 0.1), Variance((0,), DOUBLE, 0)
     values[place] = odd
-    found = variance.finish(IDENTITIES[DOUBLE].reduce(variance, values))
+    found = variance.finish(identity(DOUBLE).reduce(variance, values))
     np.testing.assert_allclose(np.sqrt(found), values.std(), atol=1e-16)
 
 
 def test_a_long_sum_keeps_its_digits():
-    total = IDENTITIES[DOUBLE].reduce(Fold((0,), np.add, DOUBLE), np.broadcast_to(0.1, 10**7))
+    total = identity(DOUBLE).reduce(Fold((0,), np.add, DOUBLE), np.broadcast_to(0.1, 10**7))
     assert total[0] == pytest.approx(1e6, rel=3e-14)
 
 
@@ -138,7 +138,7 @@ def test_a_chain_finds_one_odd_value_anywhere(dtype, odd, place):
             )
         for axes in subsets(2):
             fold = Fold(axes, ufunc, DOUBLE if ufunc is np.add else values.dtype)
-            np.testing.assert_array_equal(IDENTITIES[values.dtype].reduce(fold, values), fold.start(values))
+            np.testing.assert_array_equal(identity(values.dtype).reduce(fold, values), fold.start(values))
 
 
 @pytest.mark.parametrize(("value", "trouble"), [(3e19, "over"), (3e-29, "under")])
@@ -292,10 +292,6 @@ def test_a_basis_is_stored_to_its_last_bit_and_the_rounding_is_measured(rng, kin
 def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.gather(bytearray(40), [(np.zeros(4, np.int16), 0, 0, (4, 4, bytes(16), 0, 0, 0))], True)
-    with pytest.raises(ValueError, match="not valid"):
-        _native.chain(bytes([0, 200, 0]), False, (np.zeros(4),), b"", -1, np.empty(4))
-    with pytest.raises(ValueError, match="fit its walk"):
-        _native.chain(b"", False, (np.zeros(3),), np.array([0, 4]).tobytes(), -1, np.empty(4))
     with pytest.raises(ValueError, match="features"):
         _native.moments(np.zeros((4, 3), "f4"), 1, 1, np.empty((3, 3)))
     for arrays in (

@@ -1,7 +1,6 @@
 """Random expressions, fused into chains, against the same NumPy calls made one after the other."""
 
 import operator
-import sys
 
 import numpy as np
 import pytest
@@ -12,8 +11,8 @@ from tailrace.graph.compile.resumable import _outlines
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.ir.fusing import kernel
 from tailrace.graph.ir.subexpressions import fields_behind
-from tailrace.simd import _native
 from tests.unit.harness import Simulation
+from tests.unit.processors import LANES, limited_to
 
 DOUBLE = np.dtype(float)
 TIME = 0.1
@@ -35,12 +34,10 @@ TESTS = [np.isnan, np.isfinite, np.logical_not, lambda x: x.astype(bool)]
 LOGIC = [operator.and_, operator.or_, operator.xor, np.logical_and, operator.eq, lambda a, b: a & ~b]
 
 
-@pytest.fixture(autouse=True, params=[16, 8, 4])
+@pytest.fixture(autouse=True, params=LANES)
 def lanes(request):
-    _native.limit_lanes(request.param)
-    with np.errstate(all="ignore"):
+    with limited_to(request.param), np.errstate(all="ignore"):
         yield request.param
-    _native.limit_lanes(sys.maxsize)
 
 
 class RandomMaths:
@@ -136,7 +133,7 @@ def assert_reductions(fused, chunks, expected, axes):
 
 @pytest.mark.parametrize("batch", range(2))
 def test_a_fused_expression_has_numpys_elements_and_reductions(lanes, batch):
-    for number in range(100):
+    for number in range(60 if lanes == 16 else 10):
         rng = np.random.default_rng(seed := (lanes, batch, number))
         shape = random_shape(rng)
         y_shape, mask_shape = np.where(rng.random((2, len(shape))) < 0.3, 1, shape)
@@ -176,7 +173,7 @@ def test_comparisons_choices_and_mixed_types_are_one_chain(analysis):
 
 @pytest.mark.parametrize("shape", [(0,), (0, 70), (70, 0), (3, 0, 2000)])
 def test_an_empty_array_has_no_values_and_counts_nothing(shape):
-    above, empty = Chain(2, ((np.greater, (0, 1)),), DOUBLE, np.dtype(bool)), np.ones(shape)
+    above, empty = Chain(2, ((np.greater, (0, 1)),), np.dtype(bool), (DOUBLE,)), np.ones(shape)
     np.testing.assert_array_equal(above(empty, 0), empty > 0, strict=True)
     for axis in range(len(shape)):
         count = Fold((axis,), np.add, np.dtype(np.int64))

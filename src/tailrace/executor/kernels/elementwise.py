@@ -1,20 +1,20 @@
 """The NumPy code of the compiler's own tasks.
 
-A kernel is a whole expression of elementwise operations, perhaps ending in a reduction. If it is all float
-arithmetic, it is one native `Chain`. Otherwise it runs over one tile of its inputs at a time, so that NumPy's
-intermediate values stay in the processor's cache.
+A kernel is a whole expression of elementwise operations, perhaps ending in a reduction. If it is all plain
+arithmetic, it is one compiled `Chain`. Otherwise it runs over one tile of its inputs at a time, so that
+NumPy's intermediate values stay in the processor's cache.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, reduce
+from functools import cached_property, partial, reduce
 from itertools import islice
 from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import Chain, identity_for
+from tailrace.executor.kernels.chains import READABLE, Chain, identity
 from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, Index, tiles
 
@@ -56,8 +56,8 @@ class Kernel:
     dtype: np.dtype[Any]
 
     def compute(self, *chunks: Any) -> Array:
-        registers, shape = self._prepare(chunks)
-        if prod(shape) <= TILE_ELEMENTS or not self.tiled or self._chain:
+        registers, shape = self.prepare(chunks)
+        if prod(shape) <= TILE_ELEMENTS or not self.tiled or self.chain:
             return self._run(registers, shape)
         largest = max(registers[: len(chunks)], key=np.size)
         result = np.empty_like(largest, self.dtype, shape=shape)
@@ -66,17 +66,13 @@ class Kernel:
         return result
 
     def reduce(self, reducer: Reducer, *chunks: Any) -> Array:
-        registers, shape = self._prepare(chunks)
-        if self._chain:
-            chain, operands = self._chain
-            if chain.can_reduce(reducer):
-                return chain.reduce(reducer, *[registers[n] for n in operands])
-        identity = identity_for(reducer, self.dtype)
-
-        def start(values: Array) -> Array:
-            return identity.reduce(reducer, values) if identity else reducer.start(values)
-
-        if prod(shape) <= TILE_ELEMENTS or (identity and not self.tiled):
+        registers, shape = self.prepare(chunks)
+        if self.chain and self.chain[0].reducing(reducer):
+            chain, operands = self.chain
+            return chain.reduce(reducer, *[registers[n] for n in operands])
+        is_native = self.dtype in READABLE and identity(self.dtype).reducing(reducer)
+        start = partial(identity(self.dtype).reduce, reducer) if is_native else reducer.start
+        if prod(shape) <= TILE_ELEMENTS:
             return start(self._run(registers, shape))
         kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
         strides = max(registers[: len(chunks)], key=np.size).strides
@@ -88,8 +84,8 @@ class Kernel:
         def merged(group: list[Index]) -> Array:
             partials = []
             for _, values in self._each(registers.copy(), group):
-                partials.append(partial := start(values))
-                if len(partials) * partial.size > MERGE_ELEMENTS:
+                partials.append(start(values))
+                if len(partials) * partials[-1].size > MERGE_ELEMENTS:
                     partials = [reducer.merge(*partials)]
             return reducer.merge(*partials)
 
@@ -104,14 +100,17 @@ class Kernel:
         return result
 
     @cached_property
-    def _chain(self) -> tuple[Chain, tuple[int, ...]] | None:
-        """The chain and its operands, if that is all that there is to do for each element."""
+    def chain(self) -> tuple[Chain, tuple[int, ...]] | None:
+        """The chain and its operands' registers, if that is all that there is to do for each element."""
         match self.tiled:
             case [Operation(Chain() as chain, operands, _)]:
                 return chain, operands
+            case [] if self.dtype in READABLE:
+                return identity(self.dtype), (self.output,)
         return None
 
-    def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...]]:
+    def prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...]]:
+        """The registers before the operations on arrays, and the shape of the values."""
         inputs = [
             arrange(chunk) if arrange else np.asarray(chunk)
             for arrange, chunk in zip(self.arrangements, chunks, strict=True)

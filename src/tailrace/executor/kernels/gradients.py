@@ -13,7 +13,6 @@ from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS
 
 _CENTRAL_DIFFERENCE = ((np.subtract, (0, 1)), (np.divide, (3, 2)))
-_NARROW_DIFFERENCE = ((np.subtract, (0, 1)), (np.float32, (3,)), (np.divide, (4, 2)))
 _WEIGHTED_SUM = (
     *((np.multiply, (0, 3)), (np.multiply, (1, 4)), (np.add, (6, 7))),
     *((np.multiply, (2, 5)), (np.add, (8, 9))),
@@ -93,8 +92,9 @@ def _fill(out: Array, axis: int, neighbours: Sequence[Array], spacing: Array, st
     dtype = np.result_type(out, spacing) if spacing.ndim else out.dtype
     if not spacing.ndim or _is_even(spacing):
         distance = spacing[1] - spacing[0] if spacing.ndim else spacing.item()
-        steps = _CENTRAL_DIFFERENCE if dtype == out.dtype else _NARROW_DIFFERENCE
-        Chain(3, steps, dtype).fill(out, neighbours[2], neighbours[0], 2.0 * distance)
+        Chain(3, _CENTRAL_DIFFERENCE, dtype, (out.dtype, dtype)).fill(
+            out, neighbours[2], neighbours[0], 2.0 * distance
+        )
         return
     distances = np.diff(spacing[start - 1 : start + out.shape[axis] + 1])
     distances = distances.reshape(-1, *[1] * (out.ndim - 1 - axis))

@@ -1,9 +1,4 @@
-"""Which elementwise operations a native `Chain` can do, and its steps for them.
-
-A chain computes in one type: the widest that NumPy would use for any of its operations. In a float64 chain, a
-float32 operation has its arguments and its result rounded to float32. That gives NumPy's very bits, since
-float64 has over twice the digits, so that rounding twice is the same as rounding once.
-"""
+"""Which elementwise operations a compiled `Chain` can do, and its steps for them."""
 
 from collections.abc import Sequence
 from math import prod
@@ -11,103 +6,109 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import DOUBLE, DTYPES, FUNCTIONS, SINGLE, SLOTS, Chain, Step
+from tailrace.executor.kernels.chains import FUNCTIONS, MOST_OPERANDS, MOST_STEPS, READABLE, Chain, Step
 from tailrace.graph.ir.expressions import Elementwise, Expression
-from tailrace.graph.ir.precision import is_cast, is_item
+from tailrace.graph.ir.precision import is_cast, is_item, spread
 
-_LOGIC: dict[Any, np.ufunc] = {
-    **dict.fromkeys([np.logical_and, np.bitwise_and], np.multiply),
-    **dict.fromkeys([np.logical_or, np.bitwise_or], np.maximum),
-    **dict.fromkeys([np.logical_xor, np.bitwise_xor], np.not_equal),
-    **dict.fromkeys([np.logical_not, np.invert], np.logical_not),
+_BOOL = np.dtype(bool)
+_LOGIC = (np.logical_and, np.logical_or, np.logical_xor, np.logical_not)
+_ON_BOOLEANS: dict[Any, Any] = {
+    **dict.fromkeys([np.bitwise_and, np.multiply], np.logical_and),
+    **dict.fromkeys([np.bitwise_or, np.add], np.logical_or),
+    np.bitwise_xor: np.logical_xor,
+    np.invert: np.logical_not,
 }
-"""For each operation on booleans: what does the same to the numbers 1 and 0."""
-_INEXACT = (np.add, np.subtract, np.multiply, np.divide, np.square, np.sqrt)
-_SINGLE_RANGE = float(np.finfo(SINGLE).tiny), float(np.finfo(SINGLE).max)
+_POWERS = {2: np.square, 1: np.astype}
+_SYNONYMS: dict[Any, Any] = {np.fabs: np.absolute, np.positive: np.astype, spread: np.astype}
+_KINDS = "biufc"
 
 
 def fits_a_chain(x: Elementwise) -> bool:
     if prod(x.shape) <= 1 or not all(map(_is_readable, [x, *x.operands])):
         return False
-    if x.function in _LOGIC:
-        return _computed_in(x).kind == "b"
-    return (x.function in FUNCTIONS or _only_converts(x)) and _computed_in(x) in DTYPES
+    function, dtype, arguments = _step(x)
+    if dtype.kind not in FUNCTIONS.get(function, "") or dtype not in READABLE:
+        return False
+    if x.dtype == _BOOL and dtype.kind == "f" and all(_dtype_of(given).kind in "iu" for given in arguments):
+        return False  # NumPy compares int64 with uint64 exactly.
+    return dtype == _BOOL or all(_converts(given, dtype) for given in arguments[function is np.where :])
 
 
 def has_room_for(members: Sequence[Elementwise]) -> bool:
-    return len(members) + len(_outside_operands(members)) <= SLOTS
+    return len(members) <= MOST_STEPS and len(_outside_operands(members)) <= MOST_OPERANDS
 
 
 def chain_of(members: Sequence[Elementwise]) -> tuple[Chain, Sequence[Any]]:
     """Returns the chain for these operations, of which the last gives the values, and its operands."""
-    dtype = DOUBLE if DOUBLE in map(_computed_in, members) else SINGLE
     operands = _outside_operands(members)
-    slots = {_key(operand): slot for slot, operand in enumerate(operands)}
+    slots = {_key(operand): slot for slot, operand in enumerate([*operands, *members])}
     steps: list[Step] = []
-
-    def step(function: Any, *arguments: int) -> int:
-        steps.append((function, arguments))
-        return len(operands) + len(steps) - 1
-
-    for x in members:
-        is_narrow = _computed_in(x) == SINGLE != dtype
-        arguments = [
-            step(np.float32, slots[_key(given)]) if is_narrow and _is_wide(given) else slots[_key(given)]
-            for given in _arguments(x)
-        ]
-        if not _only_converts(x):
-            slots[x] = step(_LOGIC.get(x.function, x.function), *arguments)
-        elif x.dtype == bool:
-            slots[x] = step(np.logical_not, step(np.logical_not, *arguments))
-        else:
-            slots[x] = arguments[0]
-        if is_narrow and x.function in _INEXACT:
-            slots[x] = step(np.float32, slots[x])
-    return Chain(len(operands), tuple(steps), dtype, members[-1].dtype), operands
+    for function, dtype, arguments in (found := [*map(_step, members)]):
+        steps.append((function, tuple(slots[_key(_operand(given, dtype))] for given in arguments)))
+    return Chain(len(operands), tuple(steps), members[-1].dtype, tuple(own for _, own, _ in found)), operands
 
 
-def _is_readable(x: Any) -> bool:
-    if isinstance(x, Expression):
-        return x.dtype in DTYPES or (x.dtype == bool and not is_item(x))
-    return isinstance(x, int | float | np.floating | np.bool_)
-
-
-def _only_converts(x: Elementwise) -> bool:
-    return x.function is np.positive or is_cast(x)
-
-
-def _computed_in(x: Elementwise) -> np.dtype[Any]:
-    """The type that NumPy converts the operands to. A time counts as the Python number that it will be."""
-    if x.dtype != bool:
-        return x.dtype
-    return np.result_type(
-        *[0.0 if is_item(given) else getattr(given, "dtype", given) for given in x.operands]
+def _step(x: Elementwise) -> tuple[Any, np.dtype[Any], Sequence[Any]]:
+    """The function that a chain has for an operation, the type that NumPy does it in, and its arguments."""
+    function, operands = x.function, x.operands
+    if function is np.power and type(operands[1]) is int and operands[1] in _POWERS:
+        return _POWERS[operands[1]], x.dtype, operands[:1]
+    if is_cast(x) or _SYNONYMS.get(function) is np.astype:
+        return np.astype, x.dtype, operands[:1]
+    if function in _LOGIC or (function in _ON_BOOLEANS and x.dtype == _BOOL):
+        return _ON_BOOLEANS.get(function, function), _BOOL, operands
+    if function is np.where:
+        return function, x.dtype, operands
+    # A time counts as the Python number that it will be.
+    types = [
+        given.dtype.type().item() if is_item(given) else getattr(given, "dtype", given) for given in operands
+    ]
+    dtype = np.result_type(*types)
+    return (
+        _SYNONYMS.get(function, function),
+        dtype if dtype.kind == "c" or x.dtype == _BOOL else x.dtype,
+        operands,
     )
 
 
-def _arguments(x: Elementwise) -> Sequence[Any]:
-    """The operands. Numbers are rounded here, unless the chain has to report that they are out of range."""
-    least, most = _SINGLE_RANGE
-    if _computed_in(x) != SINGLE:
-        return x.operands
-    return [
-        given
-        if isinstance(given, Expression) or (given and not least <= abs(float(given)) <= most)
-        else np.float32(float(given))
-        for given in x.operands
-    ]
+def _is_readable(x: Any) -> bool:
+    if isinstance(x, Expression | np.generic):
+        return x.dtype in READABLE
+    return type(x) in (bool, float, complex) or (type(x) is int and abs(x) < 1 << 63)
 
 
-def _is_wide(argument: Any) -> bool:
-    return bool(getattr(argument, "dtype", DOUBLE) == DOUBLE)
+def _converts(given: Any, dtype: np.dtype[Any]) -> bool:
+    """Whether a chain converts an argument as NumPy does. It leaves to NumPy what may wrap or cut off."""
+    if dtype.kind in "iu":
+        limits = np.iinfo(dtype)
+        return (
+            limits.min <= given <= limits.max if type(given) is int else np.can_cast(_dtype_of(given), dtype)
+        )
+    return _KINDS.index(_dtype_of(given).kind) <= _KINDS.index(dtype.kind)
+
+
+def _dtype_of(given: Any) -> np.dtype[Any]:
+    return given.dtype if isinstance(given, Expression) else np.asarray(given).dtype
+
+
+def _operand(given: Any, dtype: np.dtype[Any]) -> Any:
+    """A Python integer stays one only among integers."""
+    if type(given) is int:
+        return np.int64(given) if dtype.kind in "iu" else float(given)
+    return given
 
 
 def _key(operand: Any) -> Any:
     """Tells operands apart. Equal numbers may differ, as 0.0 and -0.0 do."""
-    return operand if isinstance(operand, Expression) else float(operand).hex()
+    return operand if isinstance(operand, Expression) else (_dtype_of(operand), np.asarray(operand).tobytes())
 
 
 def _outside_operands(members: Sequence[Elementwise]) -> list[Any]:
-    operands = {_key(operand): operand for x in members for operand in _arguments(x)}
-    inside = set(members)
+    """Those of `spread` count too, although they give only their shapes."""
+    operands, inside = {}, set(members)
+    for x in members:
+        _, dtype, arguments = _step(x)
+        for given in x.operands if x.function is spread else arguments:
+            operand = _operand(given, dtype)
+            operands[_key(operand)] = operand
     return [operand for key, operand in operands.items() if key not in inside]

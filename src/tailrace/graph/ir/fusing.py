@@ -1,4 +1,4 @@
-"""Turns an expression into a kernel: registers, the order of operations, and chains of float arithmetic."""
+"""Turns an expression into a kernel: registers, the order of operations, and chains of arithmetic."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
@@ -8,8 +8,9 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import Chain
+from tailrace.executor.kernels.chains import READABLE, Chain, Program, identity
 from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
+from tailrace.executor.kernels.reducers import Reducer
 from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
 
@@ -39,6 +40,21 @@ def kernel(root: Expression) -> Kernel:
     return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[output], root.dtype)
 
 
+def as_program(x: Expression, reducer: Reducer) -> tuple[Program, Sequence[Any]] | None:
+    """The program that `kernel(x).reduce` runs, if that is all that it does with arrays, and its operands.
+
+    Those are views, plain numbers, and expressions of one element.
+    """
+    root = _fused(x)
+    if isinstance(root, Elementwise) and isinstance(root.function, Chain):
+        chain, operands = root.function, root.operands
+    else:
+        chain, operands = identity(root.dtype), [root]
+    is_all = not any(isinstance(operand, Elementwise) and prod(operand.shape) > 1 for operand in operands)
+    program = chain.reducing(reducer) if is_all and root.dtype in READABLE else None
+    return program and (program, operands)
+
+
 def _arrangement(view: Selection) -> Arrangement:
     key = [
         slice(None, None, 1 if indices.step > 0 else -1) if axis in view.axes else 0
@@ -66,7 +82,7 @@ def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
 
 
 def _fused(root: Expression) -> Expression:
-    """The same values, with each stretch of float arithmetic as one `Chain`."""
+    """The same values, with each stretch of plain arithmetic as one `Chain`."""
     done: dict[Expression, Expression] = {}
     groups = _groups([*in_order(root)])
     for last, members in groups.items():

@@ -8,10 +8,11 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
+from tailrace.executor.kernels.chains import readable, run
 from tailrace.executor.kernels.moments import Moments, merge_moments, no_moments, piece_moments, precise
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
-from tailrace.simd import _native
+from tailrace.simd.programs import Output, Program
 
 Batches: TypeAlias = Iterable[Sequence[Array]]
 """One batch of samples or more. Each has a flat array for every variable, and may be empty."""
@@ -129,8 +130,11 @@ class Histogram(Statistic):
         for batch in batches:
             edges, values = zip(*map(_as_floats, parameters, batch), strict=True)
             for total, part in zip(totals, (np.real, np.imag), strict=False):
-                weights = [_floats(part(column)) for column in batch[len(edges) :]]
-                _native.histogram((*edges, *values, *weights), total)
+                samples = [*values, *[readable(part(column)) for column in batch[len(edges) :]]]
+                counts = Output("histogram", tuple(range(len(samples))), "float64")
+                total += run(
+                    Program(len(samples) + len(edges), (), (counts,), (), len(edges)), [*samples, *edges]
+                )[0]
         return totals
 
     def finish(self, merged: Array, *parameters: Any) -> Array:
@@ -168,8 +172,4 @@ def _as_floats(edges: Array, values: Array) -> tuple[Array, Array]:
     if edges.dtype.kind in "iu" and values.dtype.kind in "iu" and values.itemsize == 8:
         values = np.searchsorted(edges, values, "right") - (values == edges[-1]) - 0.5
         edges = np.arange(len(edges))
-    return np.require(edges, np.float64, ["C", "A"]), _floats(values)
-
-
-def _floats(values: Array) -> Array:
-    return np.require(values, np.float32 if values.dtype == np.float32 else np.float64, ["C", "A"])
+    return np.require(edges, np.float64, ["C", "A"]), readable(values)

@@ -1,0 +1,68 @@
+"""Finds the one native pass behind a task, so that a scan can run it on many pieces without Python."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.kernels.chains import readable
+from tailrace.executor.kernels.elementwise import Kernel, reduce_or_widen, same
+from tailrace.executor.kernels.reducers import Array, Reducer
+from tailrace.simd.binding import GAVE_UP, OVERFLOWED, UNDERFLOWED, Bound, Layout, bind
+
+
+@dataclass(frozen=True)
+class Scan:
+    """It serves all inputs that have the same layouts."""
+
+    bound: Bound
+    places: tuple[tuple[int, int] | None, ...]
+    """For each operand: the number of its input and its offset there in bytes, or None for one number."""
+    operands: Callable[..., Sequence[Array]]
+    """Given the task's inputs."""
+    value: Callable[[Array], Any] = same
+    """Turns the kernel's one output into what the task returns."""
+    redo: int = OVERFLOWED | GAVE_UP
+    """If the kernel returns one of these flags, the task has to be run as usual."""
+
+    def numbers(self, *inputs: Any) -> list[Array]:
+        """The operands without a place. They depend only on the inputs that have one element."""
+        return [x for x, place in zip(self.operands(*inputs), self.places, strict=True) if place is None]
+
+
+def as_scan(function: Callable[..., Any], *inputs: Any) -> Scan | None:
+    """The scan that gives what `function(*inputs)` does, or None if that is more than one native pass."""
+    given: tuple[Any, ...] = ()
+    while isinstance(function, partial) and not function.keywords:
+        given, function = (*function.args, *given), function.func
+    if getattr(function, "__func__", None) is Kernel.reduce and len(given) == 1:
+        return _reducing(function.__self__, given[0], inputs)  # type: ignore[attr-defined]
+    if function is reduce_or_widen and len(given) == 3:
+        narrow, wide, reducer = given
+        widened = partial(np.asarray, dtype=wide.dtype)
+        return _reducing(narrow, reducer, inputs, value=widened, redo=OVERFLOWED | UNDERFLOWED)
+    return None
+
+
+def _reducing(kernel: Kernel, reducer: Reducer, inputs: Sequence[Any], **options: Any) -> Scan | None:
+    if not (kernel.chain and (program := kernel.chain[0].reducing(reducer))):
+        return None
+    registers = kernel.chain[1]
+
+    def operands(*inputs: Any) -> list[Array]:
+        values, _ = kernel.prepare(inputs)
+        return [readable(values[register]) for register in registers]
+
+    arrays = operands(*inputs)
+    sources = [inputs[register] if register < len(inputs) else None for register in registers]
+    if any(
+        x.size > 1 and not np.may_share_memory(x, source) for x, source in zip(arrays, sources, strict=True)
+    ):
+        return None
+    places = tuple(
+        None if x.size <= 1 else (register, x.ctypes.data - inputs[register].ctypes.data)
+        for x, register in zip(arrays, registers, strict=True)
+    )
+    return Scan(bind(program, [*map(Layout.of, arrays)]), places, operands, **options)

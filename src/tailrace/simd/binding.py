@@ -1,0 +1,286 @@
+"""Binds a program to its operands' shapes and strides, which gives a kernel that `kernel.h` can call.
+
+A result's bits depend on the values, the shape and the order in which the axes are walked. A *line* is the
+fastest axes as far as they are all reduced. It is summed in blocks, and each block in 16 lanes. Everything
+else is added in the order of the walk. Strides only decide how the elements are fetched.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from math import ceil, prod
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.simd import _native, loops
+from tailrace.simd.compiler import compiled
+from tailrace.simd.loops import Access, Nest
+from tailrace.simd.programs import DTYPES, Output, Program, Step, check
+
+OVERFLOWED, UNDERFLOWED, GAVE_UP = 1, 2, 4
+"""What a kernel may return, as in `kernel.h`."""
+BLOCK_ELEMENTS = 4096
+MOST_BINS = 1 << 29
+
+_ROUGH_SHARE = 1 / 16
+"""The mean of this share of any values is within four standard deviations of the mean of them all.
+
+So squares about it lose at most four bits more than squares about the true mean.
+"""
+_FEWEST_ROWS, _TILE_ELEMENTS = 4, 1024
+"""A vector of results takes this many rows before it is stored, or as many as make up a tile."""
+_PREFETCH_BYTES = 4096
+_DOUBLE = np.dtype(np.float64)
+
+Array: TypeAlias = NDArray[Any]
+
+
+class Layout(NamedTuple):
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+
+    @staticmethod
+    def of(array: Array) -> "Layout":
+        return Layout(array.dtype, array.shape, array.strides)
+
+    @staticmethod
+    def dense(dtype: Any, shape: Sequence[int], order: Sequence[int]) -> "Layout":
+        """`order` has the axes from the slowest to the fastest."""
+        strides, stride = [0] * len(shape), np.dtype(dtype).itemsize
+        for axis in reversed(order):
+            strides[axis], stride = stride, stride * max(1, shape[axis])
+        return Layout(np.dtype(dtype), tuple(shape), tuple(strides))
+
+    @property
+    def nbytes(self) -> int:
+        return prod(self.shape) * self.dtype.itemsize
+
+    def stride(self, axis: int, ndim: int) -> int:
+        """Its stride once it is broadcast to so many axes."""
+        own = axis - ndim
+        return self.strides[own] if len(self.shape) >= -own and self.shape[own] > 1 else 0
+
+
+@dataclass(frozen=True, eq=False)
+class Bound:
+    """A kernel. Its `address` is valid for as long as this object lives."""
+
+    address: int
+    size: int
+    state_bytes: int
+    outputs: tuple[Layout, ...]
+    operands: tuple[Layout, ...]
+    walk: tuple[tuple[int, int], ...]
+    """Each axis' number and length, from the slowest to the fastest."""
+    plans: tuple[Array, ...]
+
+    def empty(self) -> list[Array]:
+        return [np.ndarray(shape, dtype, None, 0, strides) for dtype, shape, strides in self.outputs]
+
+    def run(self, *arrays: Array) -> int:
+        """Takes the operands and then the outputs, which must have the layouts that it was bound to."""
+        return _native.run(self.address, arrays)
+
+    def ready(self, operand: int, nbytes: int) -> int:
+        """How many elements can be walked once so many bytes from an operand's first element have arrived."""
+        layout, end = self.operands[operand], 0
+        strides = [max(0, layout.stride(axis, len(self.walk))) for axis, _ in self.walk]
+        spans = [(length - 1) * stride for (_, length), stride in zip(self.walk, strides, strict=True)]
+        if (room := nbytes - layout.dtype.itemsize) >= sum(spans):
+            return self.size
+        for n, ((_, length), stride) in enumerate(zip(self.walk, strides, strict=True)):
+            index = max(0, (room - sum(spans[n + 1 :])) // stride + 1) if stride else 0
+            end, room = end * length + index, room - index * stride
+        return end
+
+
+def order_of(layouts: Sequence[Layout]) -> tuple[int, ...]:
+    """Follows the memory of the first of the largest. Axes along which it is broadcast keep their places."""
+    ndim, largest = max(len(x.shape) for x in layouts), max(layouts, key=lambda x: prod(x.shape))
+    distances = {axis: abs(stride) for axis in range(ndim) if (stride := largest.stride(axis, ndim))}
+    slowest_first = iter(sorted(distances, key=lambda axis: -distances[axis]))
+    return tuple([next(slowest_first) if axis in distances else axis for axis in range(ndim)])
+
+
+def bind(
+    program: Program,
+    layouts: Sequence[Layout],
+    order: Sequence[int] | None = None,
+    outputs: Sequence[Layout] | None = None,
+) -> Bound:
+    """`order` has the axes from the slowest to the fastest. Only "values" can be given their `outputs`."""
+    return _bind(program, tuple(layouts), order and tuple(order), outputs and tuple(outputs))
+
+
+def run(program: Program, operands: Sequence[Array], out: Array | None = None) -> tuple[list[Array], int]:
+    """Returns the outputs and the kernel's flags. It walks in the order of `out`, or else of the operands."""
+    layouts = tuple([(array.dtype, array.shape, array.strides) for array in operands])
+    bound = _bind(program, layouts, None, None if out is None else (Layout.of(out),))
+    outputs = bound.empty() if out is None else [out]
+    return outputs, _native.run(bound.address, (*operands, *outputs))
+
+
+@lru_cache(4096)
+def _bind(program: Program, given: Any, order: Any, outputs: Any) -> Bound:
+    check(program)
+    layouts = [Layout(np.dtype(dtype), tuple(shape), tuple(strides)) for dtype, shape, strides in given]
+    if len(layouts) != program.operands or not all(map(_is_readable, [*layouts, *(outputs or ())])):
+        raise ValueError(f"a kernel takes {program.operands} arrays of numbers in this machine's byte order")
+    operands = layouts[: program.operands - program.edges]
+    shape = np.broadcast_shapes(*[x.shape for x in (*(outputs or ()), *operands)])
+    order = order or order_of([*(outputs or ()), *operands])
+    if sorted(order) != [*range(len(shape))] or not set(program.axes) <= set(order):
+        raise ValueError(f"a kernel's axes must be those of the shape {shape}")
+    if outputs and [("values", x.dtype.name, x.shape) for x in outputs] != [
+        (kind, dtype, shape) for kind, _, dtype in program.outputs
+    ]:
+        raise ValueError("a kernel's outputs must have its values' shape and types")
+    kept = [1 if axis in program.axes else length for axis, length in enumerate(shape)]
+    outputs = outputs or [Layout.dense(output.dtype, kept, order) for output in program.outputs]
+    if program.edges:
+        plans, outputs = _histogram(program, layouts, shape, order)
+    elif program.outputs[0].kind == "variance":
+        plans = _variance(program, operands, outputs[0], shape, order)
+        outputs = [Layout.dense(outputs[0].dtype, [3, *kept], [0, *[axis + 1 for axis in order]])]
+    else:
+        plans = [_walk(program, [*operands, *outputs], shape, order)]
+    return bound_by(plans, layouts, outputs, [(axis, shape[axis]) for axis in order])
+
+
+def bound_by(
+    plans: Sequence[Array],
+    operands: Sequence[Layout],
+    outputs: Sequence[Layout],
+    walk: Sequence[tuple[int, int]],
+) -> Bound:
+    """The first of the plans is the kernel, and it points to the others."""
+    size, state_bytes = plans[0][3:5].tolist()
+    return Bound(plans[0].ctypes.data, size, state_bytes, (*outputs,), (*operands,), (*walk,), (*plans,))
+
+
+def plan(kind: str, size: int, arrays: int, *fields: int) -> Array:
+    """The memory of one of the structures that begin with a `Kernel`."""
+    table = np.array([0, 0, 0, size, 0, arrays, *fields], np.int64)
+    _native.complete(kind, table)
+    return table
+
+
+def _is_readable(layout: Layout) -> bool:
+    return layout.dtype.name in DTYPES and layout.dtype.isnative and len(layout.shape) == len(layout.strides)
+
+
+def _walk(program: Program, arrays: Sequence[Layout], shape: Sequence[int], order: Sequence[int]) -> Array:
+    """The `Walk` of `walk.h`. Axes that continue each other in all arrays become one."""
+    lengths: list[int] = []
+    strides: list[list[int]] = []
+    reduced: list[bool] = []
+    for axis in reversed([axis for axis in order if shape[axis] != 1]):
+        own, is_reduced = [x.stride(axis, len(shape)) for x in arrays], axis in program.axes
+        if lengths and is_reduced == reduced[-1] and own == [lengths[-1] * stride for stride in strides[-1]]:
+            lengths[-1] *= shape[axis]
+        else:
+            lengths, strides, reduced = [*lengths, shape[axis]], [*strides, own], [*reduced, is_reduced]
+    line_axes, takes_rows = [*reduced, False].index(False), reduced[:2] == [False, True]
+    if line_axes == 1:  # Lines of one row and of several share their code.
+        line_axes, lengths, strides = 2, [lengths[0], 1, *lengths[1:]], [strides[0], *strides]
+    fastest = strides[0] if strides else [x.dtype.itemsize for x in arrays]
+    size, line = prod(shape), prod(lengths[:line_axes])
+    accesses = [_access(x, stride, size) for x, stride in zip(arrays, fastest, strict=True)]
+    operands = len(arrays) - len(program.outputs)
+    for n in range(operands, len(arrays)):
+        spacing = 0 if line_axes else 1 if fastest[n] == arrays[n].dtype.itemsize else loops.SCATTERED
+        accesses[n] = Access(arrays[n].dtype.name, spacing)
+    nest = Nest(program.steps, program.outputs, tuple(accesses), line_axes, takes_rows)
+    while len(lengths) < nest.depth:
+        lengths, strides = [*lengths, 1], [*strides, fastest]
+    # A block is whole rows or planes where that can be, so that it takes one call.
+    layer = 1
+    for axis in reversed(order):
+        if (axis not in program.axes and shape[axis] > 1) or not 0 < layer * shape[axis] <= BLOCK_ELEMENTS:
+            break
+        layer *= shape[axis]
+    block = BLOCK_ELEMENTS // layer * layer
+    most_rows = max(_FEWEST_ROWS, _TILE_ELEMENTS // max(1, lengths[0])) if takes_rows else lengths[1]
+    aheads = [_PREFETCH_BYTES] * len(arrays)
+    if takes_rows:
+        is_short = lengths[0] <= _TILE_ELEMENTS
+        aheads = [
+            most_rows * stride if is_short else _PREFETCH_BYTES // _FEWEST_ROWS for stride in strides[1]
+        ]
+    fills: list[int] = []
+    for output, layout in zip(program.outputs, arrays[operands:], strict=True):
+        pattern = np.full(8, loops.neutral(output.kind, layout.dtype), layout.dtype).view(np.int64)[0]
+        fills += [0 if output.kind == "values" else layout.nbytes, int(pattern)]
+    head = compiled(nest) if size else 0, len(program.outputs), len(lengths), nest.depth
+    table = [*lengths, *aheads, *[stride for row in strides for stride in row], *fills]
+    return plan("walk", size, len(arrays), *head, line * bool(line_axes), block, most_rows, *table)
+
+
+def _access(layout: Layout, stride: int, size: int) -> Access:
+    dtype = layout.dtype
+    spacing, rest = divmod(stride, dtype.itemsize)
+    if prod(layout.shape) == 1:
+        spacing = loops.NUMBER
+    elif rest or not 0 <= spacing * (1 + (dtype.kind == "c")) <= loops.WIDEST_SPACING:
+        spacing = loops.SCATTERED
+    return Access(dtype.name, spacing, spacing > 0 and prod(layout.shape) == size)
+
+
+def _variance(
+    program: Program, operands: Sequence[Layout], layer: Layout, shape: Sequence[int], order: Sequence[int]
+) -> list[Array]:
+    """The `Variance` of `walk.h`: one walk finds a rough mean, and one sums the distances from that."""
+    (_, (slot,), dtype), count = program.outputs[0], program.operands
+    cut = next((n for n, axis in enumerate(order) if axis in program.axes and shape[axis] > 1), len(order))
+    first = list(shape)
+    for axis in order[cut : cut + 1]:
+        first[axis] = ceil(shape[axis] * _ROUGH_SHARE)
+    rough = _walk(
+        program._replace(outputs=(Output("sum", (slot,), dtype),)), [*operands, layer], first, order
+    )
+    moved = [n + (n >= count) for n in range(count + len(program.steps))]
+    steps = [step._replace(arguments=tuple(moved[n] for n in step.arguments)) for step in program.steps]
+    distance = len(moved) + 1
+    steps.append(Step("subtract", dtype, (moved[slot], count)))
+    if layer.dtype.kind == "c":
+        steps += [Step(part, dtype, (distance,)) for part in ("real", "imag")]
+        steps += [Step("square", "float64", (distance + n,)) for n in (1, 2)]
+        steps.append(Step("add", "float64", (distance + 3, distance + 4)))
+    else:
+        steps.append(Step("square", dtype, (distance,)))
+    sums = Output("sum", (distance,), dtype), Output("sum", (count + len(steps),), dtype)
+    exact = _walk(
+        Program(count + 1, tuple(steps), sums, program.axes), [*operands, *[layer] * 3], shape, order
+    )
+    spans, counts = (
+        prod(shape[axis] for axis in order[:cut]),
+        [prod(x[n] for n in program.axes) for x in (first, shape)],
+    )
+    parts = layer.dtype.itemsize // _DOUBLE.itemsize
+    fields = rough.ctypes.data, exact.ctypes.data, spans, prod(layer.shape), parts, *counts
+    return [plan("variance", prod(shape), count + 1, *fields), rough, exact]
+
+
+def _histogram(
+    program: Program, layouts: Sequence[Layout], shape: Sequence[int], order: Sequence[int]
+) -> tuple[list[Array], list[Layout]]:
+    """The `Histogram` of `histogram.h`, whose walk stores the samples a batch at a time."""
+    count, slots = program.operands - program.edges, program.outputs[0].slots
+    bins = [prod(edges.shape) - 1 for edges in layouts[count:]]
+    if any(x != Layout.dense(_DOUBLE, x.shape[:1], [0]) for x in layouts[count:]) or min(bins) < 1:
+        raise ValueError("a histogram's edges are contiguous float64, with two or more on each axis")
+    if prod(bins) > MOST_BINS:
+        raise ValueError(f"a histogram has at most {MOST_BINS:,} bins")
+    moved = [n - program.edges * (n >= count) for n in range(program.operands + len(program.steps))]
+    steps = tuple(step._replace(arguments=tuple(moved[n] for n in step.arguments)) for step in program.steps)
+    samples = Program(count, steps, tuple(Output("values", (moved[slot],), "float64") for slot in slots))
+    walk = _walk(
+        samples, [*layouts[:count], *[Layout.dense(_DOUBLE, shape, order)] * len(slots)], shape, order
+    )
+    histogram = plan(
+        "histogram", prod(shape), len(layouts) + 1, walk.ctypes.data, prod(bins), len(bins), *bins
+    )
+    return [histogram, walk], [Layout.dense(_DOUBLE, [1, *bins], range(len(bins) + 1))]
