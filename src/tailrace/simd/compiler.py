@@ -1,13 +1,13 @@
 """Turns loops into machine code for this processor. LLVM is loaded only when the first are asked for."""
 
 from functools import cache
-from itertools import count
 from threading import Lock
 from typing import Any
 
 from tailrace.simd.loops import Nest, source
 
-_lock, _numbers = Lock(), count()
+_lock = Lock()
+_addresses: dict[tuple[Nest, tuple[str, str, str]], int] = {}
 
 
 @cache
@@ -20,16 +20,17 @@ def processor() -> tuple[str, str, str]:
 
 def compiled(nest: Nest) -> int:
     """The address of the function, which stays for as long as the process."""
-    with _lock:
-        return _compiled(nest, processor())
+    if (key := (nest, processor())) not in _addresses:  # Known code never waits for another thread's compile.
+        with _lock:
+            _addresses[key] = _addresses.get(key) or _compile(*key)
+    return _addresses[key]
 
 
-@cache
-def _compiled(nest: Nest, target: tuple[str, str, str]) -> int:
+def _compile(nest: Nest, target: tuple[str, str, str]) -> int:
     import llvmlite.binding as llvm
 
     context, machine, engine = _tools(target)
-    module = llvm.parse_assembly(source(nest, name := f"tailrace_loops_{next(_numbers)}"), context)
+    module = llvm.parse_assembly(source(nest, name := f"tailrace_loops_{len(_addresses)}"), context)
     passes = llvm.create_new_function_pass_manager()
     passes.add_sroa_pass()
     passes.run(module.get_function(name), llvm.create_pass_builder(machine, llvm.PipelineTuningOptions(1)))

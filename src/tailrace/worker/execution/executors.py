@@ -42,6 +42,7 @@ MODULE = "tailrace.executor.process"
 """The executor's module. It is given by name, because importing it would load Dask into the store."""
 HELPER_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca.api"]
+PRELOADED += ["llvmlite.binding"]  # The executors share LLVM's memory, and none waits for it at a failover.
 
 _starter = Pool(1, "tailrace-starter")
 """The fork server starts one process at a time, so more threads would only take the GIL from the store."""
