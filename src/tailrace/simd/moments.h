@@ -232,3 +232,4 @@ TARGET static int TYPED(moments)(const Samples *samples, double *out) {
 
 #undef Vector
 #undef Floats
+#undef WIDTH
