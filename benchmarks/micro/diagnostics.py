@@ -1,8 +1,8 @@
 """What varied diagnostics cost an executor: `python -m benchmarks.micro.diagnostics`.
 
-They are those of `benchmarks.wide`, and as many others on the same fields. One runner in this process computes
-each in turn, so nothing is sent. Figures are the median CPU ms of a step, and that of the first, which
-includes compiling. Every answer is checked against NumPy.
+They are those of `benchmarks.wide`, and twice as many others on the same fields. One runner in this process
+computes each in turn, so nothing is sent. Figures are the median CPU ms of a step, and that of the first,
+which includes compiling. Every answer is checked against NumPy.
 """
 
 import argparse

@@ -12,8 +12,8 @@ from threadpoolctl import threadpool_limits
 
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import Chain
-from tailrace.executor.kernels.moments import piece_moments
 from tailrace.executor.kernels.reducers import Fold
+from tailrace.executor.kernels.samples.moments import piece_moments
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
 

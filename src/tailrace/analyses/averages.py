@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 from tailrace.analyses import logged
 from tailrace.analyses.arguments import require_numbers
 from tailrace.executor.failures import ClockError
-from tailrace.executor.kernels.moments import precise
 from tailrace.executor.kernels.running_means import add_intervals
+from tailrace.executor.kernels.samples.moments import precise
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.array import built_in_scan
 from tailrace.graph.blockwise.calls import Chunking, called, mapped

@@ -8,8 +8,8 @@ import pytest
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import Chain, identity
 from tailrace.executor.kernels.gradients import gradient
-from tailrace.executor.kernels.moments import merge_moments, piece_moments
 from tailrace.executor.kernels.reducers import Fold, Variance
+from tailrace.executor.kernels.samples.moments import merge_moments, piece_moments
 from tailrace.executor.kernels.samples.statistics import Histogram
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native

@@ -14,7 +14,7 @@ from tailrace.analyses.pca.request import Counts, Request
 from tailrace.analyses.pca.spectrum import orientation, pivots
 from tailrace.analyses.pca.weighting import Inputs, checked
 from tailrace.analyses.values import PCA
-from tailrace.executor.kernels.moments import Moments, group_moments, merge_moments, precise
+from tailrace.executor.kernels.samples.moments import Moments, group_moments, merge_moments, precise
 from tailrace.graph import VirtualArray
 from tailrace.graph.blockwise import scans
 from tailrace.graph.blockwise.calls import Chunking, MergedInGroups, called, mapped

@@ -15,7 +15,7 @@ from tailrace.analyses.pca.spectrum import merge_pivots, orientation, pivots
 from tailrace.analyses.pca.svd import Bookkeeping
 from tailrace.analyses.uniform import zeros
 from tailrace.analyses.values import PCA
-from tailrace.executor.kernels.moments import precise
+from tailrace.executor.kernels.samples.moments import precise
 from tailrace.executor.templates import Varying
 from tailrace.graph import VirtualArray
 from tailrace.graph.blockwise.calls import Chunking, Merged, called, mapped, regridded

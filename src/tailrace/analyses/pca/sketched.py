@@ -25,7 +25,7 @@ from tailrace.analyses.pca.svd import FEW_PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs
 from tailrace.analyses.uniform import zeros
 from tailrace.analyses.values import PCA
-from tailrace.executor.kernels.moments import precise
+from tailrace.executor.kernels.samples.moments import precise
 from tailrace.executor.packing import read_only
 from tailrace.graph import VirtualArray
 from tailrace.graph.api import tiling

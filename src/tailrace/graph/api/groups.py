@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.groups import MOST_GROUPS, ByLabel, require_exact
+from tailrace.executor.kernels.samples.groups import MOST_GROUPS, ByLabel, require_exact
 from tailrace.graph.api.base import ArrayBase
 from tailrace.graph.api.dispatch import apply_elementwise
 from tailrace.graph.ir import precision

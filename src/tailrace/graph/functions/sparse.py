@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels import elementwise
-from tailrace.executor.kernels.groups import MOST_GROUPS
+from tailrace.executor.kernels.samples.groups import MOST_GROUPS
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.ir.chunkwise import Picked
 from tailrace.graph.ir.fields import Along

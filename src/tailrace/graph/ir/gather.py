@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import remote_calls
-from tailrace.executor.kernels.groups import ByLabel
+from tailrace.executor.kernels.samples.groups import ByLabel
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Derived, Passing

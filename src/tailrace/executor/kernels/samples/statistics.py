@@ -9,8 +9,14 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from tailrace.executor.kernels.chains import readable, run
-from tailrace.executor.kernels.moments import Moments, merge_moments, no_moments, piece_moments, precise
 from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.samples.moments import (
+    Moments,
+    merge_moments,
+    no_moments,
+    piece_moments,
+    precise,
+)
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd.programs import Output, Program
 
