@@ -15,7 +15,7 @@ import os
 import sys
 from collections import Counter
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
@@ -28,7 +28,6 @@ from benchmarks import rig, usage
 from benchmarks.scale import bridges
 from benchmarks.simulation import Pace, Simulation
 from benchmarks.workload import Checker, Field, ten_jobs
-from tailrace.executor.process import NAME_PREFIX
 from tailrace.net import loops
 
 CORES_PER_WORKER = 2
@@ -120,7 +119,8 @@ def measure(
         "alert_ms": rig.milliseconds(phase.delays_s("alert")) if "alert" in analysed else None,
         "results_ms": rig.milliseconds(phase.delays_s(*analysed)),
         "workers_mb": round(usage.memory({"workers": roles["workers"]})["workers"].pss_bytes / 1e6),
-        "cpu_s": {role: round(seconds / max(1, min(analysed.values())), 3) for role, seconds in used.items()},
+        "cpu_s": {role: round(seconds / max(1, min(analysed.values())), 3) for role, seconds in used.items()}
+        | _step_cpu_seconds(client),
         "answers": analyst.answers(),
     }
 
@@ -128,13 +128,13 @@ def measure(
 def _cpu_seconds(roles: usage.Roles) -> dict[str, float]:
     used = usage.cpu_seconds(roles)
     stores = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in roles["workers"])
-    by_job = Counter[str]()
-    for store in roles["workers"]:
-        for child in psutil.Process(store).children(recursive=True):
-            with suppress(psutil.NoSuchProcess):
-                if child.name().startswith(NAME_PREFIX):
-                    by_job[child.name().removeprefix(NAME_PREFIX)] += sum(child.cpu_times()[:2])
-    return used | {"stores": stores, "executors": used["workers"] - stores} | dict(by_job.most_common())
+    return used | {"stores": stores, "executors": used["workers"] - stores}
+
+
+def _step_cpu_seconds(client: tailrace.Client) -> dict[str, float]:
+    """By job, as the workers count it: the mean of its latest steps."""
+    by_job = {job.name: sum(own.step_cpu_s for own in job.analyses) for job in client.status().jobs}
+    return {name: round(seconds, 3) for name, seconds in Counter(by_job).most_common()}
 
 
 def main() -> None:

@@ -13,15 +13,19 @@ and `World.release` script it.
 
 import heapq
 from collections import deque
+from functools import partial
 from itertools import count, product
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
 from tailrace.bridge.state_machine import Rank
+from tailrace.executor.engine.seats import Seats
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
 from tailrace.net.sockets import PROBE_S
 from tailrace.protocol.state_machine import (
+    ENGINE,
     EXECUTOR,
     SCHEDULER,
     STAND_IN,
@@ -109,24 +113,24 @@ class Thread(Node):
 class Executor(Machine):
     """The production runner, taking a random while over each batch of tasks."""
 
-    def __init__(self, world):
+    def __init__(self, world, node=None, seat=tasks.ONLY_SEAT):
         super().__init__()
-        self.world, self.runner, self.busy, self.node = world, Runner(), False, None
+        self.world, self.runner, self.busy, self.node, self.seat = world, Runner(), False, node, seat
         self.pipeline, self.loaded_at = None, None
 
     def receive(self, link, message, payload):
         if isinstance(message, tasks.Load):
             (end,) = self.node.ends.values()
-            drivers = self.node.host.machine.pipelines.drivers.items()
-            self.pipeline = next(
-                (pipeline for pipeline, driver in drivers if driver.link == end.other.link), None
-            )
+            drivers, place = self.node.host.machine.pipelines.drivers.items(), (end.other.link, self.seat)
+            self.pipeline = next((n for n, driver in drivers if (driver.link, driver.seat) == place), None)
             if (self.node.host.name, self.pipeline) in self.world.unfit:
                 self.send(1, tasks.Loaded(message.epoch, "module 'halden' is missing"))
                 return
             if self.loaded_at is None and (load_s := self.world.pipeline_load_s.get(self.pipeline)):
                 self.loaded_at = self.world.now + load_s
                 self.world.after(load_s, self.world.flush, self.node)
+        if isinstance(message, tasks.Arrived) and message.seats:
+            message = replace(message, tiles=message.seats[0][1], seats=[])
         self.runner.receive(message, payload)
 
     def closed(self, link, ending):
@@ -149,6 +153,10 @@ class Executor(Machine):
         if not self.node.alive:
             return
         hung = self.pipeline in self.world.hung
+        if self.seat and (hung or self.pipeline in self.world.pipeline_task_s):
+            self.send(1, tasks.Leave())  # It stands for an analyst's code, which no engine would have run.
+            self.world.flush(self.node)
+            return
         is_stuck = hung and self.world.now - began >= TIMEOUTS.stuck * TICK_S
         if is_stuck != stuck:
             self.send(1, Stuck(is_stuck))
@@ -159,6 +167,41 @@ class Executor(Machine):
             for output in self.runner.work():
                 self.send(1, *output)
         self.world.flush(self.node)
+
+
+class Engine(Machine):
+    """The production seats. Each has an `Executor` with a clock of its own, so their work interleaves."""
+
+    pipeline = None
+
+    def __init__(self, world, node):
+        super().__init__()
+        self.node, self.runner, self.executors = node, self, {}
+
+        def seat(number):
+            self.executors[number] = Executor(world, node, number)
+            return SimpleNamespace(receive=partial(self.executors[number].receive, 1))
+
+        self.seats = Seats(seat)
+
+    def next_step(self):
+        return None
+
+    def receive(self, link, message, payload):
+        self.seats.receive(message, payload)
+
+    def closed(self, link, ending):
+        self.node.alive = False
+
+    def watch(self, heard):
+        pass
+
+    def advance(self, now):
+        self.executors = {seat: self.executors[seat] for seat in self.seats.occupants}
+        for seat, executor in self.executors.items():
+            for action in executor.flush(now):
+                for message, payload in (*self.seats.announce(seat), (action.message, action.payload)):
+                    self.send(1, message, payload)
 
 
 class World:
@@ -424,9 +467,9 @@ class World:
                 node.machine.deliver(end.link, Unanswered(not was_unanswered), b"")
 
     def _dial(self, node, link, address, use):
-        if address == EXECUTOR:
-            target = Node(self, f"{node.name}/executor{link}", Executor(self), host=node)
-            target.machine.node = target
+        if address in (EXECUTOR, ENGINE):
+            target = Node(self, f"{node.name}/executor{link}", None, host=node)
+            target.machine = (Executor if address == EXECUTOR else Engine)(self, target)
             node.executors = [executor for executor in node.executors if executor.alive] + [target]
         elif address == STAND_IN:
             stand_in = WorkersStandIn(node.machine.member, 1, can_write=True)
@@ -447,7 +490,7 @@ class World:
             return
         mine.other = theirs = End(target, next(target.accepted), use)
         theirs.other, target.ends[theirs.link] = mine, theirs
-        if address != EXECUTOR:
+        if address not in (EXECUTOR, ENGINE):
             mine.unsent = []
             self._shake_hands(mine, self.now + HANDSHAKE_TIMEOUT_S)
 

@@ -1,4 +1,4 @@
-"""An executor's process: runs one analysis' tasks on the store's shared memory."""
+"""An executor's process: runs the tasks of one pipeline, or of an engine's, on the store's shared memory."""
 
 import ctypes
 import gc
@@ -12,18 +12,20 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
-from dataclasses import dataclass
 from itertools import groupby
 from pathlib import Path
-from typing import NoReturn, TypeVar, cast
+from typing import NoReturn, TypeAlias, TypeVar, cast
 
 import numpy as np
 import psutil
 
 from tailrace.executor import children, failures
 from tailrace.executor.copies import tables
+from tailrace.executor.engine.seats import Seats
+from tailrace.executor.engine.timesheets import Clocks, Timesheet
 from tailrace.executor.kernels import guards
 from tailrace.executor.peaks import Peaks
+from tailrace.executor.reads.imports import ImportReads
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
@@ -48,6 +50,8 @@ NICENESS = 2
 """Executors run at a lower priority than their store, since a silent store is taken for a failed one."""
 BATCH_S = 0.05
 """No more tasks join a batch after this long, so a batch that lasts much longer is one long task."""
+HOLD_NS = 500_000
+"""Outputs wait for the next pipeline's turn, and so share a write, if its steps take less CPU than this."""
 M_MMAP_THRESHOLD, M_TRIM_THRESHOLD = -3, -1
 """Options of `mallopt`: the size from which a block has its own mapping, and what a heap may keep free."""
 INBOX_BYTES = 256 << 10
@@ -107,10 +111,10 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     set_up_after_fork()
     arena = shared_pages.map_file(arena_fd, mmap.PROT_READ).data.toreadonly()
     activity = Activity(activity_fd)
-    inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
-    loop = _TaskLoop(Outbox(store, inbox, arena_fd), inbox, runner, activity, limit)
+    inbox, limit = Inbox(store, arena), MemoryLimit(activity)
+    loop = _TaskLoop(Outbox(store, inbox, arena_fd), inbox, activity, limit)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
-    runner.imports.observe()
+    loop.imports.observe()
     guards.around_apply = activity.applying
     with suppress(ConnectionError):  # The store has hung up.
         while True:
@@ -148,84 +152,161 @@ def _in_new_thread(work: Callable[[], None]) -> None:
     done.result()
 
 
-@dataclass
+class _Pipeline:
+    """One seat's runner, and its times."""
+
+    def __init__(self, seat: int, runner: Runner, sheet: Timesheet) -> None:
+        self.seat, self.runner, self.sheet, self.receive = seat, runner, sheet, runner.receive
+
+
+_Turn: TypeAlias = tuple[_Pipeline, int]
+"""A pipeline that has tasks ready, and the step that those belong to."""
+
+
 class _TaskLoop:
     """Takes the store's messages in, runs the tasks that they make ready, and sends what those emit."""
 
-    outbox: "Outbox"
-    inbox: "Inbox"
-    runner: Runner
-    activity: Activity
-    limit: MemoryLimit
+    def __init__(self, outbox: "Outbox", inbox: "Inbox", activity: Activity, limit: MemoryLimit) -> None:
+        self._outbox, self._inbox, self._activity, self._limit = outbox, inbox, activity, limit
+        self.imports = ImportReads()
+        """Those of a pipeline that runs apart. An engine imports nothing of an analyst's."""
+        self._seats = Seats(self._seat)
+        self._outputs: list[tuple[Message, Payload]] = []
+        self._is_engine = False
 
     def run(self) -> None:
         """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
-        activity, peaks = self.activity, self.limit.peaks
+        activity, peaks = self._activity, self._limit.peaks
         activity.take_over()
-        cpu_ns = time.process_time_ns()
+        self._clocks = Clocks()
+        for pipeline in self._seats.occupants.values():
+            pipeline.sheet.follow_thread(self._clocks.scheduled_ns())
         while not activity.is_promoted():
-            if idle := self.runner.next_step() is None:
+            if idle := not self._turns():
                 activity.mark(IDLE)
             self._take_inputs(wait=idle)
-            if (step := self.runner.next_step()) is None or activity.is_promoted():
+            if not (turns := self._turns()) or activity.is_promoted():
                 continue
-            if self.runner.imports.calls_for_a_new_process():
+            if self.imports.calls_for_a_new_process():
                 self._make_way()
             if borrows := activity.must_borrow(peaks.highest_bytes):
                 activity.mark(IDLE)
-                self.outbox.send([(tasks.Borrow(step, peaks.highest_bytes), b"")])
-                self.inbox.await_answer(tasks.Lent)
-            if self._work_on(step):
-                before_ns, cpu_ns = cpu_ns, time.process_time_ns()
-                self._end_step(cpu_ns - before_ns)
+                self._outbox.send([(tasks.Borrow(turns[0][1], peaks.highest_bytes, turns[0][0].seat), b"")])
+                self._inbox.await_answer(tasks.Lent)
+            if self._work_on(turns):
+                self._end_step()
             if borrows:
                 peak_bytes = peaks.highest_bytes
-                self.outbox.send([(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")])
+                self._outbox.send(
+                    [(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")]
+                )
         activity.step_down()
+
+    def _seat(self, seat: int) -> _Pipeline:
+        self._is_engine = seat != tasks.ONLY_SEAT
+        runner = Runner(self._activity, None if self._is_engine else self.imports)
+        (sheet := Timesheet(self._activity.account(seat))).follow_thread(self._clocks.scheduled_ns())
+        return _Pipeline(seat, runner, sheet)
+
+    def _turns(self) -> list[_Turn]:
+        """The cheapest come first."""
+        pipelines = self._seats.occupants.values()
+        turns = [
+            (pipeline, step) for pipeline in pipelines if (step := pipeline.runner.next_step()) is not None
+        ]
+        return sorted(turns, key=lambda turn: turn[0].sheet.task_cpu_ns)
 
     def _take_inputs(self, *, wait: bool) -> None:
         """Its return lets go of the payloads, which an idle executor would otherwise keep."""
-        for message, payload in self.inbox.take(wait=wait):
-            self.limit.follow()
-            if type(message) is tasks.Load:
-                self.activity.mark(LOADING)
-                _rename_process(NAME_PREFIX + message.name)
-            self.runner.receive(message, payload)
-        if outputs := self.runner.take():
-            self.outbox.send(outputs)
+        inputs = self._inbox.take(wait=wait)
+        self._limit.follow()
+        for message, payload in inputs:
+            if type(message) is not tasks.Load:
+                self._seats.receive(message, payload)
+                continue
+            self._activity.mark(LOADING, self._seats.addressed)
+            _rename_process(NAME_PREFIX + message.name)
+            self._seats.receive(message, payload)
+            loaded = self._seats.occupants[self._seats.addressed]
+            loaded.sheet.forget_steps()
+            self._emit(loaded, loaded.runner.take())
+        self._send()
 
-    def _work_on(self, step: int) -> bool:
-        """Runs batches of the step's tasks for about `BATCH_S` at most. Returns whether the step has ended.
+    def _work_on(self, turns: list[_Turn]) -> bool:
+        """Runs rounds for about `BATCH_S` at most, or until a step has ended. Returns whether one has.
 
         One loan covers them all, since each loan means a wait for the store.
         """
-        runner, is_out_of_time = self.runner, _timer(BATCH_S)
-        while runner.next_step() == step:
-            self.activity.mark(step)
-            if outputs := runner.work(is_out_of_time):
-                self.outbox.send(outputs)
-                has_ended = type(outputs[-1][0]) is tasks.Finished
-                outputs.clear()
-                if runner.is_overdrawn:
-                    stop_keeping_freed_memory()
-                if has_ended:
-                    return True
-            if runner.next_step() != step or is_out_of_time() or self.activity.is_promoted():
-                break
+        is_out_of_time = _timer(BATCH_S)
+        while not self._run_round(turns, is_out_of_time):
+            if is_out_of_time() or self._activity.is_promoted() or not self._turns():
+                return False
             self._take_inputs(wait=False)
-        return False
+            before, turns = turns, self._turns()
+            if not turns or not (self._is_engine or turns == before):
+                return False
+        return True
 
-    def _end_step(self, cpu_ns: int) -> None:
-        self.activity.charge(cpu_ns)
-        self.limit.peaks.note_step()
-        if self.activity.must_borrow(self.limit.peaks.highest_bytes):
+    def _run_round(self, turns: list[_Turn], is_out_of_time: Callable[[], bool]) -> bool:
+        """Gives each pipeline one batch of tasks. Returns whether that has ended a step."""
+        clocks, activity, has_ended = self._clocks, self._activity, False
+        clocks.begin_round([pipeline.sheet for pipeline, _ in turns])
+        for pipeline, step in turns:
+            sheet = pipeline.sheet
+            if sheet.task_cpu_ns > HOLD_NS:
+                self._send()
+            activity.mark(step, pipeline.seat)
+            outputs = pipeline.runner.work(is_out_of_time)
+            self._emit(pipeline, outputs)
+            if pipeline is turns[-1][0]:
+                self._send()
+            clocks.end_turn(sheet)
+            clocks.leave_round(sheet, step)
+            if activity.applying_ns:
+                sheet.applying_ns[step] += activity.applying_ns
+                activity.applying_ns = 0
+            if outputs and type(outputs[-1][0]) is tasks.Finished:
+                has_ended = True
+                if sheet.close(step, clocks.scheduled_ns()):
+                    self._shed(pipeline)
+            if outputs and pipeline.runner.is_overdrawn:
+                outputs.clear()
+                self._send()
+                stop_keeping_freed_memory()
+        self._send()
+        return has_ended
+
+    def _emit(self, pipeline: _Pipeline, outputs: Sequence[tuple[Message, Payload]]) -> None:
+        if outputs:
+            self._outputs += [*self._seats.announce(pipeline.seat), *outputs]
+
+    def _send(self) -> None:
+        """An engine that has run out of something ends before any step fails, which alone might not."""
+        if self._is_engine and failures.shortage.is_set():
+            self._make_way()
+        if self._outputs:
+            outputs, self._outputs = self._outputs, []
+            self._outbox.send(outputs)
+
+    def _shed(self, pipeline: _Pipeline) -> None:
+        if len(self._seats.occupants) > 1:
+            self._emit(pipeline, [(tasks.Leave(), b"")])
+
+    def _end_step(self) -> None:
+        for sheet in self._clocks.crowding():
+            for pipeline in self._seats.occupants.values():
+                if pipeline.sheet is sheet:
+                    self._shed(pipeline)
+            self._send()
+        self._limit.peaks.note_step()
+        if self._activity.must_borrow(self._limit.peaks.highest_bytes):
             stop_keeping_freed_memory()
-        if self.limit.calls_for_a_new_process():
+        if self._limit.calls_for_a_new_process():
             self._make_way()
 
     def _make_way(self) -> NoReturn:
         """Ends the process, so that the store starts another."""
-        self.activity.mark(IDLE)
+        self._activity.mark(IDLE)
         os._exit(SPOILED_STATUS)
 
 
@@ -271,12 +352,12 @@ class Inbox:
             inbox_bytes=INBOX_BYTES,
         )
 
-    def take(self, *, wait: bool) -> list[tuple[tasks.Input, Payload]]:
+    def take(self, *, wait: bool) -> list[tuple[tasks.Input | tasks.AboutSeats, Payload]]:
         """The frames that have arrived. With `wait`, there is at least one."""
         while self._poll.poll(None if wait and not self._frames else 0):
             self._read()
         taken, self._frames = self._frames, []
-        return cast(list[tuple[tasks.Input, Payload]], taken)
+        return cast(list[tuple[tasks.Input | tasks.AboutSeats, Payload]], taken)
 
     def await_answer(self, kind: type[Answer]) -> Answer:
         """Waits for a message of this kind. What comes meanwhile is kept for `take`."""

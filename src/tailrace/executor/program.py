@@ -17,6 +17,7 @@ from functools import cache
 from importlib.metadata import version
 from itertools import groupby, islice
 from operator import itemgetter
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -59,6 +60,8 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 
 DASK_VERSION = version("dask")
 _APART = Copy, Opened, Table
+_BUILT_IN = frozenset(["tailrace", "numpy", "builtins", "functools", "operator", "_operator"])
+"""The packages whose code may run in an engine."""
 _IN_PAGE = slice, range, Varying, Several, IntegerTuples, Slices
 """Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""
 
@@ -158,11 +161,13 @@ class _SharedObjects:
         self._what = what
         self.pickles: dict[int, bytes] = {}
         self.tables: dict[int, bytes] = {}
+        self.is_built_in = True
         self._known: dict[int, tuple[object, list[int]]] = {}
 
     def add(self, value: object) -> list[int]:
         """Returns the value's number, and then those of all that its pickle refers to."""
         if isinstance(value, Table):
+            self.is_built_in = False
             self.tables[value.number] = bytes(value.contents)
             return [value.number]
         if id(value) not in self._known:
@@ -189,15 +194,28 @@ class _SharedPickler(bytecode.Pickler):
         self.needs: list[int] = []
 
     def reducer_override(self, item: Any) -> Any:
+        self._shared.is_built_in &= _is_built_in(item)
         if item is self._value or type(item) not in _APART:
             return super().reducer_override(item)
         self.needs += (numbers := self._shared.add(item))
         return _table if type(item) is Table else _shared, (numbers[0],)
 
 
+def _is_built_in(item: Any) -> bool:
+    """For one of the objects that a pickle is made of. It is asked about each one's class or function too."""
+    if isinstance(item, np.ufunc):
+        return getattr(np, item.__name__, None) is item or item is getattr(
+            np._core.umath, item.__name__, None
+        )
+    if isinstance(item, type | FunctionType | BuiltinFunctionType):
+        module = item.__module__ or ("" if isinstance(item, FunctionType) else "builtins")
+        return module.partition(".")[0] in _BUILT_IN and not module.startswith("numpy.random")
+    return type(item) not in _APART and not isinstance(item, ModuleType)
+
+
 def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> Program:
     """`width` is as in `Program`, and `what` names the analysis in an error."""
-    shared = _SharedObjects(what)
+    shared, modules = _SharedObjects(what), own_modules.to_send()
     uses: dict[int, list[int]] = {number: [] for number in pages}
     by_name = {*map(id, (_shared, unpack_varying, unpack_tuples, *_IN_PAGE))}
 
@@ -206,17 +224,22 @@ def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> P
         def reducer_override(self, value: Any) -> Any:
             if type(value) in _IN_PAGE or id(value) in by_name:
                 return NotImplemented
+            was_built_in = shared.is_built_in
             uses[number] += (numbers := shared.add(value))
+            if value is modules:  # Every program of a recipe has them, whether or not it calls them.
+                shared.is_built_in = was_built_in
             return _shared, (numbers[0],)
 
     packed, compress = {}, ZstdCompressor(level=1).compress
     for number, page in pages.items():
         (file := io.BytesIO()).write(f"{DASK_VERSION}\n".encode())
         # The modules come before the tasks, so that they are in place when a function is looked up in one.
-        contents = own_modules.to_send(), page.templates, pack_columns(page[1:], compress)
+        contents = modules, page.templates, pack_columns(page[1:], compress)
         Pickler(file, pickle.HIGHEST_PROTOCOL).dump(contents)
         packed[number], uses[number] = compress(file.getvalue()), list(dict.fromkeys(uses[number]))
-    return Program(packed, uses, shared.pickles, shared.tables, width)
+    if shared.is_built_in and modules:  # An engine must not import from them.
+        shared.pickles[shared.add(modules)[0]] = pickle.dumps(None)
+    return Program(packed, uses, shared.pickles, shared.tables, width, is_built_in=shared.is_built_in)
 
 
 def load(

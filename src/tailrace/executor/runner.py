@@ -153,9 +153,9 @@ class _Step:
 
 
 class Runner:
-    def __init__(self, stopwatch: Stopwatch | None = None) -> None:
+    def __init__(self, stopwatch: Stopwatch | None = None, imports: ImportReads | None = None) -> None:
         self._stopwatch, self._reads = stopwatch, TaskReads()
-        self.imports = ImportReads()
+        self.imports = imports or ImportReads()
         self._emitted: Emitted = []
         self._tables: dict[int, Payload] = {}
         self._times: dict[int, float] = {}

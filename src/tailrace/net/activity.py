@@ -9,37 +9,32 @@ import os
 import threading
 import time
 import weakref
-from collections import Counter, deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from operator import sub
 from typing import NamedTuple
 
 from tailrace.net.system.memfd import memfd
-from tailrace.net.system.proc_files import ProcFile
 from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire.tasks import MOST_SEATS, ONLY_SEAT
 
 IDLE = -1
 LOADING = -2
 SPOILED_STATUS = os.EX_TEMPFAIL
 """An executor exits with this to be replaced, since a task has run out of something that may have leaked."""
-SETTLED_STEPS = 3
-COSTED_STEPS = 12
-"""Steps that overlap are charged each other's time, so only the mean of several tells their cost."""
 NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first thirteen words, and the store the last five.
-_BEGAN_AT, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _TOOK_NS, _FINISHED = range(8)
-_STEP_NS, _CORE_WAIT_NS, _LAST_STEP_NS, _OWN_NS, _IS_APPLYING = range(8, 13)
-_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(13, 18)
-_SIZE_BYTES = 18 * 8
+# The executor writes the first seven words, and the store the next five. An account for each seat follows.
+_BEGAN_AT, _STEP, _SEAT, _BATCHES, _THREAD, _BASE_NICENESS, _IS_APPLYING = range(7)
+_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES, _ACCOUNTS = range(7, 13)
+_FINISHED, _TOOK_NS, _OWN_NS, _COST_NS, _STEP_NS, _CORE_WAIT_NS, _LAST_STEP_NS, _ACCOUNT_WORDS = range(8)
+_SIZE_BYTES = (_ACCOUNTS + MOST_SEATS * _ACCOUNT_WORDS) * 8
 _MOST_BYTES = 1 << 62
 
 
 class Work(NamedTuple):
-    """What an executor has done so far."""
+    """What an executor has done for one pipeline so far."""
 
     steps: int
     took_s: float
@@ -50,12 +45,33 @@ class Work(NamedTuple):
     """The step whose tasks are running, unless it is in such a call."""
 
 
-def _scheduled_ns(counts: ProcFile) -> tuple[int, int]:
-    """For how long a thread has had a core, and waited for one. Both stay 0 unless the kernel counts."""
-    with suppress(OSError):
-        ran_ns, waited_ns, *_ = counts.numbers()
-        return ran_ns, waited_ns
-    return 0, 0
+class Account:
+    """The times of one pipeline's steps. The executor writes them, and the store reads them."""
+
+    def __init__(self, words: memoryview) -> None:
+        self._words = words
+
+    def add_step(self, took_ns: int, own_ns: int) -> None:
+        self._words[_OWN_NS] += own_ns
+        self._words[_TOOK_NS] += took_ns
+        self._words[_FINISHED] += 1
+
+    def set_costs(self, *costs_ns: int) -> None:
+        """A recent step's mean CPU time, whole time and wait for a core, and the last step's whole time."""
+        for word, cost_ns in enumerate(costs_ns, _COST_NS):
+            self._words[word] = cost_ns
+
+    def cost_s(self) -> float:
+        """The CPU time for a step, or 0 until a few have finished."""
+        return self._words[_COST_NS] / 1e9
+
+    def step_times(self) -> list[float]:
+        """The mean seconds of a recent step and of its wait for a core, and the seconds of the last step."""
+        return [self._words[word] / 1e9 for word in (_STEP_NS, _CORE_WAIT_NS, _LAST_STEP_NS)]
+
+    def work(self, busy_with: int | None) -> Work:
+        words = self._words
+        return Work(words[_FINISHED], words[_TOOK_NS] / 1e9, words[_OWN_NS] / 1e9, busy_with)
 
 
 class Activity:
@@ -65,36 +81,34 @@ class Activity:
         weakref.finalize(self, os.close, self.fd)
         os.ftruncate(self.fd, _SIZE_BYTES)
         self._words = memoryview(mmap.mmap(self.fd, _SIZE_BYTES)).cast("q")
-        self._recent: deque[tuple[int, int, int]] = deque(maxlen=COSTED_STEPS)
-        """For each of the latest steps: its CPU time, its whole time, and its wait for a core."""
-        self._promotions, self._scheduled_ns = 0, (0, 0)
-        self._marked_at_ns = self._in_tasks_ns = 0
-        self._spent_ns = Counter[tuple[int, int]]()
-        """The wall time of tasks, by unfinished step and by whether it was spent in `apply`."""
+        self._promotions = 0
+        self.applying_ns = 0
+        """The wall time of the calls of `apply`, until the executor takes it from here."""
         self._ticks_by_clock = 0.0
         """When the marked step's work would have begun, had it been done in one stretch."""
         if fd is None:
             self.mark(LOADING)
 
+    def account(self, seat: int) -> Account:
+        return Account(self._words[_ACCOUNTS + seat * _ACCOUNT_WORDS :])
+
     # The executor's side.
 
-    def mark(self, step: int) -> None:
+    def mark(self, step: int, seat: int = ONLY_SEAT) -> None:
         """Notes the step whose tasks run next, or LOADING or IDLE. Call it before each batch of tasks."""
         self._words[_BATCHES] += 1
-        self._count_time_in_tasks()
-        if step != self._words[_STEP]:
+        if step != self._words[_STEP] or seat != self._words[_SEAT]:
             self.count_from(0)
-            self._words[_STEP] = step
+            self._words[_STEP], self._words[_SEAT] = step, seat
 
     @contextmanager
     def applying(self) -> Iterator[None]:
         """Times a call of `apply` apart from the rest of its step."""
-        self._count_time_in_tasks()
-        self._words[_IS_APPLYING] = True
+        began_ns, self._words[_IS_APPLYING] = time.monotonic_ns(), True
         try:
             yield
         finally:
-            self._count_time_in_tasks()
+            self.applying_ns += time.monotonic_ns() - began_ns
             self._words[_IS_APPLYING] = False
 
     def count_from(self, spent_ticks: float) -> None:
@@ -117,35 +131,9 @@ class Activity:
         """Whether tasks with this peak, or an unknown one, have to ask the store for room."""
         return peak_bytes is None or peak_bytes > self._words[_OWN_BYTES]
 
-    def charge(self, cpu_ns: int) -> None:
-        """Takes note of a finished step's CPU time, and of how long it took."""
-        before, self._scheduled_ns = self._scheduled_ns, _scheduled_ns(self._thread_counts)
-        ran_ns, waited_ns = map(sub, self._scheduled_ns, before)
-        self._count_time_in_tasks()
-        step, spent_ns = self._words[_STEP], self._spent_ns
-        self._words[_OWN_NS] += spent_ns[step, False]
-        self._words[_TOOK_NS] += spent_ns.pop((step, False), 0) + spent_ns.pop((step, True), 0)
-        self._words[_FINISHED] += 1
-        # The kernel does not count a task that sleeps, and the clock misses the wait for a core on waking.
-        self._recent.append((cpu_ns, max(self._in_tasks_ns, ran_ns + waited_ns), waited_ns))
-        self._in_tasks_ns = 0
-        if len(self._recent) >= SETTLED_STEPS:
-            means_ns = (sum(column) // len(column) for column in zip(*self._recent, strict=True))
-            self._words[_COST_NS], self._words[_STEP_NS], self._words[_CORE_WAIT_NS] = means_ns
-            _, self._words[_LAST_STEP_NS], _ = self._recent[-1]
-
-    def _count_time_in_tasks(self) -> None:
-        before_ns, self._marked_at_ns = self._marked_at_ns, time.monotonic_ns()
-        if self._words[_STEP] not in (IDLE, LOADING):
-            self._in_tasks_ns += self._marked_at_ns - before_ns
-            self._spent_ns[self._words[_STEP], self._words[_IS_APPLYING]] += self._marked_at_ns - before_ns
-        elif self._words[_STEP] == LOADING:  # A new epoch begins every unfinished step again.
-            self._spent_ns.clear()
-
     def take_over(self) -> None:
         """Makes the calling thread, which must be new, the one that runs the tasks."""
-        self._thread_counts = ProcFile("/proc/thread-self/schedstat")
-        self._promotions, self._scheduled_ns = self._words[_PROMOTIONS], _scheduled_ns(self._thread_counts)
+        self._promotions = self._words[_PROMOTIONS]
         self._words[_BASE_NICENESS] = os.getpriority(os.PRIO_PROCESS, 0)
         self._words[_THREAD] = threading.get_native_id()
         self._apply_demotion()
@@ -175,17 +163,11 @@ class Activity:
         """How often `mark` has been called. The count stands still for as long as a task runs."""
         return self._words[_BATCHES]
 
-    def cost_s(self) -> float:
-        return self._words[_COST_NS] / 1e9
+    def seat(self) -> int:
+        return self._words[_SEAT]
 
-    def step_times(self) -> list[float]:
-        """The mean seconds of a recent step and of its wait for a core, and the seconds of the last step."""
-        return [self._words[word] / 1e9 for word in (_STEP_NS, _CORE_WAIT_NS, _LAST_STEP_NS)]
-
-    def work(self) -> Work:
-        words = self._words
-        step = None if words[_STEP] in (IDLE, LOADING) or words[_IS_APPLYING] else words[_STEP]
-        return Work(words[_FINISHED], words[_TOOK_NS] / 1e9, words[_OWN_NS] / 1e9, step)
+    def is_applying(self) -> bool:
+        return bool(self._words[_IS_APPLYING])
 
     def thread(self) -> int:
         """The kernel's number for the thread that runs the tasks, or 0."""

@@ -18,8 +18,9 @@ TICK_S = 0.1
 
 SCHEDULER = "scheduler"
 EXECUTOR = "executor"
+ENGINE = "engine"
 STAND_IN = "stand-in"
-"""Addresses that the shell resolves: the current scheduler, a new executor, and a new stand-in scheduler."""
+"""Addresses that the shell resolves: the current scheduler, and a new executor, engine or stand-in."""
 
 Link: TypeAlias = int
 Payload: TypeAlias = bytes | memoryview

@@ -13,6 +13,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control.jobs import AnalysisSpec
+from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire import executor_stats
 from tailrace.protocol.wire.documents import bytes_by_form
@@ -82,7 +84,18 @@ class Meter:
             if driver.link in self._executors and driver.has_work:
                 drivers[driver.analysis.pipeline.id].append(driver)
         running = drivers.keys() & self._store.view.analyses.keys()
-        return {pipeline: self._executor_stats(drivers[pipeline]) for pipeline in running}
+        sizes_bytes = self._memory_by_driver()
+        return {pipeline: self._executor_stats(drivers[pipeline], sizes_bytes) for pipeline in running}
+
+    def _memory_by_driver(self) -> dict[TaskDriver, int]:
+        """An engine's pipelines share its memory in proportion to what the compiler expects of each."""
+        sizes_bytes: dict[TaskDriver, int] = {}
+        for link, seats in self._store.pipelines.seated.items():
+            own_bytes = self._executors[link].own_bytes() if link in self._executors else 0
+            expected = {driver: _expected_bytes(driver.analysis.spec) for driver in seats.values()}
+            total_bytes = sum(expected.values())
+            sizes_bytes |= {driver: own_bytes * size // total_bytes for driver, size in expected.items()}
+        return sizes_bytes
 
     def _read_totals(self) -> _Totals:
         for link, executor in self._executors.items():  # One that has just died reads as 0.
@@ -98,14 +111,14 @@ class Meter:
         ]
         return median_low(periods_s) if len(periods_s) > 1 else 0.0
 
-    def _executor_stats(self, drivers: list[TaskDriver]) -> ExecutorStats:
+    def _executor_stats(self, drivers: list[TaskDriver], sizes_bytes: dict[TaskDriver, int]) -> ExecutorStats:
         """Adds up a pipeline's executors. A caller's times are spread over all the pipeline's steps."""
         times_s, size_bytes = [], 0
         for driver in drivers:
-            executor = self._executors[driver.link]
-            own_s = *executor.step_times(), executor.cost_s(), executor.unfinished_s()
+            seat = self._executors[driver.link].seat(driver.seat)
+            own_s = *seat.account.step_times(), seat.account.cost_s(), seat.unfinished_s()
             times_s.append([time_s / driver.turns for time_s in own_s])
-            size_bytes += executor.own_bytes()
+            size_bytes += sizes_bytes[driver]
         step_s, core_wait_s, last_step_s, cost_s, unfinished_s = map(sum, zip(*times_s, strict=True))
         ranks, step_bytes = self._share_of(drivers[0].analysis)
         if drivers[0].analysis.spec.reads_particles:  # No contract knows how many there are.
@@ -126,3 +139,7 @@ class Meter:
             sizes = [size_bytes for read, size_bytes in by_form if not layouts[read.array].static]
             self._shares[pipeline.id] = len(ranks), sum(sizes)
         return self._shares[pipeline.id]
+
+
+def _expected_bytes(spec: AnalysisSpec) -> int:
+    return EXECUTOR_BASE_BYTES + spec.state_bytes.largest + spec.scratch_bytes.largest

@@ -29,7 +29,8 @@ class Pipelines:
         self.coordinators: dict[int, Coordinator] = {}
         self._trees: dict[int, CommitTree] = {}
         self._services, self._results, self._view = services, results, view
-        self._executors: dict[Link, TaskDriver] = {}
+        self.seated: dict[Link, dict[int, TaskDriver]] = {}
+        """The drivers by the links to their executors, and by their seats there."""
 
     def seal(self) -> None:
         self.coordinators, self._trees = {}, {}
@@ -67,8 +68,13 @@ class Pipelines:
                 -pipeline, CallDriver, analysis, has_work=view.me in view.placement.callers(analysis.pipeline)
             )
         for driver in before.values():
-            self._services.machine.hangup(driver.link)
-        self._executors = {driver.link: driver for driver in self.drivers.values()}
+            driver.leave()
+        self._list_seats()
+
+    def _list_seats(self) -> None:
+        self.seated = {}
+        for driver in self.drivers.values():
+            self.seated.setdefault(driver.link, {})[driver.seat] = driver
 
     def _keep_driver(
         self,
@@ -95,16 +101,26 @@ class Pipelines:
 
     def owns(self, link: Link) -> bool:
         """Whether the link is to an executor."""
-        return link in self._executors
+        return link in self.seated
 
     def from_executor(self, link: Link, message: Message, payload: Payload) -> None:
-        driver = self._executors[link]
-        if isinstance(message, tasks.Output) and not self._view.is_sealed:
+        """An engine's death counts against no step, since any of its pipelines may have caused it."""
+        executor = next(iter(self.seated[link].values())).executor
+        if isinstance(message, tasks.Seat):
+            executor.speaking = message.number
+        elif isinstance(message, m.Died | m.Stuck) and executor.is_engine:
+            executor.hang_up()
+            self.closed(link)
+        elif (driver := self.seated[link].get(executor.speaking)) is None:
+            pass
+        elif isinstance(message, m.Stuck):
+            driver.stuck = message.stuck
+        elif isinstance(message, tasks.Leave):
+            self._move_apart([driver])
+        elif isinstance(message, tasks.Output) and not self._view.is_sealed:
             driver.receive(message, payload)
         elif isinstance(message, m.Died) and not self._view.is_sealed:
             driver.died(message)
-        elif isinstance(message, m.Stuck):
-            driver.stuck = message.stuck
 
     def from_worker(self, message: m.Routed | m.NextState | m.Ended | m.Saved, payload: Payload) -> None:
         """Takes a message from a peer, or from this worker. The tree passes on what is meant for others."""
@@ -122,21 +138,26 @@ class Pipelines:
                 self.coordinators[message.pipeline].receive(message, payload)
 
     def closed(self, link: Link) -> None:
-        """Replaces an executor that has ended. During a seal, that is left to the next epoch."""
-        if self._executors[link].error:
-            return
-        if self._view.is_sealed:
-            self.drivers = {
-                pipeline: driver for pipeline, driver in self.drivers.items() if driver.link != link
-            }
-        else:
-            self._executors[link].restart()
-        self._executors = {driver.link: driver for driver in self.drivers.values()}
+        """Replaces an executor that has ended. The pipelines of an engine go on apart."""
+        drivers = [*self.seated[link].values()]
+        drivers[0].executor.closed()
+        self._move_apart(drivers)
+
+    def _move_apart(self, drivers: list[TaskDriver]) -> None:
+        """Gives each a new executor. During a seal, that is left to the next epoch."""
+        for driver in drivers:
+            if self._view.is_sealed and not driver.error:
+                driver.leave()
+                self.drivers = {key: other for key, other in self.drivers.items() if other is not driver}
+            elif not driver.error:
+                driver.restart()
+        self._list_seats()
 
     def load_fetched(self) -> None:
-        for driver in self.drivers.values():
-            driver.load_if_due()
-        self._executors = {driver.link: driver for driver in self.drivers.values()}
+        if waiting := [driver for driver in self.drivers.values() if driver.error or driver.fetching]:
+            for driver in waiting:
+                driver.load_if_due()
+            self._list_seats()
 
     def report_losses(self) -> None:
         view = self._view
@@ -168,9 +189,22 @@ class Pipelines:
     def added(self, item: Item) -> None:
         """Tells the drivers that may need the item. A static piece, with a negative step, names none."""
         key = item.copy.key
-        for pipeline, driver in self.drivers.items():
-            if pipeline in key.readers or driver.state_pipeline == key.pipeline or key.step < 0:
+        if isinstance(item.copy, m.TileCopy) and key.step >= 0:
+            self._add_tile(item.copy, item.payload)
+            return
+        for driver in self.drivers.values():
+            if driver.state_pipeline == key.pipeline or key.step < 0:
                 driver.added(item)
+
+    def _add_tile(self, copy: m.TileCopy, payload: Payload) -> None:
+        """Each executor gets one message, however many of its pipelines read the tile."""
+        key, seats = copy.key, dict[Link, list[tuple[int, int]]]()
+        for pipeline, tiles in zip(key.readers, copy.counts, strict=True):
+            if (driver := self.drivers.get(pipeline)) and driver.takes(copy, len(payload)):
+                seats.setdefault(driver.link, []).append((driver.seat, tiles))
+        for link, readers in seats.items():
+            arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, seats=readers)
+            self._services.machine.send(link, arrived, payload)
 
     def replicated(self, key: m.Key) -> None:
         """A state or a shard is now on two workers."""

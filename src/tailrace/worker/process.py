@@ -33,7 +33,17 @@ from tailrace.protocol.control.placement import Member
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.state import legs
-from tailrace.protocol.state_machine import EXECUTOR, STAND_IN, TICK_S, Ending, Link, Message, Payload, Use
+from tailrace.protocol.state_machine import (
+    ENGINE,
+    EXECUTOR,
+    STAND_IN,
+    TICK_S,
+    Ending,
+    Link,
+    Message,
+    Payload,
+    Use,
+)
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
@@ -68,6 +78,7 @@ from tailrace.worker.cluster import stand_in_process
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
 from tailrace.worker.execution.deposits import Deposits
 from tailrace.worker.execution.executors import Executor
+from tailrace.worker.execution.task_driver import TaskDriver
 from tailrace.worker.ingest.door import FILES_NEEDED, Door
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
@@ -89,7 +100,9 @@ MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
 MAPPED_BYTES = 8 << 20
 """A result or an intermediate value of this size gets its own mapping, since `malloc` keeps what is freed."""
-_COMMONEST_SENDS = frozenset([Got, Timestamp, ProgressReport, Routed, Records, tasks.Value, tasks.Retain])
+_COMMONEST_SENDS = frozenset(
+    [Got, Timestamp, ProgressReport, Routed, Records, tasks.Seat, tasks.Value, tasks.Retain]
+)
 _COMMONEST_ARRIVALS = frozenset([*_COMMONEST_SENDS, RankStatus, Poll, tasks.Outcome, tasks.Finished])
 """The shell only passes these on, so they skip the checks for all the other kinds."""
 _MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Table
@@ -379,12 +392,10 @@ class _StoreShell(Shell[Store]):
             self._fork(link, None, executors.HELPER_MODULE)
         elif address == STAND_IN:
             self._start_stand_in(link)
-        elif address != EXECUTOR:
+        elif address not in (EXECUTOR, ENGINE):
             super().dial(link, address, use)
-        elif driver := next(
-            (driver for driver in self.machine.pipelines.drivers.values() if driver.link == link), None
-        ):
-            self._fork(link, driver.analysis.deadline_s, executors.MODULE)
+        elif seats := self.machine.pipelines.seated.get(link):
+            self._fork(link, next(iter(seats.values())).analysis.deadline_s, executors.MODULE)
 
     def _start_stand_in(self, link: Link) -> None:
         own_end, its_end = socket.socketpair()
@@ -537,11 +548,15 @@ class _StoreShell(Shell[Store]):
     def _hear_of_scratch(self, link: Link, message: tasks.Borrow | tasks.Repaid) -> None:
         if isinstance(message, tasks.Repaid):
             self._scratch.end_loan(link, message.next_bytes)
-        for pipeline, driver in self.machine.pipelines.drivers.items():
-            if driver.link == link and isinstance(message, tasks.Borrow):
-                turn = scratch.Turn(message.step, pipeline, driver.analysis.priority)
-                waiting_bytes = self._waiting_bytes(driver.analysis) if message.size_bytes is None else 0
-                self._scratch.ask(link, scratch.Request(turn, message.size_bytes, waiting_bytes))
+        elif seats := self.machine.pipelines.seated.get(link):
+            driver = seats.get(message.seat) or next(iter(seats.values()))
+            analysis, pipeline = (
+                driver.analysis,
+                driver.analysis.pipeline.id * (-1 if driver.is_caller else 1),
+            )
+            waiting_bytes = self._waiting_bytes(analysis) if message.size_bytes is None else 0
+            turn = scratch.Turn(message.step, pipeline, analysis.priority)
+            self._scratch.ask(link, scratch.Request(turn, message.size_bytes, waiting_bytes))
         self._lend_scratch()
 
     def _waiting_bytes(self, analysis: Analysis) -> int:
@@ -551,9 +566,11 @@ class _StoreShell(Shell[Store]):
         return int(by_worker.max(initial=0)) + spec.scratch_bytes.get(COORDINATOR, 0) + spec.result_bytes
 
     def _turns(self) -> dict[Link, scratch.Turn]:
+        """An engine has no place in that order, since it could wait for a claim that needs it to go on."""
         return {
             driver.link: scratch.Turn(step, pipeline, driver.analysis.priority)
             for pipeline, driver in self.machine.pipelines.drivers.items()
+            if not driver.executor.is_engine
             if (cursor := self.machine.view.cursor(pipeline)) and not (cursor.suspended or cursor.is_held_up)
             for step in cursor.uncommitted()[:1]
         }
@@ -603,26 +620,30 @@ class _StoreShell(Shell[Store]):
         self.spawn(test.connection.open(address))
         return test
 
+    def _occupied(self) -> list[tuple[Executor, list[TaskDriver]]]:
+        seated = self.machine.pipelines.seated.items()
+        return [
+            (self._executors[link], [*seats.values()]) for link, seats in seated if link in self._executors
+        ]
+
     def _report_stuck(self) -> None:
-        for driver in self.machine.pipelines.drivers.values():
-            if executor := self._executors.get(driver.link):
-                stuck = executor.stuck_s() >= TIMEOUTS.stuck * TICK_S
-                if stuck != driver.stuck:
-                    self.received(driver.link, Stuck(stuck), b"")
+        for executor, (driver, *_) in self._occupied():
+            limit_ticks = executors.STUCK_ENGINE_TICKS if driver.executor.is_engine else TIMEOUTS.stuck
+            if (stuck := executor.stuck_s() >= limit_ticks * TICK_S) != driver.stuck:
+                self.received(driver.link, Stuck(stuck), b"")
 
     def _share_cpu(self) -> None:
         cursors = self.machine.view.run_state.cursors
         suspended = {pipeline for pipeline, cursor in cursors.items() if cursor.suspended}
         contenders = {
             executor: cpu_shares.Contender(
-                driver.analysis.priority,
-                executor.cost_s(),
+                drivers[0].analysis.priority,
+                sum(executor.seat(driver.seat).account.cost_s() for driver in drivers),
                 executor.stuck_s(),
                 executor.is_demoted,
-                not driver.has_work or driver.analysis.pipeline.id in suspended,
+                all(not driver.has_work or driver.analysis.pipeline.id in suspended for driver in drivers),
             )
-            for driver in self.machine.pipelines.drivers.values()
-            if (executor := self._executors.get(driver.link))
+            for executor, drivers in self._occupied()
         }
         if contenders == self._contenders:
             return

@@ -27,6 +27,7 @@ from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.cluster.stand_in_link import StandInLink
 from tailrace.worker.cluster.surveys import Surveys
+from tailrace.worker.execution.engines import Engines
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.ingest.control_links import ControlLinks
@@ -42,7 +43,7 @@ from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
 _FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.Replicate | m.AnyCopy | m.Beat
-_FROM_EXECUTORS = tasks.Value | tasks.Carried | blobs.Blob | tasks.Outcome | tasks.Finished
+_FROM_EXECUTORS = tasks.Seat | tasks.Value | tasks.Carried | blobs.Blob | tasks.Outcome | tasks.Finished
 _FROM_OTHERS = (
     m.Routed
     | m.Want
@@ -105,7 +106,14 @@ class Store(Machine):
         self._programs = Programs(self._replicas, self.view, self._tell)
         self._helpers = HelperManager(self, self._replicas, self.view, self._tell)
         services = Services(
-            self, self._replicas, self._ranks, self._programs, self._helpers, self._timestamps, self._tell
+            self,
+            self._replicas,
+            self._ranks,
+            self._programs,
+            self._helpers,
+            self._timestamps,
+            self._tell,
+            Engines(self),
         )
         self.pipelines = Pipelines(services, self._results, self.view)
         self._relay: Relay | None = None

@@ -1,6 +1,6 @@
 """Measuring how long this worker takes over a step, so that the scheduler can compare it with its peers.
 
-It times the link and each executor in windows of whole steps. Each reports the better of its last two
+It times the link and each pipeline in windows of whole steps. Each reports the better of its last two
 windows, so one bad step counts for nothing.
 """
 
@@ -27,7 +27,7 @@ No usual step period divides it, so the workers mostly end their windows at the 
 class StepTimer:
     def __init__(self, link: LinkTimer, pipelines: Pipelines, executors: Mapping[Link, Executor]) -> None:
         self._link, self._pipelines, self._executors = link, pipelines, executors
-        self._timers: dict[Link, tuple[TaskDriver, TaskTimer]] = {}
+        self._timers: dict[tuple[Link, int], tuple[TaskDriver, TaskTimer]] = {}
         self._link_timing: Timing | None = None
         self._load = WorkerLoad()
         self._periods_s: deque[float] = deque([0.0], maxlen=2)
@@ -70,13 +70,14 @@ class StepTimer:
             timer.begin_epoch()
 
     def _follow_executors(self, now: float) -> None:
-        """Ticks the timer of each executor that has work. A peek is over too soon to be worth a move."""
+        """Ticks the timer of each pipeline that has work. A peek is over too soon to be worth a move."""
         before, self._timers = self._timers, {}
         for driver in self._pipelines.drivers.values():
             executor = self._executors.get(driver.link)
             if executor and driver.has_work and driver.analysis.priority != PEEK_PRIORITY:
-                self._timers[driver.link] = before.get(driver.link) or (driver, TaskTimer(executor))
-                self._timers[driver.link][1].tick(now)
+                place = driver.link, driver.seat
+                self._timers[place] = before.get(place) or (driver, TaskTimer(executor.seat(driver.seat)))
+                self._timers[place][1].tick(now)
 
     def _close_window(self, view: View, period_s: float) -> None:
         self._periods_s.append(period_s)

@@ -130,6 +130,8 @@ class Program(Struct, frozen=True):
     """A partition's tasks are on page `partition // width`. So the coordinator has a page of its own."""
     borrowed: dict[int, int] = {}
     """If it runs on another's state: by the number of each task that recalls a slot, that one's slot."""
+    is_built_in: bool = False
+    """Whether it calls only Tailrace's own code and NumPy, and so may share a process with others."""
 
     def share(self, partitions: Iterable[int]) -> "Program":
         """What an executor needs to run the tasks of these partitions alone."""

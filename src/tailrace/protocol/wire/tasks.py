@@ -1,8 +1,10 @@
-"""Between a store and the executor of one analysis.
+"""Between a store and an executor.
 
 A message may come with a payload of bytes, which the store never looks into. After `Load`, inputs
 come in any order: a piece, timestamp, value or carry may precede its step's `Begin`, and may come twice.
 The first one counts. Only a state's blobs have a fixed place: right before its `Carry` or `Carried`.
+
+All of this holds for each pipeline by itself. An engine runs several, and `Seat` says which one is meant.
 """
 
 from typing import Literal, TypeAlias
@@ -13,6 +15,20 @@ from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.blobs import Blob, BlobId
+
+ONLY_SEAT = 0
+"""The seat of a pipeline that has its executor to itself. An engine's seats are numbered from 1."""
+MOST_SEATS = 4096
+
+
+class Seat(Message):
+    """The messages that follow in the same direction are for this seat's pipeline, or from it."""
+
+    number: int
+
+
+class Leave(Message):
+    """From the store: forget the seat's pipeline. From an engine: its steps are long, so run it apart."""
 
 
 class Table(Message):
@@ -41,7 +57,7 @@ class Load(Message):
     is_caller: bool = False
     """Whether this executor makes such calls, and nothing else."""
     name: str = ""
-    """The analysis' name, which the process takes, so that `top` and `perf` tell the executors apart."""
+    """The name that the process takes, so that `top` and `perf` tell the executors apart."""
 
 
 class Pins(Message):
@@ -67,6 +83,8 @@ class Arrived(Message):
     """Tells the tiles of one rank's step apart. Those that one analysis is given never overlap."""
     tiles: int = 1
     """How many of them this analysis needs."""
+    seats: list[tuple[int, int]] = []
+    """If there are any, the tile is for all of these, whichever `Seat` came last. Each has its `tiles`."""
 
 
 class Carry(Message):
@@ -164,6 +182,7 @@ class Borrow(Message):
     step: int
     size_bytes: int | None
     """None if no step has shown yet how much that is."""
+    seat: int = ONLY_SEAT
 
 
 class Lent(Message):
@@ -190,5 +209,6 @@ class Allocated(Message):
 
 Input: TypeAlias = Table | Load | Pins | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
 Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished
+AboutSeats: TypeAlias = Seat | Leave
 AboutMemory: TypeAlias = Borrow | Lent | Repaid | Allocate | Allocated
 """These pass between the two processes, and reach neither the runner nor the store's state machine."""

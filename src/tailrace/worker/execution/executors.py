@@ -23,6 +23,8 @@ from tailrace.worker.execution import descendants, starting
 
 CHECK_TICKS = 5
 """The interval at which a long task is checked for being stopped or stuck."""
+STUCK_ENGINE_TICKS = 20
+"""An engine whose task has run or slept for this long is ended, and its pipelines go on apart."""
 EXIT_TICKS = 3
 """How long an executor's exit status is waited for, once its socket has closed."""
 LOAD_DEADLINE_S = 120.0
@@ -139,19 +141,8 @@ class Executor:
         """Sets how much memory it may take from its next batch of tasks on, and how much without asking."""
         self._activity.allow(limit_bytes, own_bytes)
 
-    def cost_s(self) -> float:
-        """Its CPU time for a step, or 0 until it has finished a few."""
-        return self._activity.cost_s()
-
-    def step_times(self) -> list[float]:
-        return self._activity.step_times()
-
-    def unfinished_s(self) -> float:
-        """For how many whole seconds it has worked on its present step, with its waits for a core."""
-        return 0.0 if self._activity.step() in (IDLE, LOADING) else self._activity.spent_ticks() * TICK_S // 1
-
-    def work(self) -> Work:
-        return self._activity.work()
+    def seat(self, number: int) -> "Seat":
+        return Seat(self, self._activity, number)
 
     def cpu_s(self) -> float:
         with suppress(psutil.Error, OSError):
@@ -251,3 +242,25 @@ class Executor:
                 memory = self._handle.memory_info()
                 return memory.rss - memory.shared
         return 0
+
+
+class Seat:
+    """What an executor does for one of its pipelines."""
+
+    def __init__(self, executor: Executor, activity: Activity, number: int) -> None:
+        self._executor, self._activity, self._number = executor, activity, number
+        self.account = activity.account(number)
+
+    def work(self) -> Work:
+        return self.account.work(None if self._activity.is_applying() else self._step())
+
+    def unfinished_s(self) -> float:
+        """For how many whole seconds it has worked on its present step, with its waits for a core."""
+        return 0.0 if self._step() is None else self._activity.spent_ticks() * TICK_S // 1
+
+    def stuck_s(self) -> float:
+        return self._executor.stuck_s() if self._activity.seat() == self._number else 0.0
+
+    def _step(self) -> int | None:
+        step = self._activity.step()
+        return None if step in (IDLE, LOADING) or self._activity.seat() != self._number else step

@@ -18,9 +18,10 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state.fresh_copies import Copies
-from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Link, Machine, Message, Payload
+from tailrace.protocol.state_machine import ENGINE, TICK_S, Link, Machine, Message, Payload
 from tailrace.protocol.wire import blobs, tasks
 from tailrace.protocol.wire import messages as m
+from tailrace.worker.execution.engines import Engines, ExecutorLink
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.ingest.ranks import Ranks
 from tailrace.worker.ingest.timestamps import Timestamps
@@ -42,6 +43,7 @@ class Services(NamedTuple):
     timestamps: Timestamps
     tell: Callable[[int, Message, Payload], None]
     """Sends to a worker, which may be this one."""
+    engines: Engines
 
 
 class TaskDriver:
@@ -70,7 +72,7 @@ class TaskDriver:
         self._machine, self._replicas, self._ranks = services.machine, services.replicas, services.ranks
         self._programs, self._helpers = services.programs, services.helpers
         self._all_timestamps, self._tell = services.timestamps, services.tell
-        self.link: Link = self._machine.dial(EXECUTOR)
+        self._sit_in(services.engines.executor_for(analysis))
         self.loaded = False
         self.error = ""
         """Why this worker cannot load the program. The scheduler then moves the steps, or has them fail."""
@@ -91,6 +93,15 @@ class TaskDriver:
         self._incoming = blobs.Incoming()
         self._crashes: Counter[int | None] = Counter()
         self.install(view, analysis)
+
+    def _sit_in(self, executor: ExecutorLink) -> None:
+        self.executor, self.seat = executor, executor.take_seat()
+        self.link: Link = executor.link
+        self._send = partial(executor.send, self.seat)
+
+    def leave(self) -> None:
+        """Has the executor forget the pipeline. That ends the process, unless it runs others too."""
+        self.executor.leave(self.seat)
 
     @property
     def is_loading(self) -> bool:
@@ -160,20 +171,20 @@ class TaskDriver:
         if self._first is None:
             self._first = cursor.first
             for turn in max(cursor.watermark, pipeline.resume, key=lambda watermark: watermark.step).turns:
-                self._machine.send(self.link, Timestamp(turn.step, turn.time))
+                self._send(Timestamp(turn.step, turn.time))
             for timestamp in self._timestamps.values():
                 self.on_timestamp(timestamp)
             for item in self._replicas.items.values():
                 self.added(item)
         if (pins := run_state.watermark_of(pipeline).imports) != self._pins:
             self._pins = pins
-            self._machine.send(self.link, tasks.Pins(pins))
+            self._send(tasks.Pins(pins))
         start = max(cursor.watermark.step, pipeline.resume.step)
         used = cursor.leased
         retain = tasks.Retain(start, [step for step in used if step < start][::-1][: pipeline.depth])
         if retain != self._retained:
             self._retained = retain
-            self._machine.send(self.link, retain)
+            self._send(retain)
             self._windows = {step: window for step, window in self._windows.items() if step >= start}
             self._values = {step: values for step, values in self._values.items() if step >= start}
             self._in_use = {step: items for step, items in self._in_use.items() if step >= start}
@@ -184,7 +195,7 @@ class TaskDriver:
             if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - pipeline.depth) : place][::-1]
                 if not self.error and step not in self._finished:
-                    self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
+                    self._send(tasks.Begin(step, self._windows[step]))
         self._fail_if_unloadable()
         for step in sorted(self.overruns):
             if step < start:
@@ -193,34 +204,38 @@ class TaskDriver:
                 self._end(step, "failed", self.overruns.pop(step))
         self._carry()
 
+    def takes(self, copy: m.TileCopy, size_bytes: int) -> bool:
+        """Whether the executor is to get this tile, which is for this pipeline. Notes its size if so."""
+        key = copy.key
+        if self.error or key.partition not in self._reads or not self._uses(key.step):
+            return False
+        self.tile_bytes[key.partition, copy.tile] = size_bytes
+        if key.particle_tile:
+            self.excess_bytes[key.partition, copy.tile] = copy.excess_bytes
+        return True
+
     def added(self, item: Item) -> None:
-        key = item.copy.key
-        if isinstance(item.copy, m.TileCopy) and key.partition in self._reads:
-            copy, pipeline = item.copy, self._pipeline.id
-            if key.step == self.analysis.static_step:
-                self._machine.send(
-                    self.link, tasks.Arrived(key.step, key.partition, copy.parts), item.payload
-                )
-            elif pipeline in key.readers and self._uses(key.step):
-                self.tile_bytes[key.partition, copy.tile] = len(item.payload)
-                self.excess_bytes[key.partition, copy.tile] = copy.excess_bytes
+        copy, key, pipeline = item.copy, item.copy.key, self._pipeline.id
+        if isinstance(copy, m.TileCopy):
+            if key.step == self.analysis.static_step and key.partition in self._reads:
+                self._send(tasks.Arrived(key.step, key.partition, copy.parts), item.payload)
+            elif key.step >= 0 and pipeline in key.readers and self.takes(copy, len(item.payload)):
                 tiles = copy.counts[key.readers.index(pipeline)]
-                arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles)
-                self._machine.send(self.link, arrived, item.payload)
+                self._send(tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles), item.payload)
         elif key.kind is m.Kind.STATE and key.pipeline == self.state_pipeline:
             self._carry()
 
     def on_timestamp(self, timestamp: Timestamp) -> None:
         """Passes the timestamp to the executor, unless it is another run's or its step is not used."""
         if self._timestamps.get(timestamp.step) is timestamp and self._uses(timestamp.step):
-            self._machine.send(self.link, timestamp)
+            self._send(timestamp)
             if self.analysis.spec.states.follows_clock:
                 self._carry()
 
     def value(self, step: int, payload: Payload) -> None:
         if step >= self._retained.first and step not in self._finished:
             self._values.setdefault(step, []).append(payload)
-            self._machine.send(self.link, tasks.Value(self._view.epoch, step, self._view.me), payload)
+            self._send(tasks.Value(self._view.epoch, step, self._view.me), payload)
 
     def replicated(self) -> None:
         """Tries to start the next step, now that some state has reached its second worker."""
@@ -308,7 +323,10 @@ class TaskDriver:
         return has_choice and not is_decided and self.analysis.priority != PEEK_PRIORITY
 
     def restart(self) -> None:
-        self.link, self.stuck = self._machine.dial(EXECUTOR), False
+        """Goes on apart, in a new executor."""
+        self.leave()
+        self._sit_in(ExecutorLink(self._machine, is_engine=False))
+        self.stuck = False
         self._load()
 
     def load_if_due(self) -> None:
@@ -405,7 +423,7 @@ class TaskDriver:
                 return
             program, tables = share
             for number, contents in tables.items():
-                self._machine.send(self.link, tasks.Table(number), self._tables.setdefault(number, contents))
+                self._send(tasks.Table(number), self._tables.setdefault(number, contents))
             in_turn, ranks = (
                 view.placement.primaries_in_turn(self._pipeline.ranks),
                 view.run_of(self._pipeline).size,
@@ -427,12 +445,12 @@ class TaskDriver:
                 analysis.spec.states.observed_tasks,
                 view.placement.callers(self._pipeline),
                 self.is_caller,
-                analysis.spec.name,
+                ENGINE if self.executor.is_engine else analysis.spec.name,
             )
-            self._machine.send(self.link, load, program)
+            self._send(load, program)
         for step, values in self._values.items():
             for payload in values:
-                self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)
+                self._send(tasks.Value(view.epoch, step, view.me), payload)
         self.follow_run_state()
 
     def _break(self, error: str) -> None:
@@ -440,7 +458,7 @@ class TaskDriver:
         if error and not self.error:
             self.error = f"worker {self._view.workers[self._view.me].name} cannot load it: {error}"
             self._reload_at = self._machine.ticks + RELOAD_TICKS
-            self._machine.hangup(self.link)
+            self.leave()
             self.is_unfit = True
             self._fail_if_unloadable()
 
@@ -494,9 +512,9 @@ class TaskDriver:
             for partition, item in zip_longest(self._state_partitions, self._in_use[step]):
                 again, parts = partition in unchanged, item.blobs if item else {}
                 for message, blob in blobs.messages(parts):
-                    self._machine.send(self.link, message, blob)
+                    self._send(message, blob)
                 packed = item.payload if item and not again else b""
-                self._machine.send(self.link, tasks.Carry(step, partition, again, [*parts], afresh), packed)
+                self._send(tasks.Carry(step, partition, again, [*parts], afresh), packed)
 
     def _can_build_on(self, key: m.Key) -> bool:
         """Whether a step may start from this state.

@@ -1,19 +1,19 @@
-"""Measuring how long one executor takes over a step, whether or not it ever finishes it."""
+"""Measuring how long one pipeline takes over a step, whether or not it ever finishes it."""
 
 from collections import deque
 from statistics import median_low
 
 from tailrace.protocol.control.step_timings import HUNG_S, Timing
-from tailrace.worker.execution.executors import Executor
+from tailrace.worker.execution.executors import Seat
 
 OVERDUE = 2
 """A task hangs after `HUNG_S`, and this many times both the time between steps and the longest step yet."""
 
 
 class TaskTimer:
-    def __init__(self, executor: Executor) -> None:
-        self._executor = executor
-        self._work = executor.work()
+    def __init__(self, seat: Seat) -> None:
+        self._seat = seat
+        self._work = seat.work()
         self._busy_since: float | None = None
         """Since when it has worked on its present step without a break, outside any call of `apply`."""
         self._unfinished_s = self._longest_s = 0.0
@@ -28,7 +28,7 @@ class TaskTimer:
         """Whether the latest window's times are those of a finished step, and not merely a lower bound."""
 
     def tick(self, now: float) -> None:
-        before, work = self._work, self._executor.work()
+        before, work = self._work, self._seat.work()
         if finished := work.steps - before.steps:
             took_s = (work.took_s - before.took_s) / finished
             self._steps.append(((work.own_s - before.own_s) / finished, took_s))
@@ -57,7 +57,7 @@ class TaskTimer:
 
         A deadline ends an executor, but not what it hung on. `overrunning_s` is how long that has gone on.
         """
-        stuck_s = self._executor.stuck_s()
+        stuck_s = self._seat.stuck_s()
         if (hung_s := max(stuck_s, overrunning_s)) >= max(HUNG_S, OVERDUE * max(period_s, self._longest_s)):
             hung_s -= hung_s % HUNG_S  # Each change of a timing costs the scheduler a message.
             return Timing(worker, size_bytes, min(period_s, hung_s), hung_s, hung_s, is_hung=True)

@@ -34,5 +34,6 @@ Wire: TypeAlias = (
     | campaign_messages.Wire
     | tasks.Input
     | tasks.Output
+    | tasks.AboutSeats
     | tasks.AboutMemory
 )
