@@ -4,7 +4,7 @@ from tailrace.protocol.state_machine import Message
 
 
 class Stuck(Message):
-    """From a worker's shell: whether an executor's task has gone on for `Timeouts.stuck`, or less in an engine."""
+    """From a worker's shell: whether an executor's task has gone on for so long that it is stuck."""
 
     stuck: bool
 
