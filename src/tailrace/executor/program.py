@@ -60,7 +60,7 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 
 DASK_VERSION = version("dask")
 _APART = Copy, Opened, Table
-_BUILT_IN = frozenset(["tailrace", "numpy", "builtins", "functools", "operator", "_operator"])
+_BUILT_IN = frozenset(["tailrace", "numpy", "builtins", "cloudpickle", "functools", "operator", "_operator"])
 """The packages whose code may run in an engine."""
 _IN_PAGE = slice, range, Varying, Several, IntegerTuples, Slices
 """Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""

@@ -1,0 +1,45 @@
+"""Built-in analyses share one process on each worker."""
+
+import numpy as np
+import psutil
+
+import tailrace
+from tests.cluster.playing import published, run, values
+from tests.system import eventually
+
+STEPS = np.random.default_rng(0).normal(size=(12, 64, 50, 8)).astype(np.float32)
+
+
+def executors(cluster, name):
+    """Those of all workers."""
+    children = (child for worker in cluster.workers for child in psutil.Process(worker.pids[0]).children(True))
+    return [child for child in children if child.name() == f"tr:{name}" and child.status() != "zombie"]
+
+
+def analyses(x):
+    return {
+        "energy": (x * x).sum(axis=(1, 2, 3)),
+        "growth": abs(tailrace.derivative(x)).max(axis=(1, 2, 3)),
+        "modes": tailrace.incremental_pca(x, 2, feature_axes=(3,))["components"],
+    }
+
+
+def test_a_killed_engine_costs_no_step_and_changes_no_bit(cluster, client):
+    def results(is_killed):
+        with run(cluster, {"x": STEPS}, {"x": (4,)}) as ranks:
+            jobs = [client.submit({name: x}) for name, x in analyses(client.array("x")).items()]
+            ranks.put(6)
+            assert [len(executors(cluster, name)) for name in ("engine", "energy")] == [2, 0]
+            for job in client.status().jobs[-3:]:
+                assert job.analyses[0].step_cpu_s > 0
+                assert job.analyses[0].memory_bytes > 0
+            if is_killed:
+                for engine in executors(cluster, "engine"):
+                    engine.kill()
+            ranks.put(6)
+            assert len(executors(cluster, "energy")) == 2 * is_killed
+        found = [values(steps[1:]) for job in jobs for steps in published(job).values()]
+        eventually(lambda: not executors(cluster, "engine") and not executors(cluster, "energy"))
+        return found
+
+    np.testing.assert_equal(results(is_killed=True), results(is_killed=False))
