@@ -214,6 +214,12 @@ def test_executors_start_after_a_folder_was_removed(tmp_path, monkeypatch, remov
         assert values(results_of(cluster, abs)) == [0, 1, 2]
 
 
+def with_own_processes(client, count):
+    """Built-in analyses would share an engine."""
+    x = client.array("x")
+    return {f"copy{number}": x.map(lambda step: step, elementwise=True)[:, 0] for number in range(count)}
+
+
 def test_a_job_that_needs_more_files_than_a_worker_has_is_refused_and_leaves_none_open():
     with tailrace.LocalCluster(workers=1) as cluster, applying(cluster, abs) as (ranks, job):
         store = psutil.Process(cluster.workers[0].pids[0])
@@ -223,7 +229,7 @@ def test_a_job_that_needs_more_files_than_a_worker_has_is_refused_and_leaves_non
             tailrace.Client(cluster.address) as client,
             pytest.raises(tailrace.JobRefused, match="ulimit -n"),
         ):
-            client.submit({f"copy{number}": client.array("x")[:, 0] for number in range(60)})
+            client.submit(with_own_processes(client, 60))
         eventually(lambda: store.num_fds() < before + 10)
         ranks.put(3)
         ranks.close()
@@ -362,5 +368,5 @@ def test_a_cancelled_job_leaves_no_files_open():
         store = psutil.Process(cluster.workers[0].pids[0])
         before = store.num_fds()
         with tailrace.Client(cluster.address) as client:
-            client.submit({f"copy{number}": client.array("x")[:, 0] for number in range(12)}).cancel()
+            client.submit(with_own_processes(client, 12)).cancel()
         eventually(lambda: store.num_fds() < before + 10)
