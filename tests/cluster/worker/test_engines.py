@@ -12,7 +12,9 @@ STEPS = np.random.default_rng(0).normal(size=(12, 64, 50, 8)).astype(np.float32)
 
 def executors(cluster, name):
     """Those of all workers."""
-    children = (child for worker in cluster.workers for child in psutil.Process(worker.pids[0]).children(True))
+    children = (
+        child for worker in cluster.workers for child in psutil.Process(worker.pids[0]).children(True)
+    )
     return [child for child in children if child.name() == f"tr:{name}" and child.status() != "zombie"]
 
 
