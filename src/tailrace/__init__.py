@@ -38,6 +38,8 @@ if TYPE_CHECKING:
     from tailrace.graph import without_copies as without_copies
     from tailrace.local import LocalCluster as LocalCluster
     from tailrace.offline import evaluate as evaluate
+    from tailrace.pool.api import Pool as Pool
+    from tailrace.pool.local import LocalPool as LocalPool
     from tailrace.protocol.arrays.declaration import Block as Block
     from tailrace.recording import open_results as open_results
 
@@ -69,6 +71,8 @@ _MODULES = {
     "time_average": "analyses.averages",
     "evaluate": "offline",
     "LocalCluster": "local",
+    "Pool": "pool.api",
+    "LocalPool": "pool.local",
     "Block": "protocol.arrays.declaration",
     "Particles": "bridge.particles.declaration",
     "open_capture": "client.captures.files",

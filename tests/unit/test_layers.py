@@ -17,7 +17,7 @@ MAY_IMPORT = {
     "preload": set(),
     "protocol": set(),
     "net": {"errors", "protocol"},
-    "bridge": BASE | {"simd"},
+    "bridge": BASE | {"simd", "storage"},
     "worker": BASE | {"preload"},
     "scheduler": BASE | {"storage"},
     "campaign": {"storage", "preload", "net", "protocol", "executor", "graph", "analyses"},

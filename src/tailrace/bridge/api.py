@@ -25,6 +25,7 @@ from tailrace.bridge.launch import find_launch
 from tailrace.bridge.names import stated_names
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
+from tailrace.bridge.pool_member import Applicant, Description, checked_parameters
 from tailrace.bridge.receipt import Receipt, limit_s
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
@@ -109,6 +110,7 @@ class Bridge:
         simulation: str | None = None,
         launch: str | None = None,
         follows: str | None = None,
+        parameters: Mapping[str, float | str] | str | None = None,
     ) -> None:
         if comm is not None and rank is None and size is None:
             rank, size = comm.Get_rank(), comm.Get_size()
@@ -138,6 +140,9 @@ class Bridge:
             socket.gethostname(),
         )
         names = stated_names(simulation, launch, follows)
+        description = Description(names.simulation, checked_parameters(parameters))
+        if os.fspath(address).endswith("/") and not names.simulation:
+            raise ValueError(f"a member of the pool {address} needs a name: set TAILRACE_SIMULATION")
         launch_id, place = find_launch(names, self.rank, self.size, comm)
         self._machine = Rank(
             Join(
@@ -164,7 +169,9 @@ class Bridge:
         """The step that `put` is copying."""
         self._refusal: _Refusal | None = None
         """The latest put, if it raised on one of several ranks. The next must then state its step."""
-        self._shell = RankShell(self._machine, contact.check(address), self._lock)
+        address = contact.check(address)
+        applicant = Applicant(address, description, self.size, self.id if self.rank == 0 else None)
+        self._shell = RankShell(self._machine, address, self._lock, applicant)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
         self._summary: Summary | None = None

@@ -15,6 +15,7 @@ from time import perf_counter
 from tailrace.bridge import _copy, late_puts
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays, Orders
+from tailrace.bridge.pool_member import Applicant
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import StarvationDetector
 from tailrace.net import logs, loops
@@ -47,10 +48,12 @@ NO_LINKS: frozenset[Link] = frozenset()
 
 
 class RankShell(Shell[Rank]):
-    def __init__(self, machine: Rank, scheduler: str, lock: threading.RLock) -> None:
+    def __init__(self, machine: Rank, scheduler: str, lock: threading.RLock, applicant: Applicant) -> None:
         super().__init__(machine, scheduler=scheduler, lock=lock)
         self._loop = loops.background()
         self._locator.on_workers = self._learn_workers
+        self._applicant = applicant
+        applicant.guide(self._locator)
         self.after_flush: Callable[[], None] = lambda: None
         """Runs in the background thread, with the lock held."""
         self._lock: threading.RLock = lock
@@ -230,7 +233,12 @@ class RankShell(Shell[Rank]):
         super().tick()
         if self.machine.lookup.needs_addresses:
             self._locator.failed()
+        if self._applicant.may_ask and self._is_in_no_run():
+            self.spawn(self._applicant.ask_while(self._is_in_no_run))
         self._note_waiting()
+
+    def _is_in_no_run(self) -> bool:
+        return not (self.machine.session or self.machine.closing or self.is_stopping)
 
     def stop(self) -> None:
         with self._lock:

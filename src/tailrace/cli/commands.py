@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 
 LOOPBACK = "127.0.0.1"
 ADDRESS = "ADDRESS is the scheduler's contact file, or tcp://host:port with the token in TAILRACE_TOKEN."
+ADDRESS_OR_POOL = f"{ADDRESS} It may be a pool's folder too."
 
 
 def main() -> None:
@@ -67,6 +68,13 @@ def _connect(address: str, timeout_s: float) -> "tailrace.Client":
 
     raise_file_limit()  # A status takes a connection to each worker, or shows it as unreachable.
     return tailrace.Client(address, timeout=timeout_s)
+
+
+def _pool_at(address: str, timeout_s: float) -> "tailrace.Pool | None":
+    """A folder that has yet to be made counts as a pool's if it is written with a slash at its end."""
+    if address.endswith("/") or Path(address).expanduser().is_dir():
+        return tailrace.Pool(address, timeout_s)
+    return None
 
 
 def _announce_cluster(workers: int) -> None:
@@ -213,15 +221,58 @@ def worker(
     return run_group([partial(report_errors, partial(work, index)) for index in range(count)])
 
 
-@app.command(epilog=ADDRESS)
+@app.command()
+@click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
+@number("--places", help="How many workers this machine may run. Default: one for each core.")
+@options.workers(default=2, help="How many workers each member gets.")
+@options.memory_limit
+@click.option(
+    "--machine", metavar="NAME", help="It must differ from machine to machine. Default: the host's name."
+)
+@click.option(
+    "--rack", metavar="NAME", help="Machines that may fail together. A member's workers lie in two."
+)
+@options.host
+@options.interface
+def pool(
+    folder: Path,
+    places: int | None,
+    workers: int,
+    memory_limit: int | None,
+    machine: str | None,
+    rack: str | None,
+    host: str | None,
+    interface: str | None,
+) -> None:
+    """Give each simulation of a scan a small cluster of its own. Run it on each analysis machine."""
+    host = listen_on(host, interface)
+    log_as("pool")
+    from tailrace.pool.agent import serve
+
+    serve(
+        folder,
+        places=places or max(workers, len(os.sched_getaffinity(0))),
+        workers=workers,
+        memory_limit_bytes=memory_limit,
+        host=host,
+        machine=machine,
+        rack=rack,
+        detaches=True,
+    )
+
+
+@app.command(epilog=ADDRESS_OR_POOL)
 @click.argument("address")
 @flag("--json", help="Print one JSON object.")
 @options.timeout(default=10)
 def status(address: str, json: bool, timeout: float) -> None:
     """Show the cluster, the run, the jobs and the workers."""
     log_as("status")
-    from tailrace.cli.status import show
+    from tailrace.cli.status import show, show_pool
 
+    if scan := _pool_at(address, timeout):
+        show_pool(scan, json)
+        return
     with _connect(address, timeout) as client:
         show(client.status(), json)
 
@@ -258,7 +309,7 @@ def watch(
         print_results(client, job, list(analysis), start, json, on_alert)
 
 
-@app.command(epilog=ADDRESS)
+@app.command(epilog=ADDRESS_OR_POOL)
 @click.argument("address")
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @click.option("--name", metavar="JOB", help="The job's name. Default: the file's name without its ending.")
@@ -286,6 +337,9 @@ def watch(
 )
 @flag("--replace", help="Take over from the job of that name. Unchanged analyses keep their states.")
 @options.adopt
+@click.option(
+    "--members", metavar="PATTERN", help="In a pool: only the members whose names match, as in 'c1_*'."
+)
 @options.timeout(default=60)
 def submit(
     address: str,
@@ -298,6 +352,7 @@ def submit(
     priority: int,
     replace: bool,
     adopt: dict[str, str],
+    members: str | None,
     timeout: float,
 ) -> None:
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
@@ -316,6 +371,24 @@ def submit(
 
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
+    if scan := _pool_at(address, timeout):
+        if replace or adopt or until != "closed":
+            raise click.UsageError(
+                "a pool takes no --replace, --adopt or --until. To change its job, cancel it and submit again"
+            )
+        scan.submit(
+            load_recipe(file),
+            name := name or file.stem,
+            members=members or "*",
+            keep=keep,
+            priority=priority,
+            keep_states=keep_states,
+            keep_captures=keep_captures,
+        )
+        say(name)
+        return
+    if members:
+        raise click.UsageError(f"--members is for a pool, and {address} is no pool's folder")
     try:
         wanted = Submission(load_recipe(file, keep), name or file.stem, priority, replace, adopt)
     except ValueError as error:
@@ -391,7 +464,7 @@ def plan(
     show(make_plan(recipes, run, Cluster(workers, machines, memory_limit, racks), period, keep, adopt), json)
 
 
-@app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")
+@app.command(epilog=f"{ADDRESS_OR_POOL} JOB is the name that the job was submitted under.")
 @click.argument("address")
 @click.argument("job")
 @options.timeout(default=60)
@@ -400,6 +473,10 @@ def cancel(address: str, job: str, timeout: float) -> None:
     log_as("cancel")
     from tailrace.cli.submit import cancel
 
+    if scan := _pool_at(address, timeout):
+        scan.cancel(job)
+        note(f"Job {job!r} is cancelled in all members. What it has recorded stays readable.")
+        return
     with _connect(address, timeout) as client:
         cancel(client, job)
 
@@ -425,12 +502,15 @@ def forget(place: tuple[str, ...], run: str, timeout: float) -> None:
     note(f"Run {run} is forgotten. A restart goes on from it only by `follows` or --adopt.")
 
 
-@app.command(epilog=ADDRESS)
+@app.command(epilog=ADDRESS_OR_POOL)
 @click.argument("address")
 @options.timeout(default=60)
 def stop(address: str, timeout: float) -> None:
     """Stop the scheduler and all workers. Whatever is neither saved nor recorded is lost."""
     log_as("stop")
+    if scan := _pool_at(address, timeout):
+        scan.stop()
+        return
     with _connect(address, timeout) as client:
         client.stop_cluster()
 

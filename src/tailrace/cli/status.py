@@ -1,6 +1,8 @@
 """`tailrace status`."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING
 
 from rich.console import Console
 from rich.filesize import decimal
@@ -13,6 +15,9 @@ from tailrace.dashboard.views.figures import Figure, Row, tables
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.status import Status
 
+if TYPE_CHECKING:
+    from tailrace.pool.api import Member, Pool
+
 _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
 _COLOURS |= {"overloaded": "yellow", "degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
 _COLOURS |= {"aborted": "red", "unreachable": "red", "refused": "red"}
@@ -22,13 +27,56 @@ _UNWRAPPED = 10_000
 NAMED_SILENT = 20
 
 
+def _console() -> Console:
+    console = Console()
+    if not console.is_terminal:
+        console.width = _UNWRAPPED
+    return console
+
+
+def show_pool(pool: "Pool", as_json: bool) -> None:
+    machines, jobs, members = pool.machines(), [*pool.jobs().values()], pool.members()
+    if as_json:
+        print_json({"machines": machines, "jobs": jobs, "members": members})
+        return
+    console, taken = _console(), Counter(name for member in members for name in member.machines)
+    listed = {
+        ("member", "state", "cluster", "accepted", "skipped", "parameters", "remark"): map(
+            _member_row, members
+        ),
+        ("job", "members", "priority", "keep"): (
+            (job.name, job.members, job.priority, job.keep) for job in jobs
+        ),
+        ("machine", "rack", "workers", "places"): (
+            (own.name, own.rack, taken[own.name], "leaving" if own.is_leaving else own.places)
+            for own in machines
+        ),
+    }
+    for headings, rows in listed.items():
+        drawn = Table(*headings, box=None, pad_edge=False)
+        for row in rows:
+            drawn.add_row(*(Text(plain("" if cell is None else cell)) for cell in row))
+        if drawn.rows:
+            console.print(drawn, "")
+    counts = Counter(member.state for member in members)
+    console.print(Text(", ".join(f"{count:,} {state}" for state, count in counts.items()) or "No member yet"))
+    if not machines:
+        console.print(Text(plain(f"Waiting for a machine to run `tailrace pool {pool.address}`"), "yellow"))
+
+
+def _member_row(member: "Member") -> tuple[object, ...]:
+    run, parameters = member.run, " ".join(f"{name}={value}" for name, value in member.parameters.items())
+    ending = f"its run {endings.describe(run.reason)}" if run and run.reason else ""
+    remark = "; ".join(filter(None, [ending, member.remark]))
+    health = member.status and member.status.state
+    return member.name, member.state, health, run and run.accepted, run and run.skipped, parameters, remark
+
+
 def show(status: Status, as_json: bool) -> None:
     if as_json:
         print_json(status)
         return
-    console = Console()
-    if not console.is_terminal:
-        console.width = _UNWRAPPED
+    console = _console()
     for subject, rows in tables(status).items():
         if rows:
             console.print(table(subject, rows), "")

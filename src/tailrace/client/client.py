@@ -98,7 +98,7 @@ class Client:
 
         if deadline is not None and not deadline > 0:
             raise ValueError(f"deadline must be a positive number of seconds, or None, not {deadline}")
-        _check_priority(priority)
+        check_priority(priority)
         if replace and name is None:
             raise ValueError("replace=True needs the name of the job to replace")
         job_id = _new_id()
@@ -207,7 +207,7 @@ class Client:
         """
         from tailrace.graph.api.reactions import Streaming, streaming
 
-        _check_priority(priority)
+        check_priority(priority)
         reader, readers = checked_shard(shard, name)
         # A transcript finds virtual arrays in a plain dict, but in no other mapping.
         arrays = dict(arrays) if isinstance(arrays, Mapping) else arrays
@@ -320,7 +320,7 @@ def wait_for_run(client: Client, timeout: float | None) -> documents.Run:
         return loops.call(client.directory.run(overview.open_run))
 
 
-def _check_priority(priority: int) -> None:
+def check_priority(priority: int) -> None:
     if not abs(index(priority)) < 1 << 31:
         raise ValueError(f"priority must lie between -2**31 and 2**31, not {priority}")
 

@@ -98,18 +98,23 @@ class Directory:
                     return replace(overview, open_run="", waiting_for="the next run")
         return overview
 
-    async def stop_cluster(self) -> None:
-        """The scheduler tells the workers that it has a link to. Each is also told directly, and awaited."""
+    async def stop_cluster(self, if_version: tuple[int, int] | None = None) -> bool:
+        """The scheduler tells the workers that it has a link to. Each is also told directly, and awaited.
+
+        Returns whether the cluster has stopped. `if_version` is as in `Stop`.
+        """
         await self.describe()
         workers = [*self.placement.members, *self.placement.benched, *self.placement.absent]
         # Once the workers have stopped, a silent one cannot be told from the others.
         probes = (self.probe(worker.address) for worker in workers)
         answers = await asyncio.gather(*probes, return_exceptions=True)
-        await self.ask(m.Stop(), m.Answer)
+        if (await self.ask(m.Stop(if_version=if_version), m.Answer))[0].refusal:
+            return False
         await asyncio.gather(*(self._stop_worker(worker.address) for worker in workers))
         for worker, answer in zip(workers, answers, strict=True):
             if not isinstance(answer, m.WorkerStats):
                 logger.warning("Worker %s is silent, and may not have stopped.", worker.name)
+        return True
 
     async def _stop_worker(self, address: str) -> None:
         with suppress(ClusterError):  # It gives no answer, and its link closes as it ends.

@@ -5,6 +5,7 @@ import logging
 import os
 import select
 import shutil
+import signal
 import sys
 import threading
 from importlib import import_module
@@ -20,7 +21,7 @@ def _end_with_parent() -> None:
     while os.getppid() == parent and not select.select([0], [], [], CHECK_S)[0]:
         pass
     shutil.rmtree(folder, ignore_errors=True)
-    os._exit(1)
+    os.killpg(0, signal.SIGKILL)
 
 
 parent = os.getppid()

@@ -57,7 +57,12 @@ class COptions(Structure):
 
 
 class CNames(Structure):
-    _fields_ = (("simulation", c_char_p), ("launch", c_char_p), ("follows", c_char_p))
+    _fields_ = (
+        ("simulation", c_char_p),
+        ("launch", c_char_p),
+        ("follows", c_char_p),
+        ("parameters", c_char_p),
+    )
 
 
 class CReceipt(Structure):

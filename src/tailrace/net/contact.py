@@ -112,6 +112,11 @@ def read(address: Address) -> Contact:
         return Contact(*split(text), os.environ[TOKEN_VARIABLE])
     try:
         return msgspec.json.decode(Path(text).read_bytes(), type=Contact)
+    except IsADirectoryError:
+        raise ClusterError(
+            f"{text} is a folder. If it is a pool's, a simulation needs a name in TAILRACE_SIMULATION, "
+            "and an analyst needs `tailrace.Pool`"
+        ) from None
     except OSError as error:
         raise ClusterError(f"the contact file {text} cannot be read: {error.strerror}") from None
     except msgspec.DecodeError as error:

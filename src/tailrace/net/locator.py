@@ -31,7 +31,9 @@ class Locator:
 
     def __init__(self, address: str, longest_pause_s: float = LONGEST_PAUSE_S) -> None:
         self._address = address
-        self._longest_pause_s = longest_pause_s
+        self.longest_pause_s = longest_pause_s
+        self.present_address: Callable[[], str] = lambda: address
+        """It is called before each read, in that thread, and may raise ClusterError."""
         self.known: Contact | None = None
         self.others: list[str] = []
         """The addresses at which a scheduler may lead, as the cluster has last named them."""
@@ -100,15 +102,14 @@ class Locator:
         return f"{reason}. Is the contact file {self._address} left over from a scheduler that has ended?"
 
     def _read(self, loop: asyncio.AbstractEventLoop) -> None:
+        address = self._address
         try:
-            found, unreadable = contact.read(self._address), ""
+            found, unreadable = contact.read(address := self.present_address()), ""
         except (ClusterError, ValueError) as error:
             found, unreadable = None, str(error)
-        if found and contact.lies_in_a_copy(found, Path(self._address)):  # It leads to the original cluster.
+        if found and contact.lies_in_a_copy(found, Path(address)):  # It leads to the original cluster.
             found = None
-            unreadable = (
-                f"{self._address} lies in a copy of a cluster's folder, where no scheduler has started"
-            )
+            unreadable = f"{address} lies in a copy of a cluster's folder, where no scheduler has started"
         workers = contact.read_workers(found) if found and found.path and self.on_workers else []
         with suppress(RuntimeError):  # The loop has been closed meanwhile.
             loop.call_soon_threadsafe(self._finish, found, unreadable, workers)
@@ -121,7 +122,7 @@ class Locator:
             is_awaited = self.known != self._last_read and self.known == found.at(found.address)
             self.known, self._last_read = self.known if is_awaited else found, found
         self._unreadable = unreadable
-        self._pause_s = min(self._longest_pause_s, self._pause_s * PAUSE_GROWTH)
+        self._pause_s = min(self.longest_pause_s, self._pause_s * PAUSE_GROWTH)
         self._read_at = time.monotonic()
         self._next_read = self._read_at + self._pause_s * _random.uniform(0.5, 1)
         self._reading.set_result(None)

@@ -2,6 +2,7 @@
 
 import logging
 import os
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.bridge.pool_member import Description
 from tailrace.recording import manifest, stores
 from tailrace.recording.manifest import (
     BLANK_ROWS,
@@ -20,11 +22,14 @@ from tailrace.recording.manifest import (
     SUPERSEDED,
     RecordedRun,
 )
+from tailrace.recording.members import MemberRecordings, joined
 
 if TYPE_CHECKING:
     import xarray as xr
 
 logger = logging.getLogger("tailrace")
+
+NAMED_MEMBERS = 20
 
 
 def open_results(
@@ -37,12 +42,38 @@ def open_results(
 
     If simulations of several names have results, these come one after the other, the latest last, and the
     coordinate `simulation` tells them apart. Give a name to get only that simulation's.
+
+    The directory of a pool's job gives datasets along `member` and `step`, unless a member is named.
     """
+    if not (recordings := MemberRecordings(directory)).exists():
+        return _of_one(recordings.directory, superseded, simulation)
+    if simulation is not None:
+        if simulation not in (names := [member.name for member in recordings.members()]):
+            raise KeyError(f"the directory has no member {simulation!r}; it has {names[:NAMED_MEMBERS]}")
+        return _of_one(recordings.recording(simulation), superseded, None)
+    if superseded:
+        raise ValueError("superseded results are read for one member at a time: name it as `simulation`")
+    return {analysis: joined(analysis, members) for analysis, members in of_members(directory).items()}
+
+
+def of_members(
+    directory: str | os.PathLike[str], only: str | None = None
+) -> defaultdict[str, list[tuple[Description, "xr.Dataset"]]]:
+    """By analysis: each member's results in the directory of a pool's job."""
+    recordings, found = MemberRecordings(directory), defaultdict(list)
+    for member in recordings.members():
+        for analysis, data in _of_one(recordings.recording(member.name), False, None, only).items():
+            found[analysis].append((member, data))
+    return found
+
+
+def _of_one(
+    directory: Path, superseded: bool, simulation: str | None, only: str | None = None
+) -> dict[str, "xr.Dataset"]:
     from tailrace.recording import gaps, widths  # They import xarray.
 
-    datasets = read_datasets(
-        Path(directory).expanduser(), gaps_as_nan=True, choose=partial(_histories_of, simulation)
-    )
+    choose = partial(_histories_of, simulation)
+    datasets = read_datasets(directory, gaps_as_nan=True, choose=choose, only=only)
     for analysis, stored in datasets.items():
         for variable in stored.values():
             variable.attrs.pop(BLANK_ROWS, None)
@@ -81,6 +112,7 @@ def read_datasets(
     *,
     gaps_as_nan: bool,
     choose: Callable[[Sequence[RecordedRun]], dict[str, dict[str, int]]] = _latest_history,
+    only: str | None = None,
 ) -> dict[str, "xr.Dataset"]:
     """All stored rows. `gaps_as_nan` makes floats of the integers, which otherwise have a `_FillValue`.
 
@@ -93,7 +125,8 @@ def read_datasets(
     opened = {}
     for analysis, path in stores.by_analysis(directory).items():
         try:
-            opened[analysis] = CheckedStore(path)
+            if only in (None, analysis):
+                opened[analysis] = CheckedStore(path)
         except ValueError as error:
             logger.warning("%s is damaged, and is left out: %s", path, error)
     runs = manifest.read(directory).runs  # A recorder notes a run before its rows, so this has them all.

@@ -198,7 +198,9 @@ class SchedulerShell(_LogShell[Scheduler]):
         return made
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
-        if isinstance(message, Stop):
+        if isinstance(message, Stop) and message.if_version not in (None, self.machine.placement.version):
+            self.machine.send(link, Answer("a run, a job or a worker has come or gone since"))
+        elif isinstance(message, Stop):
             self.machine.send(link, Answer())
             self.machine.is_stopping = True
             jobs = {job.id: job.name for job in self.machine.placement.jobs}

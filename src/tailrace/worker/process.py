@@ -117,6 +117,7 @@ def serve(
     memory_limit_bytes: int | None = None,
     machine: str | None = None,
     rack: str | None = None,
+    run_stand_in: stand_in_process.Runner = stand_in_process.run,
 ) -> None:
     """Runs a worker until its cluster is stopped, or it has retired after SIGTERM or SIGINT.
 
@@ -153,7 +154,7 @@ def serve(
             stand_in=contact.join(advertised, reserved.getsockname()[1]),
         )
         shell = _StoreShell(Store(member), host or route, scheduler=scheduler, token=secrets.token_hex())
-        shell.names = [own]
+        shell.names, shell.run_stand_in = [own], run_stand_in
         shell.start()
         shell.door.listen(listener)
         logger.info("listening at %s", own)
@@ -216,6 +217,7 @@ class _StoreShell(Shell[Store]):
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
         self.door = Door(self)
+        self.run_stand_in: stand_in_process.Runner = stand_in_process.run
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
 
@@ -404,7 +406,7 @@ class _StoreShell(Shell[Store]):
         contact_files = [
             *filter(None, [self.machine.stand_in.leading.contact_file or written, self._scheduler])
         ]
-        run = partial(stand_in_process.run, its_end, self.machine.member, self._host, contact_files)
+        run = partial(self.run_stand_in, its_end, self.machine.member, self._host, contact_files)
         self.spawn(loops.in_daemon_thread(run))
 
     def _fork(self, link: Link, deadline_s: float | None, module: str) -> None:

@@ -117,6 +117,7 @@ typedef struct tailrace_names {
     const char *simulation; /* TAILRACE_SIMULATION: its name, which lasts through restarts. */
     const char *launch;     /* TAILRACE_LAUNCH: the same on all ranks of one start, if no launcher gives one. */
     const char *follows;    /* TAILRACE_FOLLOWS: the tailrace_id in the checkpoint that it restarts from. */
+    const char *parameters; /* TAILRACE_PARAMETERS: what describes it in a pool, as JSON: {"drive": 3.5} */
 } tailrace_names;
 
 typedef struct tailrace_receipt {

@@ -67,7 +67,7 @@ module tailrace
   end type
 
   type, bind(c) :: c_names
-    type(c_ptr) :: simulation = c_null_ptr, launch = c_null_ptr, follows = c_null_ptr
+    type(c_ptr) :: simulation = c_null_ptr, launch = c_null_ptr, follows = c_null_ptr, parameters = c_null_ptr
   end type
 
   ! What a c_axis points to.
@@ -298,9 +298,10 @@ contains
     if (present(moving)) block%fields%moving(place) = merge(1_c_int, 0_c_int, moving)
   end subroutine
 
-  ! Each of `simulation`, `launch` and `follows` that is absent comes from its environment variable.
+  ! Each of `simulation`, `launch`, `follows` and `parameters` that is absent comes from its environment
+  ! variable. `parameters` is JSON, such as '{"drive": 3.5}'.
   subroutine tailrace_open(bridge, address, rank, size, blocks, put_timeout, buffer_bytes, stat, first_step, &
-                           simulation, launch, follows)
+                           simulation, launch, follows, parameters)
     type(tailrace_bridge), intent(out) :: bridge
     character(*), intent(in) :: address
     integer, intent(in) :: rank, size
@@ -309,15 +310,16 @@ contains
     integer(c_int64_t), intent(in), optional :: buffer_bytes
     integer, intent(out), optional :: stat
     integer, intent(in), optional :: first_step
-    character(*), intent(in), optional :: simulation, launch, follows
+    character(*), intent(in), optional :: simulation, launch, follows, parameters
     type(c_block), allocatable :: fields(:)
     type(c_options) :: options
     type(c_names) :: names
-    character(kind=c_char, len=:), allocatable, target :: simulation_text, launch_text, follows_text
+    character(kind=c_char, len=:), allocatable, target :: simulation_text, launch_text, follows_text, json_text
 
     if (present(simulation)) call point_to_text(simulation, simulation_text, names%simulation)
     if (present(launch)) call point_to_text(launch, launch_text, names%launch)
     if (present(follows)) call point_to_text(follows, follows_text, names%follows)
+    if (present(parameters)) call point_to_text(parameters, json_text, names%parameters)
     call point_to_all(blocks, fields)
     if (present(put_timeout)) options%put_timeout_s = put_timeout
     if (present(buffer_bytes)) options%buffer_bytes = buffer_bytes

@@ -6,6 +6,8 @@ import signal
 import socket
 import subprocess
 import sys
+from collections.abc import Callable
+from typing import TypeAlias
 
 import msgspec
 
@@ -15,6 +17,7 @@ logger = logging.getLogger("tailrace")
 
 MODULE = "tailrace.scheduler"
 """It is given by name, since the roles do not import each other."""
+Runner: TypeAlias = Callable[[socket.socket, Member, str, list[str]], None]
 
 
 def run(link: socket.socket, member: Member, host: str, contact_files: list[str]) -> None:

@@ -3,7 +3,10 @@
 import errno
 import multiprocessing
 import os
+import signal
+import socket
 import tempfile
+import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from multiprocessing import forkserver, util
@@ -20,11 +23,36 @@ SPARE_FILES = 64
 OWN_FILES = "/proc/self/fd/"
 
 context = multiprocessing.get_context("forkserver")
+_turn = threading.Lock()
 
 
 def preload(modules: Sequence[str]) -> None:
     os.environ.update(environment())
     context.set_forkserver_preload(["tailrace.worker.execution.forkserver", *modules])
+
+
+def fork_server_from_here() -> None:
+    """Makes the fork server a copy of this process, which must have no thread, and be started as that is.
+
+    The two then share their memory. `multiprocessing` has no public way to do that.
+    """
+    server: Any = forkserver._forkserver
+    with socket.socket(socket.AF_UNIX) as listener, tempfile.TemporaryDirectory() as folder:
+        held = os.open(folder, os.O_PATH)
+        listener.bind(path := f"{OWN_FILES}{held}/fork-server")
+        listener.listen()
+        server._forkserver_address = f"{OWN_FILES}{os.open(path, os.O_PATH)}"
+        os.close(held)
+        alive, server._forkserver_alive_fd = os.pipe()
+        if not (pid := os.fork()):
+            os.close(server._forkserver_alive_fd)
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            try:
+                forkserver.main(listener.detach(), alive, [])
+            finally:
+                os._exit(0)
+        server._forkserver_pid = pid
+        os.close(alive)
 
 
 def check_files() -> None:
@@ -39,11 +67,12 @@ def start(process: BaseProcess) -> None:
         os.getcwd()
     except OSError:
         os.chdir("/")
-    if not _is_own_folder(util.get_temp_dir()):
-        own: Any = multiprocessing.current_process()
-        own._config["tempdir"] = tempfile.tempdir = None
-    _hold_socket()
-    process.start()
+    with _turn:
+        if not _is_own_folder(util.get_temp_dir()):
+            own: Any = multiprocessing.current_process()
+            own._config["tempdir"] = tempfile.tempdir = None
+        _hold_socket()
+        process.start()
 
 
 def reap() -> None:

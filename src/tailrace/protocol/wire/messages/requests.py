@@ -103,6 +103,8 @@ class Stop(Message):
 
     jobs: dict[int, str] = {}
     """For a client, which may have missed some: the name of each retained job, by its id."""
+    if_version: tuple[int, int] | None = None
+    """If it is given, the scheduler refuses unless that is still the version of its placement."""
 
 
 class Answer(Message):

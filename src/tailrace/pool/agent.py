@@ -1,0 +1,245 @@
+"""`tailrace pool`: the process that runs the members' clusters on one machine."""
+
+import logging
+import os
+import secrets
+import shutil
+import signal
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+
+from tailrace import storage
+from tailrace.errors import ClusterError
+from tailrace.net import contact, loops
+from tailrace.net.system import limits
+from tailrace.pool import folder, roles
+from tailrace.pool.folder import POLL_S, SILENT_S, PoolFolder, PoolJob
+from tailrace.pool.hosting import JOB, SCHEDULER, Home
+from tailrace.pool.processes import Processes
+from tailrace.pool.seating import Machine, Plan, Seat, next_plan
+from tailrace.preload import ONE_THREAD
+from tailrace.scheduler.placement.assignment import MACHINE_SHARE
+from tailrace.worker.execution import executors, starting
+
+logger = logging.getLogger("tailrace")
+
+LOOK_S = 0.5
+"""Between two looks at a member's cluster, once that is open to its ranks."""
+WORKER = "worker "
+
+
+class Settings(NamedTuple):
+    machine: Machine
+    memory_limit_bytes: int
+    """Each worker's."""
+    host: str | None
+    detaches: bool
+    """Whether the members' processes leave the agent's process group."""
+
+
+def serve(
+    address: contact.Address,
+    *,
+    places: int,
+    workers: int,
+    memory_limit_bytes: int | None = None,
+    host: str | None = None,
+    machine: str | None = None,
+    rack: str | None = None,
+    detaches: bool = False,
+) -> None:
+    """Runs until the pool is stopped, or until this machine has no member left after SIGTERM or SIGINT."""
+    machine_bytes = min([psutil.virtual_memory().total, *limits.ceilings().values()])
+    settings = Settings(
+        Machine(machine or socket.gethostname(), rack or "", places, workers),
+        memory_limit_bytes or int(MACHINE_SHARE * machine_bytes / places),
+        host,
+        detaches,
+    )
+    (pool := PoolFolder(address)).lay_out()
+    own_folder = pool.processes / storage.file_name(settings.machine.name)
+    storage.make_folders(own_folder)
+    try:
+        lock = storage.WriterLock(own_folder / "agent.lease", wait=False)
+    except storage.LockedError:
+        raise ClusterError(
+            f"the machine {settings.machine.name!r} already serves the pool {pool.path}"
+        ) from None
+    with lock:
+        loops.raise_file_limit()
+        os.environ.update(ONE_THREAD)
+        executors.prepare("tailrace.pool.preloaded")
+        Agent(pool, settings, own_folder).run()
+
+
+def _despite_errors(turn: Callable[[], None], said: set[str]) -> None:
+    """A full disk or a sick cluster must end no thread, since the next turn may succeed."""
+    try:
+        turn()
+    except (ClusterError, OSError, EOFError, ValueError, KeyError) as error:
+        if str(error) not in said:
+            logger.warning("%s", error)
+        said.clear()
+        said.add(str(error))
+
+
+class Agent:
+    def __init__(self, pool: PoolFolder, settings: Settings, own_folder: Path) -> None:
+        self.pool, self.settings, self.own_folder = pool, settings, own_folder
+        self.plan, self.jobs = pool.plan(), pool.jobs()
+        self.is_leaving = self.is_stopped = False
+        self._attendants: dict[str, Attendant] = {}
+        """By cluster."""
+        self._idle: list[str] = []
+        self._file = pool.machine_file(settings.machine.name)
+        self._announced: Machine | None = None
+        self._renewed_at = self._swept_at = 0.0
+        self._earlier_stop = folder.read(pool.stop_file, str)
+
+    def run(self) -> None:
+        for number in signal.SIGTERM, signal.SIGINT:
+            signal.signal(number, self._leave)
+        self._announce()
+        for path in self.own_folder.glob("*.json"):  # An earlier agent has left these.
+            self._attend(path.stem)
+        (planner := threading.Thread(target=self._plan_when_chosen, daemon=True)).start()
+        logger.info("serving the pool %s with %d places", self.pool.path, self.settings.machine.places)
+        said: set[str] = set()
+        while self._attendants or not (self.is_leaving or self.is_stopped):
+            _despite_errors(self._turn, said)
+            time.sleep(POLL_S)
+        self.is_stopped = True
+        planner.join(2 * POLL_S)
+        self._file.unlink(missing_ok=True)
+
+    def _leave(self, *_: object) -> None:
+        self.is_stopped, self.is_leaving = self.is_leaving, True
+        if self._attendants and not self.is_stopped:
+            logger.warning("waiting for this machine's members to move or end; signal again to stop at once")
+
+    def _turn(self) -> None:
+        self._attendants = {cluster: own for cluster, own in self._attendants.items() if own.is_alive()}
+        self.is_stopped |= folder.read(self.pool.stop_file, str) != self._earlier_stop
+        plan, self.jobs = self.pool.plan(), self.pool.jobs()  # A job from before a member's request is seen.
+        self.plan, name = plan, self.settings.machine.name
+        for seat in plan.seats.values():
+            if name in (seat.home, *seat.workers) and seat.cluster not in self._attendants:
+                self._attend(seat.cluster)
+        self._announce()
+        starting.reap()
+
+    def _attend(self, cluster: str) -> None:
+        if not self.is_stopped:
+            self._attendants[cluster] = Attendant(self, cluster)
+            self._attendants[cluster].start()
+
+    def _announce(self) -> None:
+        homes = {cluster: own.home for cluster, own in self._attendants.items() if own.home}
+        idle = {cluster for cluster, home in homes.items() if home.is_idle}
+        self._idle = [cluster for cluster in dict.fromkeys([*self._idle, *idle]) if cluster in idle]
+        ended = [cluster for cluster, home in homes.items() if home.has_ended]
+        machine = replace(self.settings.machine, is_leaving=self.is_leaving, idle=self._idle, ended=ended)
+        if machine != self._announced or time.monotonic() >= self._renewed_at + storage.RENEWAL_S:
+            contact.write(self._file, machine)
+            self._announced, self._renewed_at = machine, time.monotonic()
+
+    def _plan_when_chosen(self) -> None:
+        said: set[str] = set()
+        while not self.is_stopped:
+            _despite_errors(self._plan_while_chosen, said)
+            time.sleep(POLL_S)
+
+    def _plan_while_chosen(self) -> None:
+        """Two planners at once could harm no result, since each cluster and recording has its own lock."""
+        with storage.WriterLock(self.pool.path / "plan.lease", wait=True) as lock:
+            while lock.is_held() and not self.is_stopped:
+                now, plan = self._file.stat().st_mtime, self.pool.plan()
+                if time.monotonic() >= self._swept_at + storage.RENEWAL_S:
+                    self._sweep(plan, now)
+                machines = self.pool.machines(now)
+                following = next_plan(plan, machines, self.pool.requests(), partial(secrets.token_hex, 8))
+                if following != plan:
+                    lock.replace_file(self.pool.plan_file, msgspec.json.encode(following))
+                time.sleep(POLL_S)
+
+    def _sweep(self, plan: Plan, now: float) -> None:
+        """Removes the requests of simulations that have died, and the folders of clusters that have ended."""
+        self._swept_at = time.monotonic()
+        for key in self.pool.requests():
+            with suppress(FileNotFoundError), (request := self.pool.member(key).request).open() as file:
+                if os.fstat(file.fileno()).st_mtime < now - SILENT_S:
+                    request.unlink()
+        for cluster in set(os.listdir(self.pool.clusters)) - {seat.cluster for seat in plan.seats.values()}:
+            shutil.rmtree(self.pool.clusters / cluster, ignore_errors=True)
+
+
+class Attendant(threading.Thread):
+    """Keeps one cluster's processes on this machine as the plan has them.
+
+    Each has a thread, so that a member whose cluster does not answer holds up no other.
+    """
+
+    def __init__(self, agent: Agent, cluster: str) -> None:
+        super().__init__(daemon=True)
+        self._agent, self._cluster, self._folder = agent, cluster, agent.pool.clusters / cluster
+        self._key = next((key for key, seat in agent.plan.seats.items() if seat.cluster == cluster), "")
+        self._processes = Processes(agent.own_folder / f"{cluster}.json", self._key, agent.settings.detaches)
+        self.home: Home | None = None
+        self._is_needed = True
+
+    def run(self) -> None:
+        agent, said = self._agent, set[str]()
+        while self._is_needed and not agent.is_stopped:
+            seat = agent.plan.seats.get(self._key)
+            if seat is None or seat.cluster != self._cluster:
+                break
+            if not (self.home and self.home.has_ended):
+                _despite_errors(partial(self._turn, seat, agent.jobs), said)
+            is_hurried = self.home and (self.home.has_ended or not self.home.is_open)
+            time.sleep(POLL_S if is_hurried else LOOK_S)
+        if self.home:
+            self.home.close()
+        self._processes.end(0.0 if agent.is_stopped and agent.is_leaving else SILENT_S)
+
+    def _turn(self, seat: Seat, jobs: dict[str, PoolJob]) -> None:
+        machine, limit_bytes, host, _ = self._agent.settings
+        processes, may_start = self._processes, not self._agent.is_leaving
+        running = processes.running()
+        workers = {f"{WORKER}{number}" for number in range(seat.workers.count(machine.name))}
+        if seat.home == machine.name:
+            if self.home is None:
+                self.home = Home(self._agent.pool, self._key, self._folder, processes, host or "127.0.0.1")
+            self.home.turn(seat, jobs, may_start)
+            if self.home.has_ended:
+                return
+        else:
+            self._leave_home(running)
+        for role in running - workers:
+            if role.startswith(WORKER):
+                processes.retire(role)
+        work = partial(
+            roles.run_worker, self._folder / "contact.json", host, limit_bytes, machine.name, machine.rack
+        )
+        for role in workers if may_start else ():
+            processes.start(role, work)
+        self._is_needed = bool(self.home or workers or running)
+
+    def _leave_home(self, running: set[str]) -> None:
+        """The cluster keeps a killed recorder's backlog for the next, and a stand-in takes over the lead."""
+        if self.home:
+            self.home.close()
+            self.home = None
+        self._processes.retire(SCHEDULER)
+        for role in running:
+            if role.startswith(JOB):
+                self._processes.kill(role)

@@ -1,0 +1,157 @@
+"""A pool's folder. It holds names, recipes and contact files, and no data or result.
+
+plan.json           which machines serve which member, and who waits
+machines/NAME.json  what that machine's agent says, and keeps fresh
+processes/NAME/     the processes that it has started, for the agent that takes its place
+jobs/NAME.json      each job, with its recipe beside it
+clusters/ID/        a member's cluster, while it runs
+members/NAME/       as `bridge/pool_member.py` has it, with what the member's last cluster has left to say
+queue/NAME          a member's request
+"""
+
+import os
+import pickle
+import time
+from contextlib import suppress
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from tailrace import storage
+from tailrace.bridge.pool_member import MEMBERS, QUEUE, Description, MemberFiles
+from tailrace.cli.recipe_file import RecipeFile
+from tailrace.executor import bytecode
+from tailrace.net import contact
+from tailrace.pool.seating import Machine, Plan
+from tailrace.protocol.control.status import RunStatus
+from tailrace.recording import manifest
+from tailrace.recording.members import MemberRecordings
+
+T = TypeVar("T")
+
+POLL_S = 0.05
+SILENT_S = storage.LEASE_S
+"""A machine or a request that has not been renewed for this long counts as gone."""
+
+
+class PoolJob(Struct, frozen=True):
+    id: str
+    """It differs from submit to submit."""
+    name: str
+    members: str
+    """A pattern, as for file names."""
+    priority: int
+    keep: str | None
+    states_bytes: int | None
+    captures_bytes: int
+    is_cancelled: bool = False
+
+    def is_for(self, member: str) -> bool:
+        return member == self.members or fnmatchcase(member, self.members)
+
+
+class Report(Struct, frozen=True):
+    """What a member's home says of it. The last one stays after the member has ended."""
+
+    run: RunStatus | None = None
+    """Its latest run. While that goes on, only the member's own status has its present figures."""
+    holding: str = ""
+    """Why it keeps its place although its run has ended."""
+    errors: dict[str, str] = {}
+    """By job: why that is not served or not recorded."""
+
+
+def read(path: Path, kind: type[T]) -> T | None:
+    """None if there is no such file."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=kind)
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError as error:
+        raise ValueError(f"{path} is damaged: {error}") from None
+
+
+class PoolFolder:
+    def __init__(self, address: contact.Address) -> None:
+        self.path = Path(address).expanduser().resolve()
+        self.plan_file, self.stop_file = self.path / "plan.json", self.path / "stop.json"
+        self.machines_folder, self.jobs_folder = self.path / "machines", self.path / "jobs"
+        self.clusters, self.processes = self.path / "clusters", self.path / "processes"
+
+    def lay_out(self) -> None:
+        if self.path.is_file():
+            raise NotADirectoryError(f"{self.path} is a file, and a pool's address is a folder")
+        if storage.exists(self.path / manifest.FILE_NAME) or MemberRecordings(self.path).exists():
+            raise ValueError(f"{self.path} holds recorded results, and a pool needs a folder of its own")
+        for name in MEMBERS, QUEUE:
+            storage.make_folders(self.path / name)
+        for folder in self.machines_folder, self.jobs_folder, self.clusters, self.processes:
+            storage.make_folders(folder)
+        storage.check_guarded(self.path, self.jobs_folder)
+
+    def require(self) -> None:
+        if not storage.exists(self.processes):
+            raise FileNotFoundError(f"{self.path} is no pool's folder: start `tailrace pool` there first")
+
+    def plan(self) -> Plan:
+        return read(self.plan_file, Plan) or Plan()
+
+    def machine_file(self, name: str) -> Path:
+        return self.machines_folder / f"{storage.file_name(name)}.json"
+
+    def machines(self, now: float | None = None) -> list[Machine]:
+        """Those that are alive. `now` is best the age of a fresh file here, since clocks differ."""
+        found, now = [], now or time.time()
+        for path in sorted(self.machines_folder.glob("*.json")):
+            with suppress(FileNotFoundError), path.open("rb") as file:  # On NFS, opening refreshes the age.
+                if os.fstat(file.fileno()).st_mtime > now - SILENT_S:
+                    found.append(msgspec.json.decode(file.read(), type=Machine))
+        return found
+
+    def requests(self) -> set[str]:
+        return set(os.listdir(self.path / QUEUE))
+
+    def member(self, key: str) -> MemberFiles:
+        return MemberFiles(self.path, key)
+
+    def member_keys(self) -> list[str]:
+        return sorted(os.listdir(self.path / MEMBERS))
+
+    def description_file(self, key: str) -> Path:
+        return self.member(key).folder / "member.json"
+
+    def description(self, key: str) -> Description | None:
+        """That of the member's latest run, or else that of a launch which has yet to become one."""
+        own = self.description_file(key)
+        paths = [own] if own.exists() else [*own.parent.glob(self.member(key).launch("*").name), own]
+        return next(filter(None, (read(path, Description) for path in paths)), None)
+
+    def report_file(self, key: str) -> Path:
+        return self.member(key).folder / "report.json"
+
+    def report(self, key: str) -> Report:
+        return read(self.report_file(key), Report) or Report()
+
+    def job_file(self, name: str) -> Path:
+        return self.jobs_folder / f"{storage.file_name(name)}.json"
+
+    def jobs(self) -> dict[str, PoolJob]:
+        found = (read(path, PoolJob) for path in sorted(self.jobs_folder.glob("*.json")))
+        return {job.name: job for job in found if job}
+
+    def recipe_file(self, job: PoolJob) -> Path:
+        return self.jobs_folder / f"{job.id}.pickle"
+
+    def add_job(self, job: PoolJob, recipe: RecipeFile) -> None:
+        """The recipe is a copy, so members that come later get it as it is now."""
+        with storage.durable(self.recipe_file(job)) as file:
+            file.write(bytecode.dumps(recipe))
+        contact.write(self.job_file(job.name), job)
+
+    def recipe(self, job: PoolJob) -> RecipeFile:
+        storage.check_guarded(self.jobs_folder, path := self.recipe_file(job))
+        recipe: RecipeFile = pickle.loads(path.read_bytes())
+        return recipe

@@ -1,0 +1,159 @@
+"""What a member's home does: it gives the cluster its jobs, opens it to the ranks, and stops it at last."""
+
+import secrets
+from collections.abc import Mapping
+from functools import partial
+from pathlib import Path
+
+from tailrace import storage
+from tailrace.client import Client
+from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing
+from tailrace.errors import ClusterError
+from tailrace.net import contact, loops
+from tailrace.pool import folder, roles
+from tailrace.pool.folder import PoolFolder, PoolJob, Report
+from tailrace.pool.processes import Processes
+from tailrace.pool.seating import Seat
+from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state import legs
+from tailrace.recording.members import MemberRecordings
+from tailrace.worker.cluster.departure import irreplaceable_data
+
+SCHEDULER, JOB = "scheduler", "job "
+PATIENCE_S = 5.0
+
+
+class Home:
+    """All that it must remember is in files, since another machine's may take over at any moment."""
+
+    def __init__(self, pool: PoolFolder, key: str, cluster: Path, processes: Processes, host: str) -> None:
+        self._pool, self._files, self._processes, self._host = pool, pool.member(key), processes, host
+        self._cluster, self._contact_file = cluster, cluster / "contact.json"
+        self._given_file = cluster / "jobs.json"
+        self._given = folder.read(self._given_file, dict[str, str]) or {}
+        """By name: the id of each job that the pool has begun to submit to this cluster."""
+        self._description = pool.description(key)
+        self._described: set[str] = set()
+        """The jobs whose directories have the member's present description."""
+        self._report = pool.report(key)
+        self._client: Client | None = None
+        self.is_open = self._files.cluster.resolve() == cluster
+        self.is_idle = False
+        """Whether the cluster only stays for results that are in its memory alone."""
+        self.has_ended = False
+
+    def turn(self, seat: Seat, jobs: Mapping[str, PoolJob], may_start: bool) -> None:
+        self.is_idle = False
+        is_requested = storage.exists(self._files.request)  # A rank takes this back once its run is open.
+        try:
+            client = self._connected()
+            overview = loops.call(client.directory.describe_once())
+        except ClusterError:
+            if may_start:  # It refuses to start while another scheduler answers.
+                storage.make_folders(self._cluster)
+                self._processes.start(SCHEDULER, partial(roles.run_scheduler, self._contact_file, self._host))
+            return
+        if overview.is_learning or not self._description:
+            return
+        placement, name = client.directory.placement, self._description.name
+        wanted = {job.name: job for job in jobs.values() if not job.is_cancelled and job.is_for(name)}
+        active = {listing.name: listing for listing in listings.submitted(placement) if listing.is_active}
+        self._describe(legs.whole_run(placement.run), wanted)
+        errors = self._serve_jobs(client, wanted, active, may_start)
+        has_workers = len(placement.members) >= max(1, len(seat.workers))
+        ready = {
+            name for name, job in wanted.items() if name in active and (active[name].recorder or not job.keep)
+        }
+        if not self.is_open and has_workers and wanted.keys() <= ready | errors.keys():
+            self._open()
+        holding = ""
+        if not (overview.open_run or is_requested):
+            holding = _unsaved(placement, wanted)
+            self.is_idle = not holding and any(not listing.saved for listing in listings.submitted(placement))
+        self._note(Report(self._report.run, holding, errors))
+        if not (overview.open_run or is_requested or holding) and (seat.is_wanted_back or not self.is_idle):
+            self._stop(client, placement)
+
+    def close(self) -> None:
+        if self._client:
+            self._client.close()
+
+    def _connected(self) -> Client:
+        if self._client is None:
+            contact.read(self._contact_file)
+            self._client = Client(self._contact_file, timeout=PATIENCE_S)
+        return self._client
+
+    def _describe(self, run: str, wanted: Mapping[str, PoolJob]) -> None:
+        """A launch's parameters count once it has become a run, so they never label another's results."""
+        if run and storage.exists(launch := self._files.launch(run)):
+            launch.replace(self._pool.description_file(self._files.key))
+            self._description, self._described = self._pool.description(self._files.key), set()
+        for job in wanted.values():
+            if run and self._description and job.keep and job.id not in self._described:
+                MemberRecordings(job.keep).describe(self._description)
+                self._described.add(job.id)
+
+    def _serve_jobs(
+        self, client: Client, wanted: Mapping[str, PoolJob], active: Mapping[str, Listing], may_start: bool
+    ) -> dict[str, str]:
+        """Returns the errors by job. One that somebody has submitted to the member itself is left alone."""
+        assert self._description
+        given, running, errors = dict(self._given), self._processes.running(), {}
+        for name, job_id in self._given.items():
+            if name in wanted and wanted[name].id == job_id:
+                continue
+            if name in active:
+                client.job(name).cancel()
+            elif JOB + name not in running:  # Its recorder has written the rest.
+                del given[name]
+        given = {name: job.id for name, job in wanted.items()} | given
+        if given != self._given:
+            contact.write(self._given_file, given)
+            self._given = given
+        for name, job in wanted.items():
+            error_file = self._cluster / f"error-{job.id}.json"
+            is_served = name in active and (job.keep is None or JOB + name in running)
+            if not is_served and may_start and given[name] == job.id:
+                work = partial(
+                    roles.run_job, self._pool.path, self._contact_file, job, self._description.name
+                )
+                self._processes.start(JOB + name, work, error_file)
+            if is_served and (refusal := active[name].refusal):
+                errors[name] = refusal.reason
+            elif not is_served and (error := folder.read(error_file, str)):
+                errors[name] = error
+        return errors
+
+    def _open(self) -> None:
+        draft = self._files.cluster.with_name(f"draft-{secrets.token_hex(8)}")
+        draft.symlink_to(Path("..", "..", self._cluster.relative_to(self._pool.path)))
+        draft.replace(self._files.cluster)
+        self.is_open = True
+
+    def _note(self, report: Report) -> None:
+        if report != self._report:
+            contact.write(self._pool.report_file(self._files.key), report)
+            self._report = report
+
+    def _stop(self, client: Client, placement: Placement) -> None:
+        """The scheduler refuses if a run or a job has come since `placement`, so nothing accepted is lost."""
+        self._note(Report(client.status().run or self._report.run, "", self._report.errors))
+        if loops.call(client.directory.stop_cluster(placement.version)):
+            self.has_ended = True
+            self._files.cluster.unlink(missing_ok=True)
+
+
+def _unsaved(placement: Placement, wanted: Mapping[str, PoolJob]) -> str:
+    """Names what stopping the cluster would lose."""
+    to_keep = {name for name, job in wanted.items() if job.keep}
+    kept = (
+        own
+        for own in listings.submitted(placement)
+        if own.recorder or (own.is_active and own.name in to_keep)
+    )
+    recorded = {
+        own.id for listing in kept for program in listing.programs.values() for own in program.pipelines
+    }
+    return irreplaceable_data(placement, recorded)

@@ -1,0 +1,85 @@
+"""One cluster's processes on one machine. They are listed in a file, so that a new agent takes them over."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+from msgspec import Struct
+
+from tailrace.net import contact
+from tailrace.pool import folder, roles
+from tailrace.worker.execution import starting
+
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 30.0
+"""The time between two starts of one role. It doubles while they come in quick succession."""
+
+
+class _Started(Struct):
+    pid: int
+    born: float
+    """In seconds since the machine started, so that a step of the clock does not change it."""
+    is_retiring: bool = False
+    """A worker stops at once on a second signal, so it must get only one."""
+
+    def process(self) -> psutil.Process | None:
+        with suppress(psutil.Error):
+            found = psutil.Process(self.pid)
+            if abs(_born(found) - self.born) < 0.005 and found.status() != psutil.STATUS_ZOMBIE:
+                return found
+        return None
+
+
+def _born(process: psutil.Process) -> float:
+    return float(process.create_time() - psutil.Process(1).create_time())
+
+
+class Processes:
+    def __init__(self, path: Path, label: str, detaches: bool) -> None:
+        self._path, self._label, self._detaches = path, label, detaches
+        self._by_role = folder.read(path, dict[str, _Started]) or {}
+        self._last_starts: dict[str, tuple[float, float]] = {}
+        """By role: when it was last started, and the pause until it may be again."""
+
+    def running(self) -> set[str]:
+        self._by_role = {role: started for role, started in self._by_role.items() if started.process()}
+        return set(self._by_role)
+
+    def start(self, role: str, work: Callable[[], None], error_file: Path | None = None) -> None:
+        """Does nothing while the role is taken, or if it was started only just now."""
+        now = time.monotonic()
+        started_at, pause_s = self._last_starts.get(role, (-LONGEST_PAUSE_S, 0.0))
+        if role in self._by_role or now < started_at + pause_s:
+            return
+        is_relapse = now < started_at + 2 * LONGEST_PAUSE_S
+        self._last_starts[role] = now, min(LONGEST_PAUSE_S, max(FIRST_PAUSE_S, 2 * pause_s * is_relapse))
+        arguments = f"{self._label} {role}", self._detaches, work, error_file
+        process = starting.context.Process(target=roles.main, args=arguments)
+        starting.start(process)
+        with suppress(psutil.Error):
+            self._by_role[role] = _Started(process.pid or 0, _born(psutil.Process(process.pid)))
+            contact.write(self._path, self._by_role)
+
+    def retire(self, role: str) -> None:
+        if (started := self._by_role.get(role)) and not started.is_retiring and (found := started.process()):
+            started.is_retiring = True
+            contact.write(self._path, self._by_role)
+            with suppress(psutil.Error):
+                found.terminate()
+
+    def kill(self, role: str) -> None:
+        if (started := self._by_role.get(role)) and (found := started.process()):
+            with suppress(psutil.Error):
+                for process in [found, *found.children(recursive=True)]:
+                    with suppress(psutil.Error):
+                        process.kill()
+
+    def end(self, patience_s: float) -> None:
+        """Waits for them to end by themselves, as they do when their cluster is stopped, or kills them."""
+        deadline = time.monotonic() + patience_s
+        while self.running() and time.monotonic() < deadline:
+            time.sleep(folder.POLL_S)
+        for role in self.running():
+            self.kill(role)
+        self._path.unlink(missing_ok=True)

@@ -1,0 +1,79 @@
+"""What the processes of a member's cluster run. Each is forked from one that has all of it imported.
+
+So they share most of their memory, and start in milliseconds. They do not end with the agent.
+"""
+
+import logging
+import os
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from tailrace import scheduler, worker
+from tailrace.cli import submit
+from tailrace.cli.text import log_as
+from tailrace.client import Client
+from tailrace.errors import ClusterError
+from tailrace.net import contact
+from tailrace.pool.folder import PoolFolder, PoolJob
+from tailrace.protocol.control.placement import Member
+from tailrace.recording.members import MemberRecordings
+from tailrace.scheduler.process import stand_in_for
+from tailrace.worker.execution import starting
+
+
+def main(label: str, detaches: bool, role: Callable[[], None], error_file: Path | None) -> None:
+    if detaches:  # Ctrl-C, and a terminal that closes, are then for the agent alone.
+        os.setsid()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+    log_as(label.replace("%", "%%"), logging.WARNING)
+    try:
+        role()
+    except KeyboardInterrupt:
+        pass
+    except (ClusterError, OSError, ValueError) as error:
+        logging.getLogger("tailrace").error("%s", error)
+        if error_file:
+            contact.write(error_file, str(error))
+        sys.exit(1)
+
+
+def run_scheduler(contact_file: Path, host: str) -> None:
+    scheduler.serve(host=host, contact_file=contact_file)
+
+
+def run_worker(contact_file: Path, host: str | None, limit_bytes: int, machine: str, rack: str) -> None:
+    starting.fork_server_from_here()
+    worker.serve(
+        contact_file,
+        host=host,
+        memory_limit_bytes=limit_bytes,
+        machine=machine,
+        rack=rack,
+        run_stand_in=_fork_stand_in,
+    )
+
+
+def _fork_stand_in(link: socket.socket, member: Member, host: str, contact_files: list[str]) -> None:
+    """A worker's own way starts a new Python, which would take a third of a member's memory."""
+    with link:
+        starting.start(starting.context.Process(target=_stand_in, args=(link, member, host, contact_files)))
+
+
+def _stand_in(link: socket.socket, member: Member, host: str, contact_files: list[str]) -> None:
+    stand_in_for(member, link.detach(), host, contact_files)
+
+
+def run_job(pool: Path, contact_file: Path, job: PoolJob, member: str) -> None:
+    """Does what `tailrace submit` does. With `keep`, it records until the job or the cluster ends."""
+    wanted = submit.Submission(PoolFolder(pool).recipe(job), job.name, job.priority, False, {})
+    with Client(contact_file) as client:
+        if job.keep is None:
+            submit.submit(client, wanted)
+        else:
+            directory = MemberRecordings(job.keep).recording(member)
+            keep = submit.Keep(directory, "cancelled", job.states_bytes, job.captures_bytes)
+            submit.submit_and_keep(client, wanted, keep)

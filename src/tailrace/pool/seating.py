@@ -1,0 +1,113 @@
+"""Which machines serve which member. This is one pure function, so any agent can take it over."""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+
+class Machine(Struct, frozen=True):
+    """What an agent says of its machine."""
+
+    name: str
+    rack: str
+    places: int
+    """How many workers it may run."""
+    workers: int
+    """How many workers a member gets."""
+    is_leaving: bool = False
+    idle: list[str] = []
+    """The clusters that it is home to, which are only kept for their results in memory. Oldest first."""
+    ended: list[str] = []
+    """The clusters that it has stopped, and that the plan may still name."""
+
+    @property
+    def group(self) -> tuple[str, str]:
+        """What may fail together with it."""
+        return ("rack", self.rack) if self.rack else ("machine", self.name)
+
+
+class Seat(Struct, frozen=True):
+    """One member's cluster."""
+
+    cluster: str
+    """An id that is never used again, so a member that returns gets a new cluster."""
+    home: str
+    """The machine that runs its first scheduler and its recorders, and that stops it."""
+    workers: list[str]
+    """The machine of each."""
+    is_wanted_back: bool = False
+    """It is idle, and another member waits for its place."""
+
+
+class Plan(Struct, frozen=True):
+    """Members go by the names of their files."""
+
+    seats: dict[str, Seat] = {}
+    queue: list[str] = []
+
+
+def next_plan(
+    plan: Plan, machines: Sequence[Machine], requests: Collection[str], new_id: Callable[[], str]
+) -> Plan:
+    """`machines` are those that are alive, and at least one is. Seated members come before waiting ones."""
+    by_name = {machine.name: machine for machine in machines}
+    ended = {cluster for machine in machines for cluster in machine.ended}
+    seats = {member: seat for member, seat in plan.seats.items() if seat.cluster not in ended}
+    room = _Room(by_name, seats.values())
+    seats = {member: room.mended(seat) for member, seat in seats.items()}
+
+    waiting = dict.fromkeys([*plan.queue, *sorted(requests)])
+    queue = [member for member in waiting if member in requests and member not in seats]
+    while queue and (workers := room.for_newcomer()):
+        seats[queue.pop(0)] = Seat(new_id(), workers[0], workers)
+
+    idle = [cluster for machine in machines for cluster in machine.idle]
+    leaving = [cluster for machine in machines if machine.is_leaving for cluster in machine.idle]
+    wanted = {*idle[: len(queue)], *leaving}
+    return Plan(
+        {key: replace(seat, is_wanted_back=seat.cluster in wanted) for key, seat in seats.items()}, queue
+    )
+
+
+class _Room:
+    """The free places, which it hands out."""
+
+    def __init__(self, machines: Mapping[str, Machine], seats: Collection[Seat]) -> None:
+        self._machines, self._size = machines, max(machine.workers for machine in machines.values())
+        staying = [machine for machine in machines.values() if not machine.is_leaving]
+        self._free = Counter({machine.name: machine.places for machine in staying})
+        self._free.subtract(name for seat in seats for name in seat.workers)
+        self._least_groups = min(2, self._size, len({machine.group for machine in staying}))
+
+    def for_newcomer(self) -> list[str]:
+        """All its workers, or none."""
+        workers: list[str] = []
+        self._fill(workers)
+        if len(workers) == self._size and self._groups(workers) >= self._least_groups:
+            return workers
+        self._free.update(workers)
+        return []
+
+    def mended(self, seat: Seat) -> Seat:
+        """Makes up for lost and leaving machines as far as there is room, and spreads a crowded seat."""
+        alive = [name for name in seat.workers if name in self._machines]
+        workers = [name for name in alive if not self._machines[name].is_leaving]
+        if len(workers) == self._size and self._groups(workers) < self._least_groups:
+            self._free[workers.pop()] += 1  # It goes back there if no other group has room.
+        self._fill(workers)
+        workers += [name for name in alive if self._machines[name].is_leaving][
+            : max(0, self._size - len(workers))
+        ]
+        home = seat.home if seat.home in workers else next(iter([*workers, *self._machines]))
+        return replace(seat, home=home, workers=workers)
+
+    def _fill(self, workers: list[str]) -> None:
+        while len(workers) < self._size and (free := +self._free):
+            used = Counter(self._machines[name].group for name in workers)
+            workers.append(min(free, key=lambda name: (used[self._machines[name].group], -free[name], name)))
+            self._free[workers[-1]] -= 1
+
+    def _groups(self, workers: list[str]) -> int:
+        return len({self._machines[name].group for name in workers})

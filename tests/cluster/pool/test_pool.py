@@ -1,0 +1,173 @@
+"""A scan as its users run it: members come, queue, restart and end, and one table has their results."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import psutil
+import pytest
+
+import tailrace
+from tailrace.net import loops
+from tests.cluster.batch_jobs import RECIPE, bridge_at, put
+from tests.cluster.commands import Command
+from tests.system import PATIENCE_S, eventually
+
+
+def totals(arrays):
+    return {"sum": tailrace.scan(lambda total, now: (total + now, total + now), 0.0, arrays["u"][:, 0])}
+
+
+def latest(arrays):
+    return {"u": arrays["u"][:, 0]}
+
+
+def simulate(address, name, steps, base=0, **parameters):
+    with bridge_at(address, steps[0], simulation=name, parameters=parameters) as bridge:
+        put(bridge, steps, base)
+
+
+def states(pool):
+    return {member.name: member.state for member in pool.members()}
+
+
+def await_end(pool, *names):
+    eventually(lambda: all(states(pool).get(name) == "ended" for name in names), "the members' end")
+
+
+def sums(steps, base=0):
+    return np.cumsum(base + np.arange(steps)).tolist()
+
+
+@pytest.fixture
+def local():
+    with tailrace.LocalPool(members=2, memory_limit="1GB") as local:
+        yield local
+
+
+@pytest.fixture
+def pool(local):
+    with tailrace.Pool(local.address) as pool:
+        yield pool
+
+
+def test_more_members_than_places_lose_no_step_and_make_one_table(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path / "kept")
+    lengths = {"a": 3, "../b <i>": 5, ".c": 2, "d": 4}
+    with ThreadPoolExecutor(4) as threads:
+        runs = [
+            threads.submit(
+                simulate, pool.address, name, range(length), 100 * length, drive=length / 2, kind=name
+            )
+            for name, length in lengths.items()
+        ]
+        for run in runs:
+            run.result()
+    await_end(pool, *lengths)
+    table = pool.table("flux", "sum")
+    assert table.identical(tailrace.open_results(tmp_path / "kept")["sum"])
+    assert table.value.dims == table.time.dims == ("member", "step")
+    for name, length in lengths.items():
+        own = table.sel(member=name)
+        assert own.value.values[:length].tolist() == sums(length, 100 * length)
+        assert own.status.values.tolist() == ["ok"] * length + [""] * (5 - length)
+        assert (own.drive.item(), own.kind.item()) == (length / 2, name)
+    assert [path.name for path in tmp_path.iterdir()] == ["kept"]
+
+
+def test_a_waiting_member_says_so_and_a_restart_gets_its_state_back(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path)
+    simulate(pool.address, "a", range(4))
+    await_end(pool, "a")
+    with bridge_at(pool.address, 0, simulation="b") as b, bridge_at(pool.address, 0, simulation="c") as c:
+        put(b, range(1))
+        put(c, range(1))
+        with bridge_at(pool.address, 4, simulation="a") as restarted:
+            eventually(lambda: pool.members()[0].remark == "number 1 in the queue")
+            assert states(pool) == {"a": "queued", "b": "running", "c": "running"}
+            assert "has yet to give 'a' a place" in restarted.statistics().waiting_for
+            b.close()
+            put(restarted, range(4, 6))
+    await_end(pool, "a", "b", "c")
+    assert pool.table("flux", "sum").value.sel(member="a").values.tolist() == sums(6)
+
+
+def test_without_keep_results_stay_until_the_place_is_needed_and_a_state_stays_longer(pool, caplog):
+    pool.submit(latest, "plain")
+    pool.submit(totals, "flux", members="with-*")
+    simulate(pool.address, "with-state", range(2))
+    simulate(pool.address, "x", range(3))
+    eventually(lambda: pool.table("plain", "u").status.values.tolist() == [["ok", "ok", ""], ["ok"] * 3])
+    simulate(pool.address, "y", range(1))
+    eventually(lambda: states(pool) == {"with-state": "finished", "x": "ended", "y": "finished"})
+    assert "keeps its place for" in pool.members()[0].remark
+    assert pool.table("plain", "u").member.values.tolist() == ["with-state", "y"]
+    assert "lacks 1 members, such as 'x'" in caplog.text
+    pool.cancel("flux")
+    eventually(lambda: not pool.members()[0].remark)
+
+
+def test_a_job_reaches_a_running_member_and_can_be_submitted_anew(pool):
+    with bridge_at(pool.address, 0, simulation="a") as bridge:
+        client, step = pool.client("a"), 0
+
+        def serves(analysis):
+            nonlocal step
+            put(bridge, [step]) if bridge.wait_for_analysis(0.1) else bridge.put({"u": np.zeros(2)})
+            step += 1
+            return [job.analyses for job in client.jobs()][-1:] == [[analysis]]
+
+        pool.submit(latest, "job")
+        eventually(lambda: serves("u"))
+        with pytest.raises(ValueError, match="cancel it first"):
+            pool.submit(totals, "job")
+        pool.cancel("job")
+        pool.submit(totals, "job")
+        eventually(lambda: serves("sum"))
+
+
+def test_a_member_outlives_the_pools_processes_and_a_machine(tmp_path):
+    folder, kept = f"{tmp_path}/scan/", tmp_path / "kept"
+    (recipe := tmp_path / "flux.py").write_text(RECIPE)
+
+    def agent(machine):
+        return Command("pool", folder, "--machine", machine, "--places", 2, "--memory-limit", "1GB")
+
+    def is_healthy_on(*machines):
+        status = pool.members()[0].status
+        serving = status and sorted(worker.machine for worker in status.workers if worker.state == "serving")
+        return serving == list(machines) and status.state == "healthy"
+
+    with agent("m1") as m1, agent("m2") as m2, tailrace.Pool(folder) as pool:
+        assert Command("submit", folder, recipe, "--keep", kept).wait() == 0
+        eventually(lambda: len(pool.machines()) == 2)
+        with bridge_at(folder, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            assert pool.members()[0].machines == ["m1", "m2"]
+            m2.process.kill()
+            m2.process.wait()
+            put(bridge, range(2, 4))
+            with agent("m2") as successor:
+                successor.line("serving the pool")
+                m1.__exit__()  # That is the member's home, with its recorder.
+                put(bridge, range(4, 6))
+                eventually(lambda: is_healthy_on("m2", "m2"), "two workers on the machine that is left")
+                put(bridge, range(6, 8))
+                bridge.close()
+                await_end(pool, "a")
+                with Command("status", folder, "--json") as status:
+                    assert status.wait() == 0
+                assert json.loads("".join(status.out))["members"][0]["run"]["accepted"] == 8
+                assert Command("stop", folder).wait() == successor.wait() == 0
+        eventually(lambda: not [own for own in m2.family() if own.status() != psutil.STATUS_ZOMBIE])
+    assert tailrace.open_results(kept)["sum"].value.values.tolist() == [sums(8)]
+
+
+def test_a_cluster_is_not_stopped_for_a_placement_that_has_passed():
+    with tailrace.LocalCluster(2) as cluster, tailrace.Client(cluster.address) as client:
+        client.submit(latest)
+        idle = loops.call(client.directory.present_placement()).version
+        with bridge_at(cluster.address, 0) as bridge:
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            assert not loops.call(client.directory.stop_cluster(idle))
+            put(bridge, range(2))
