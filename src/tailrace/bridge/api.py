@@ -171,7 +171,7 @@ class Bridge:
         """The latest put, if it raised on one of several ranks. The next must then state its step."""
         address = contact.check(address)
         applicant = Applicant(address, description, self.size, self.id if self.rank == 0 else None)
-        self._shell = RankShell(self._machine, address, self._lock, applicant)
+        self._shell = RankShell(self._machine, address, self._lock, applicant if names.simulation else None)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
         self._summary: Summary | None = None

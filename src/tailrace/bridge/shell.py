@@ -48,12 +48,15 @@ NO_LINKS: frozenset[Link] = frozenset()
 
 
 class RankShell(Shell[Rank]):
-    def __init__(self, machine: Rank, scheduler: str, lock: threading.RLock, applicant: Applicant) -> None:
+    def __init__(
+        self, machine: Rank, scheduler: str, lock: threading.RLock, applicant: Applicant | None = None
+    ) -> None:
         super().__init__(machine, scheduler=scheduler, lock=lock)
         self._loop = loops.background()
         self._locator.on_workers = self._learn_workers
         self._applicant = applicant
-        applicant.guide(self._locator)
+        if applicant:
+            applicant.guide(self._locator)
         self.after_flush: Callable[[], None] = lambda: None
         """Runs in the background thread, with the lock held."""
         self._lock: threading.RLock = lock
@@ -233,7 +236,7 @@ class RankShell(Shell[Rank]):
         super().tick()
         if self.machine.lookup.needs_addresses:
             self._locator.failed()
-        if self._applicant.may_ask and self._is_in_no_run():
+        if self._applicant and self._applicant.may_ask and self._is_in_no_run():
             self.spawn(self._applicant.ask_while(self._is_in_no_run))
         self._note_waiting()
 

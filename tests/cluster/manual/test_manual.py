@@ -46,8 +46,8 @@ from tests.cluster.manual.test_docs import blocks
 from tests.system import PATIENCE_S, ROOT, wait_to_join
 from tests.unit.harness import Simulation
 
-WHOLE_PROGRAMS = ("README.md", "docs/tutorial.md")
-"""`test_docs.py` runs the examples of these pages as the several processes that they describe."""
+WHOLE_PROGRAMS = ("README.md", "docs/tutorial.md", "docs/scans.md")
+"""`test_docs.py` and `test_pool.py` run these pages' examples as the several processes that they describe."""
 PAGES = [
     page
     for path in sorted((ROOT / "docs").rglob("*.md"))

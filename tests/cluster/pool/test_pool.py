@@ -11,6 +11,7 @@ import tailrace
 from tailrace.net import loops
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command
+from tests.cluster.manual.test_docs import blocks
 from tests.system import PATIENCE_S, eventually
 
 
@@ -161,6 +162,19 @@ def test_a_member_outlives_the_pools_processes_and_a_machine(tmp_path):
                 assert Command("stop", folder).wait() == successor.wait() == 0
         eventually(lambda: not [own for own in m2.family() if own.status() != psutil.STATUS_ZOMBIE])
     assert tailrace.open_results(kept)["sum"].value.values.tolist() == [sums(8)]
+
+
+def test_the_manuals_examples_run(local, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "scan").symlink_to(local.address)
+    (submitting, reading), names = blocks("docs/scans.md", "python"), {"tailrace": tailrace}
+    exec(submitting, names)
+    for drive in 10, 20:
+        simulate("scan/", f"c1_{drive}", range(3), drive, drive=drive)
+    await_end(names["pool"], "c1_10", "c1_20")
+    exec(reading, names)
+    assert names["over_members"].values.tolist() == [15, 15.5, 16]
+    assert names["against_drive"].to_series().to_dict() == {10: 11, 20: 21}
 
 
 def test_a_cluster_is_not_stopped_for_a_placement_that_has_passed():
