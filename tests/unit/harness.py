@@ -230,7 +230,7 @@ class _Run:
             self.tell_all(tasks.Begin(step, self.window(position)))
         for position, step in enumerate(self.used):
             for partition, state in self.state.items():
-                self.post_together(self.primaries[partition], offline.carry(step, partition, state))
+                self.post_together(self.primaries[partition], offline.carry(step, {partition: state}))
             while step not in self.outcomes:
                 self.turn()
             outcome, payload = self.outcomes[step]
@@ -261,6 +261,7 @@ class _Run:
                         self.sent.append((message, len(payload)))
                         self.post(message.worker, message, bytes(payload))
                     case tasks.Carried():
-                        self.carried[message.step, message.partition] = states[message.partition]
+                        for listed in message.states:
+                            self.carried[message.step, listed.partition] = states[listed.partition]
                     case tasks.Outcome():
                         self.outcomes.setdefault(message.step, (message, payload))

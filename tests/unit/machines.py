@@ -210,21 +210,21 @@ class DrivenStore(Driver):
 
     def confirm(self):
         """The standby confirms all that it has been sent or offered. Returns those keys."""
-        sent = self.take("b", m.Copy | m.Have)
+        sent = self.take("b", m.Copy | m.StateCopies | m.Have)
         keys = [
             key
             for message in sent
-            for key in (message.keys if isinstance(message, m.Have) else [message.key])
+            for key in ([message.key] if isinstance(message, m.Copy) else message.keys)
         ]
         self.hear("b", m.Got(keys))
         return keys
 
     def holds(self, key):
         """Asks as its standby would."""
-        self.take("b", m.Copy | m.Lack)
+        self.take("b", m.Copy | m.StateCopies | m.Lack)
         self.hear("b", m.Want([key]))
-        (answer,) = self.take("b", m.Copy | m.Lack)
-        return isinstance(answer, m.Copy)
+        (answer,) = self.take("b", m.Copy | m.StateCopies | m.Lack)
+        return not isinstance(answer, m.Lack)
 
     def progress(self):
         """The latest that has gone to the scheduler, after a heartbeat's time."""

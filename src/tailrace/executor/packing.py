@@ -1,14 +1,19 @@
 """Values on their way out of an executor and into one: state, intermediate results, and a capture's shards.
 
 A packed value is a pickle with its large arrays behind it. Packing copies them once at most, and unpacking
-never. A state's large read-only arrays are kept apart from that, as blobs: see `protocol.wire.blobs`.
+never. A state's large read-only arrays are kept apart from that, as blobs: see `protocol.wire.states`.
 """
 
+import io
 import pickle
 import struct
+import sys
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
 from itertools import accumulate
-from typing import Any, Literal, NamedTuple
+from types import BuiltinFunctionType, FunctionType
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,19 +24,15 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Payload
-from tailrace.protocol.wire.blobs import Blobs
+from tailrace.protocol.wire.states import Blobs, PackedState
 
 APART_BYTES = 64 << 10
 """Smaller arrays stay inside the pickle, where they do not keep a whole packed value alive."""
 ALIGNMENT = 64
 _NUMBER = struct.Struct("<q")
-
-
-class PackedState(NamedTuple):
-    """One partition's state, packed."""
-
-    packed: Payload
-    blobs: Blobs
+_PLAIN_MODULES = ("numpy._core.", "numpy.dtypes", "tailrace.executor.kernels.", "tailrace.analyses.")
+_PLAIN: dict[int, Any] = {id(kind): kind for kind in (np.ndarray, np.dtype, *np.sctypeDict.values())}
+"""By id: the classes and functions that are known to pickle by their names."""
 
 
 class Cached:
@@ -44,12 +45,46 @@ class Cached:
         return {name: value for name, value in vars(self).items() if name != "cache"}
 
 
-def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:
-    """`what` names the value in the error."""
+class _NotPlainError(Exception):
+    pass
+
+
+class _PlainPickler(pickle.Pickler):
+    """Takes only NumPy's values and those of built-in analyses, and is far quicker than `bytecode.dumps`."""
+
+    def reducer_override(self, item: Any) -> Any:
+        named = item if isinstance(item, type | FunctionType | BuiltinFunctionType) else type(item)
+        if id(named) not in _PLAIN:
+            module = str(named.__module__)
+            home = sys.modules[module] if module.startswith(_PLAIN_MODULES) else None
+            if getattr(home, named.__name__, None) is not named:
+                raise _NotPlainError
+            _PLAIN[id(named)] = named
+        return NotImplemented
+
+
+def _plain_dumps(value: Any, keep_inside: Callable[[pickle.PickleBuffer], bool] | None) -> bytes:
+    _PlainPickler(file := io.BytesIO(), 5, buffer_callback=keep_inside).dump(value)
+    return file.getvalue()
+
+
+def pickled(value: Any, what: str, large: list[memoryview] | None = None) -> bytes:
+    """`what` names the value in the error. Given an empty list, it puts the large arrays there instead."""
+    keep_inside = None if large is None else partial(_is_kept_inside, large)
+    with suppress(_NotPlainError):
+        return _plain_dumps(value, keep_inside)
+    if large:
+        large.clear()
     try:
         return bytecode.dumps(value, keep_inside)
     except (TypeError, pickle.PicklingError) as error:
         raise TypeError(f"{what} cannot be pickled: {error}") from None
+
+
+def _is_kept_inside(large: list[memoryview], buffer: pickle.PickleBuffer) -> bool:
+    if (array := buffer.raw()).nbytes >= APART_BYTES:
+        large.append(array)
+    return array.nbytes < APART_BYTES
 
 
 def pack(value: Any, what: str, old: Payload = b"") -> Payload:
@@ -129,18 +164,12 @@ def _pack(value: Any, what: str, old: Payload, make_blob: Callable[[memoryview],
 
     An array for which `make_blob` gives a number is left out, and has that number's complement as its size.
     """
-    apart: list[memoryview] = []
-    sizes: list[int] = []
-
-    def keep_inside(buffer: pickle.PickleBuffer) -> bool:
-        if (array := buffer.raw()).nbytes < APART_BYTES:
-            return True
+    large: list[memoryview] = []
+    inside, apart, sizes = pickled(value, what, large), [], []
+    for array in large:
         if (number := make_blob(array)) is None:
             apart.append(array)
         sizes.append(array.nbytes if number is None else ~number)
-        return False
-
-    inside = pickled(value, what, keep_inside)
     if not sizes:
         return _NUMBER.pack(0) + inside
     head = b"".join(map(_NUMBER.pack, [len(sizes), len(inside), *sizes]))

@@ -32,7 +32,7 @@ from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
 from tailrace.net.system import shared_pages
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.blobs import Blob
+from tailrace.protocol.wire.states import Blob
 
 UNTOUCHED_BYTES = 104 << 20
 """The margin added to an executor's memory limit.

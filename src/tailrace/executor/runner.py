@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from copy import deepcopy
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from typing import Any, Literal, Protocol, TypeAlias
 
@@ -41,7 +42,8 @@ from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
 from tailrace.protocol.restarts import import_pins
 from tailrace.protocol.state import fresh_copies
 from tailrace.protocol.state_machine import Payload
-from tailrace.protocol.wire import blobs
+from tailrace.protocol.wire import states as wire_states
+from tailrace.protocol.wire.states import PackedState
 from tailrace.protocol.wire.tasks import (
     Arrived,
     Begin,
@@ -69,6 +71,9 @@ UNPLANNED_BYTES = 4 << 20
 That is what their results, and their values for other workers, take beyond the compiler's estimates.
 The limit is `Load.spare_bytes` if that is more.
 """
+
+UNSENT_STATE_BYTES = 32 << 20
+"""New states leave together once all ranks' are made, or have this size. Their copying can then begin."""
 
 EARLIER_TIMES = 16
 """The times of this many steps are remembered beyond the lease, by which a derivative knows a stray one."""
@@ -131,8 +136,12 @@ class _Step:
     has_handout: bool = False
     """Whether `outbox` has a value of the coordinator's, without which other workers may be idle."""
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
-    opened: dict[int, packing.PackedState] = field(default_factory=dict)
+    opened: dict[int, PackedState] = field(default_factory=dict)
     """By partition: the packed state that it started from, until the new state is packed."""
+    unsent: dict[int, PackedState] = field(default_factory=dict)
+    """By partition: the new states that wait for the others."""
+    unsent_bytes: int = 0
+    saved_ranks: int = 0
     calls: remote_calls.Calls = field(default_factory=remote_calls.Calls)
     remark: str = ""
     imports: bytes = b""
@@ -170,14 +179,10 @@ class Runner:
             case Timestamp(step, time):
                 self._times[step] = time
                 self._arrive((TIMESTAMP, step, 0), message)
-            case blobs.Blob():
+            case wire_states.Blob():
                 self._incoming.add(message, payload)
-            case Carry(step, partition, again, names, afresh):
-                _, emitted, caches = self._last_state.pop(partition, (None, None, None))
-                packed, given = emitted if again else payload, self._incoming.claim(names)
-                assert packed is not None and given is not None
-                state = packing.PackedState(packed, given)
-                self._arrive((RECALL, step, partition), (state, afresh, caches if again else {}))
+            case Carry():
+                self._take_states(message, payload)
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
@@ -258,9 +263,10 @@ class Runner:
         self._missing: dict[int, int] = {}
         self._uses: dict[int, int] = {}
         self._state_uses: dict[int, int] = {}
-        self._last_state: dict[int, tuple[int, Payload, dict[int, Any]]] = {}
-        """By partition: the latest step that saved, the packed state that it saved, and its slots' caches."""
-        self._incoming = blobs.Incoming()
+        self._last_state: dict[int, tuple[int, PackedState, dict[int, Any]]] = {}
+        """By partition: the latest step that saved, its state without the new blobs, and the caches."""
+        self._saving_ranks = 0
+        self._incoming = wire_states.Incoming()
         self._steps: dict[int, _Step] = {}
         self._runnable: set[int] = set()
         self._finished: set[int] = set()
@@ -319,6 +325,7 @@ class Runner:
         self._state_uses = dict(
             Counter(task.partition for task in self._external if task.kind in (RECALL, SAVE))
         )
+        self._saving_ranks = sum(task.kind == SAVE and task.partition >= 0 for task in self._external)
         self._usable = True
         self._emit(Loaded(load.epoch))
 
@@ -350,6 +357,15 @@ class Runner:
         if step >= self._retained.first:
             return True
         return kind != RECALL and (step in self._retained.lagged or step == self._load.static_step)
+
+    def _take_states(self, carry: Carry, payload: Payload) -> None:
+        last = {listed.partition: self._last_state.pop(listed.partition, None) for listed in carry.states}
+        kept = {partition: state for partition, state in last.items() if state and carry.again}
+        given = self._incoming.claim(carry.states, payload, lambda n: [kept[n][1].blobs] if kept else ())
+        for partition in last:
+            _, emitted, caches = kept[partition] if carry.again else (0, given[partition], {})
+            state = PackedState(emitted.packed, given[partition].blobs)
+            self._arrive((RECALL, carry.step, partition), (state, carry.afresh, caches))
 
     def _add_tile(self, message: Arrived, payload: Payload) -> None:
         arrival = PIECE, message.step, message.rank
@@ -588,16 +604,24 @@ class Runner:
             for (slot, gates), value in zip(task.details, inputs, strict=False)
             if value is not ABSENT and all(inputs[gate] is not ABSENT for gate in gates)
         }
-        self._rest_on_own_imports(step)
-        state = state | updates
-        carried = packing.pack_state(state, step.opened.pop(task.partition), step.number)
-        if step.number > self._last_state.get(task.partition, (-1,))[0]:
-            caches = {slot: value.cache for slot, value in state.items() if isinstance(value, packing.Cached)}
-            self._last_state[task.partition] = step.number, carried.packed, caches
-        self._emitted += blobs.messages(carried.blobs, first_saved=step.number)
-        return self._emit(
-            Carried(self._load.epoch, step.number, task.partition, [*carried.blobs]), carried.packed
+        return self._save(step, task.partition, state | updates)
+
+    def _save(self, step: _Step, partition: int, slots: dict[int, Any]) -> None:
+        packed, blobs = step.unsent[partition] = packing.pack_state(
+            slots, step.opened.pop(partition), step.number
         )
+        older = {name: blob for name, blob in blobs.items() if name[0] != step.number}
+        if step.number > self._last_state.get(partition, (-1,))[0]:
+            caches = {slot: value.cache for slot, value in slots.items() if isinstance(value, packing.Cached)}
+            self._last_state[partition] = step.number, PackedState(packed, older), caches
+        step.unsent_bytes += len(packed) + sum(map(len, blobs.values())) - sum(map(len, older.values()))
+        step.saved_ranks += partition >= 0
+        is_last = step.saved_ranks == self._saving_ranks
+        if is_last or partition == COORDINATOR or step.unsent_bytes >= UNSENT_STATE_BYTES:
+            self._rest_on_own_imports(step)
+            listing = partial(Carried, self._load.epoch, step.number)
+            self._emitted += wire_states.messages(listing, step.unsent, step.number)
+            step.unsent, step.unsent_bytes = {}, 0
 
     def _of_timestamp(self, wanted: object, now: Timestamp) -> Any:
         if wanted == "shift":

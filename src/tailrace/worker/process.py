@@ -46,7 +46,6 @@ from tailrace.protocol.state_machine import (
 )
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.blobs import Blob
 from tailrace.protocol.wire.campaign_messages import HELPER, Fragment, Order
 from tailrace.protocol.wire.messages import (
     Assignment,
@@ -66,7 +65,7 @@ from tailrace.protocol.wire.messages import (
     Register,
     Routed,
     ShardCopy,
-    StateCopy,
+    StateCopies,
     Stop,
     Stuck,
     TileCopy,
@@ -74,6 +73,7 @@ from tailrace.protocol.wire.messages import (
     Wait,
     WorkerStats,
 )
+from tailrace.protocol.wire.states import Blob
 from tailrace.worker.cluster import stand_in_process
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
 from tailrace.worker.execution.deposits import Deposits
@@ -296,7 +296,7 @@ class _StoreShell(Shell[Store]):
             return self._take_buffer(link, size_bytes)
         if size_bytes < REUSED_STATE_BYTES:
             return super().allocate(link, message, size_bytes)
-        is_state = isinstance(message, tasks.Carried | tasks.ShardMade | StateCopy | ShardCopy)
+        is_state = isinstance(message, tasks.Carried | tasks.ShardMade | StateCopies | ShardCopy)
         may_be_table = isinstance(message, Upload | Fragment) or (
             isinstance(message, Copy) and message.key.kind is Kind.PROGRAM
         )
@@ -434,7 +434,7 @@ class _StoreShell(Shell[Store]):
             to.send_latest(message)
         elif isinstance(message, Beat):
             to.send_latest(replace(message, intake_s=self._intake.slowest_s))
-        elif isinstance(message, Blob | Copy) and self._may_lend(payload):
+        elif isinstance(message, Blob | Copy | StateCopies) and self._may_lend(payload):
             to.may_lend = self._may_lend
             to.send(message, payload)
         elif isinstance(message, Order):

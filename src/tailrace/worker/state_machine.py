@@ -16,7 +16,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire import blobs, campaign_messages, differences, documents, tasks
+from tailrace.protocol.wire import campaign_messages, differences, documents, states, tasks
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.departure import Departure, irreplaceable_data
@@ -43,12 +43,13 @@ from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
 _FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.Replicate | m.AnyCopy | m.Beat
-_FROM_EXECUTORS = tasks.Seat | tasks.Value | tasks.Carried | blobs.Blob | tasks.Outcome | tasks.Finished
+_FROM_EXECUTORS = tasks.Seat | tasks.Value | tasks.Carried | states.Blob | tasks.Outcome | tasks.Finished
 _FROM_OTHERS = (
     m.Routed
     | m.Want
     | m.Got
     | m.Saved
+    | m.StateCopies
     | m.NextState
     | Timestamp
     | ProgressReport
@@ -119,7 +120,7 @@ class Store(Machine):
         self._relay: Relay | None = None
         self._voted_before = 0
         """As in the latest relay that a seal has ended."""
-        self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
+        self._incoming: dict[Link, states.Incoming] = defaultdict(states.Incoming)
         self._flushed = (0, 0.0)
         """The epoch and the time of the latest flush, by which the next one times an install."""
         self._stirred: set[int] = set()
@@ -399,10 +400,12 @@ class Store(Machine):
         match message:
             case m.Copy(m.Key(m.Kind.PROGRAM)) if self._programs.receive(message, payload):
                 pass
-            case blobs.Blob():
+            case states.Blob():
                 self._incoming[link].add(message, payload)
             case m.Copy():
-                self._take_copy(link, message, payload)
+                self._replicas.take(link, [(message, payload, {})])
+            case m.StateCopies():
+                self._replicas.take_states(link, message, payload, self._incoming[link])
             case m.Beat():
                 self._peers.hear_beat(link, message)
             case m.Got():
@@ -429,19 +432,6 @@ class Store(Machine):
                 self._timestamp(message)
             case _:
                 self._tell(self.view.me, message, payload)
-
-    def _take_copy(self, link: Link, copy: m.Copy, payload: Payload) -> None:
-        key, replicas = copy.key, self._replicas
-        names = copy.blobs if isinstance(copy, m.StateCopy) else []
-        parts = self._incoming[link].claim(names, replicas.blobs_beside(key)) if names else {}
-        if parts is None:  # It builds on a state that is not here, so it is asked for in full.
-            self.send(link, m.Got(replicas.consider(link, m.Have([key]), shared=True)))
-            return
-        # A copy that nobody has offered is the second copy of something that its sender has just made.
-        is_unasked = not replicas.is_coming(key)
-        if is_unasked or replicas.get(key):
-            self.send(link, m.Got([key]))
-        replicas.add(copy, payload, shared=is_unasked, blobs=parts)
 
     def _from_stranger(self, link: Link, message: Message, payload: Payload) -> None:
         match message:

@@ -4,6 +4,8 @@ All of a store's parts read it. Only the store itself changes it, by `follow`, `
 """
 
 from collections.abc import Mapping
+from itertools import compress
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,6 +15,8 @@ from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement, Wa
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
 from tailrace.protocol.wire.messages import Key, Kind
+
+_ALL_BUT_PARTITION = attrgetter("kind", "step", "pipeline", "readers")
 
 
 class Analysis(NamedTuple):
@@ -183,16 +187,11 @@ class View:
     def obsolete(self, keys: list[Key]) -> list[Key]:
         """Returns the keys that no lease covers.
 
-        A backlog has many pieces, so it checks only one for each step and set of readers.
+        The partition makes no difference, so it checks only one of the keys that are otherwise alike.
         """
-        piece = Kind.PIECE
-        samples = {(key.step, key.readers): key for key in keys if key.kind is piece}
-        expired = {alike for alike, key in samples.items() if self.is_obsolete(key)}
-        return [
-            key
-            for key in keys
-            if ((key.step, key.readers) in expired if key.kind is piece else self.is_obsolete(key))
-        ]
+        alike = [*map(_ALL_BUT_PARTITION, keys)]
+        expired = {form for form, key in dict(zip(alike, keys, strict=True)).items() if self.is_obsolete(key)}
+        return [*compress(keys, map(expired.__contains__, alike))] if expired else []
 
     def is_obsolete(self, key: Key) -> bool:
         """Whether no lease covers the item.

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol.wire.messages import Channel, Copy, Kind
+from tailrace.protocol.wire.messages import Channel, Copy, Kind, StateCopies
 from tailrace.worker.storage.replicas import Replicas
 from tests.simulated.story import Story
 
@@ -62,7 +62,9 @@ def test_a_fault_may_come_between_a_state_its_result_and_their_confirmations(las
 
     def strike(now, end, item):
         match item:
-            case (Copy(key), _) if key.kind is last and end.node is standby and not struck:
+            case (Copy(key) | StateCopies(keys=[key, *_]), _) if (
+                key.kind is last and end.node is standby and not struck
+            ):
                 struck.append(key)
                 end.inbox.clear()
                 if fault == "seal":

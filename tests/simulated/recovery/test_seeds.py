@@ -16,7 +16,8 @@ from tailrace.executor import packing
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.wire.blobs import Blob
+from tailrace.protocol.wire.messages import StateCopies
+from tailrace.protocol.wire.states import Blob
 from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.worker.results import log
@@ -219,8 +220,8 @@ def violations(seeds, received=None):
     def count(store, link, message, payload, receive=Store._from_peer):
         if received is not None and isinstance(message, Blob):
             received["blobs"] += 1
-        elif received is not None:
-            received["named"] += len(getattr(message, "blobs", ()))
+        elif received is not None and isinstance(message, StateCopies):
+            received["named"] += sum(len(listed.blobs) for listed in message.states)
         receive(store, link, message, payload)
 
     with (

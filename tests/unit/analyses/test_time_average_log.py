@@ -1,6 +1,7 @@
 """A large time average saves its mean every few steps, and keeps a log of the steps in between."""
 
 import pickle
+from functools import partial
 
 import numpy as np
 import pytest
@@ -11,7 +12,8 @@ from tailrace.executor import packing
 from tailrace.executor.kernels import logs
 from tailrace.executor.runner import Runner
 from tailrace.protocol.control.jobs import Timestamp
-from tailrace.protocol.wire import blobs, tasks
+from tailrace.protocol.wire import states as wire_states
+from tailrace.protocol.wire import tasks
 from tests.unit.harness import STATIC_STEP, Simulation
 
 RANKS, STEPS = 8, 11
@@ -82,10 +84,10 @@ def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_sam
         runner.receive(tasks.Arrived(step, 0, parts), piece)
         runner.receive(Timestamp(step, float(step)))
         runner.receive(tasks.Begin(step, [*range(step)][::-1][: spec.depth]))
-        for partition, state in states.items():
-            for message, blob in blobs.messages(state.blobs):
-                runner.receive(message, blob)
-            runner.receive(tasks.Carry(step, partition, step not in (0, 6), [*state.blobs]), state.packed)
+        again = step not in (0, 6)
+        listing = partial(tasks.Carry, step, again=again)
+        for message, payload in wire_states.messages(listing, states, step - 1 if again else None):
+            runner.receive(message, payload)
         while runner.next_step() is not None:
             states |= offline.saved_states(emitted := runner.work(), states)
             found += [pickle.loads(value) for said, value in emitted if type(said) is tasks.Outcome and value]

@@ -6,6 +6,7 @@ import sys
 import threading
 import weakref
 from types import ModuleType
+from unittest.mock import ANY
 
 import dask
 import dask.array as da
@@ -17,6 +18,7 @@ from tailrace.executor import outcomes, packing, pieces
 from tailrace.executor.runner import Runner
 from tailrace.protocol.control.jobs import COORDINATOR, Read, Timestamp
 from tailrace.protocol.state.fresh_copies import Copies
+from tailrace.protocol.wire.states import Listed
 from tailrace.protocol.wire.tasks import (
     Arrived,
     Begin,
@@ -138,12 +140,14 @@ def test_the_coordinator_hands_a_value_out_before_it_works_on_its_own_ranks():
     runner.receive(Load(7, 0, [0, 1, 0], STATIC_STEP), spec.program.pack())
     parts, payload = large.piece(spec.reads[0], 0)
     runner.receive(Arrived(0, 0, parts), memoryview(payload))
-    for message in (Begin(0, []), Timestamp(0, 0.0), Carry(0, 0, False), Carry(0, COORDINATOR, False)):
+    for message in (Begin(0, []), Timestamp(0, 0.0), Carry(0, [Listed(0), Listed(COORDINATOR)])):
         runner.receive(message)
     emitted = []
     while runner.next_step() is not None:
         emitted += [message for message, _ in runner.work()]
-    (own_state,) = (message for message in emitted if type(message) is Carried and message.partition == 0)
+    (own_state,) = (
+        message for message in emitted if type(message) is Carried and message.states[0].partition == 0
+    )
     assert emitted.index(Value(7, 0, 1)) < emitted.index(own_state)
 
 
@@ -161,16 +165,19 @@ def test_only_tasks_that_read_state_wait_for_it_and_the_outcome_follows_the_stat
     driver.pieces(0)
     driver.pieces(1)
     assert driver.tell(Begin(0, []), Begin(1, [])) == []
-    assert driver.tell(Carry(0, COORDINATOR)) == [Carried(7, 0, COORDINATOR), *done(0)]
-    driver.runner.receive(Carry(1, COORDINATOR), driver.payloads[0])
-    assert driver.tell() == [Carried(7, 1, COORDINATOR), *done(1)]
+    assert driver.tell(Carry(0, [Listed(COORDINATOR)])) == [
+        Carried(7, 0, [Listed(COORDINATOR, ANY)]),
+        *done(0),
+    ]
+    driver.runner.receive(Carry(1, [Listed(COORDINATOR)]), driver.payloads[0])
+    assert driver.tell() == [Carried(7, 1, [Listed(COORDINATOR, ANY)]), *done(1)]
     assert pickle.loads(driver.payloads[1]) == DATA[0].sum()
 
 
 def test_state_is_carried_through_a_warm_up():
     driver = Driver(scan(lambda state, step: (state + step,) * 2, 0.0, X.lag(1).sum(1)))
-    assert driver.tell(Begin(0, []), Carry(0, COORDINATOR)) == [
-        Carried(7, 0, COORDINATOR),
+    assert driver.tell(Begin(0, []), Carry(0, [Listed(COORDINATOR)])) == [
+        Carried(7, 0, [Listed(COORDINATOR, ANY)]),
         *done(0, "warmup"),
     ]
 
@@ -344,7 +351,7 @@ def test_a_large_state_that_stays_with_its_executor_is_updated_in_its_buffer():
         kept.receive(Arrived(step, 0, parts), payload)
         for message in (
             Begin(step, []),
-            *(Carry(step, partition, step > 0) for partition in spec.state_bytes),
+            *(Carry(step, [Listed(partition)], step > 0) for partition in spec.state_bytes),
         ):
             kept.receive(message)
         while kept.next_step() is not None:

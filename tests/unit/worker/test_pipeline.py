@@ -9,6 +9,7 @@ from tailrace.protocol.state_machine import EXECUTOR, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
+from tailrace.protocol.wire.states import Listed
 from tests.unit.machines import DrivenStore, job
 
 
@@ -144,7 +145,7 @@ def test_an_outcome_from_an_earlier_epoch_is_ignored():
 def test_a_record_waits_until_two_workers_hold_the_state_and_the_next_step_starts_from_that():
     store = with_steps(0, 1, stateful=True)
     assert [message.step for message in store.fed(tasks.Carry)] == [0]
-    store.hear(EXECUTOR, tasks.Carried(1, 0, 0), payload=b"state")
+    store.hear(EXECUTOR, tasks.Carried(1, 0, [Listed(0)]), payload=b"state")
     succeed(store, 0)
     assert store.fed(tasks.Carry) == []
     assert [key.kind for key in store.confirm()] == [m.Kind.STATE]
@@ -157,7 +158,7 @@ def test_a_record_waits_until_two_workers_hold_the_state_and_the_next_step_start
 
 def test_a_failed_step_leaves_the_state_as_it_was():
     store = with_steps(0, stateful=True)
-    store.hear(EXECUTOR, tasks.Carried(1, 0, 0), tasks.Outcome(1, 0, "failed", "raised"))
+    store.hear(EXECUTOR, tasks.Carried(1, 0, [Listed(0)]), tasks.Outcome(1, 0, "failed", "raised"))
     assert (published(store), store.progress().pipelines.watermarks) == (
         [(0, 1, "failed")],
         {1: Watermark(1, state_version=None)},

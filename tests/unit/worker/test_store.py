@@ -13,6 +13,7 @@ from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
+from tailrace.protocol.wire.states import Listed
 from tailrace.worker.cluster.peers import BULK_BYTES
 from tailrace.worker.ingest.ranks import Ranks
 from tests.unit.machines import RANK_TIMEOUT_TICKS, RUN, DrivenStore, job, job_document, member, piece
@@ -131,7 +132,7 @@ def finish_step_0(state_at, state_bytes, value_bytes):
     store.put(0)
     store.confirm()
     store.fed(tasks.Carry)
-    store.hear(EXECUTOR, tasks.Carried(1, 0, state_at), payload=bytes(state_bytes))
+    store.hear(EXECUTOR, tasks.Carried(1, 0, [Listed(state_at)]), payload=bytes(state_bytes))
     store.hear(EXECUTOR, tasks.Outcome(1, 0, "ok"), payload=bytes(value_bytes))
     return store
 
@@ -171,7 +172,7 @@ def test_a_new_epoch_voids_the_state_past_its_fence_and_keeps_the_pieces():
     store = DrivenStore(stateful=True)
     store.follow([0, 1], reached=2)
     store.put(1)
-    store.hear(EXECUTOR, tasks.Carried(1, 0, 0), tasks.Carried(1, 1, 0), payload=b"state")
+    store.hear(EXECUTOR, tasks.Carried(1, 0, [Listed(0)]), tasks.Carried(1, 1, [Listed(0)]), payload=b"state")
     store.next_epoch(resume=Watermark(1, 0))
     states = [m.Key(m.Kind.STATE, step, 0, 1) for step in (0, 1)]
     assert [store.holds(key) for key in (*states, piece(1, 0))] == [True, False, True]

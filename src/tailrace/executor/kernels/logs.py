@@ -2,7 +2,7 @@
 
 Such a state changes in every element on every step, and has more bytes than the step has. Sending it to the
 standby each time would cost more than computing it. So it is saved only every few steps. The saved value and
-the log's steps are all blobs (see `protocol.wire.blobs`), so only the newest step travels. The executor
+the log's steps are all blobs (see `protocol.wire.states`), so only the newest step travels. The executor
 updates a value of its own in place, and one that takes over replays the log.
 """
 

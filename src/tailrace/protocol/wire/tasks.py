@@ -14,7 +14,7 @@ from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import Message
-from tailrace.protocol.wire.blobs import Blob, BlobId
+from tailrace.protocol.wire.states import Blob, Listed
 
 ONLY_SEAT = 0
 """The seat of a pipeline that has its executor to itself. An engine's seats are numbered from 1."""
@@ -88,14 +88,15 @@ class Arrived(Message):
 
 
 class Carry(Message):
-    """The state that a partition starts `step` from. Payload: a `Carried` one, or none at the start."""
+    """The states that some partitions start `step` from. Payload: their packed parts, empty at the start.
+
+    Their blobs are read-only, and valid until `Retain` drops the step.
+    """
 
     step: int
-    partition: int
+    states: list[Listed]
     again: bool = False
-    """In place of the payload: it is the one that this executor emitted for the latest step."""
-    blobs: list[BlobId] = []
-    """All of them have been sent. They are read-only, and valid until `Retain` drops the step."""
+    """They are those that this executor emitted for the latest step. So only that step's blobs are sent."""
     afresh: list[int] = []
     """The numbers of the slots that are to start from their initial values all the same."""
 
@@ -124,13 +125,12 @@ class Loaded(Message):
 
 
 class Carried(Message):
-    """Payload: a partition's state after `step`. Each that has state emits one a step, in warm-up too."""
+    """Payload: some partitions' states after `step`. Each that has state is listed once, in warm-up too."""
 
     epoch: int
     step: int
-    partition: int
-    blobs: list[BlobId] = []
-    """Those that this step has added have been sent. The others came with its `Carry`."""
+    states: list[Listed]
+    """The blobs that this step has added have been sent. The others came with its `Carry`."""
 
 
 class ShardMade(Message):

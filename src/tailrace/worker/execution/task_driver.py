@@ -19,8 +19,8 @@ from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import ENGINE, TICK_S, Link, Machine, Message, Payload
-from tailrace.protocol.wire import blobs, tasks
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire import states, tasks
 from tailrace.worker.execution.engines import Engines, ExecutorLink
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.ingest.ranks import Ranks
@@ -90,7 +90,7 @@ class TaskDriver:
         """Whether something is missing that another worker may yet bring."""
         self._tables: dict[int, Payload] = {}
         """Those that the executor was given. It reads them in this process' memory."""
-        self._incoming = blobs.Incoming()
+        self._incoming = states.Incoming()
         self._crashes: Counter[int | None] = Counter()
         self.install(view, analysis)
 
@@ -254,7 +254,7 @@ class TaskDriver:
                 if not message.error:
                     self.is_unfit, self._loaded_in = False, message.epoch
                 self._break(message.error)
-            case blobs.Blob():
+            case states.Blob():
                 self._incoming.add(message, payload)
             case _ if message.epoch != self._view.epoch:
                 pass
@@ -509,12 +509,15 @@ class TaskDriver:
             unchanged = self._unchanged if self._carried == version else set()
             self._carried, self._unchanged = step, set()
             self._in_use[step] = [*map(self._replicas.get, keys)]
+            given: dict[bool, dict[int, states.PackedState]] = {False: {}, True: {}}
             for partition, item in zip_longest(self._state_partitions, self._in_use[step]):
-                again, parts = partition in unchanged, item.blobs if item else {}
-                for message, blob in blobs.messages(parts):
-                    self._send(message, blob)
+                again = partition in unchanged
                 packed = item.payload if item and not again else b""
-                self._send(tasks.Carry(step, partition, again, [*parts], afresh), packed)
+                given[again][partition] = states.PackedState(packed, item.blobs if item else {})
+            for again, some in given.items():
+                listing = partial(tasks.Carry, step, again=again, afresh=afresh)
+                for message, payload in states.messages(listing, some, version if again else None):
+                    self._send(message, payload)
 
     def _can_build_on(self, key: m.Key) -> bool:
         """Whether a step may start from this state.
@@ -525,14 +528,14 @@ class TaskDriver:
         item = self._replicas.get(key)
         return item is not None and (not item.blobs or self._replicas.is_replicated(key))
 
-    def _save(self, carried: tasks.Carried, packed: Payload) -> None:
-        key = m.Key(m.Kind.STATE, carried.step, carried.partition, self._pipeline.id)
-        parts = self._incoming.claim(carried.blobs, self._replicas.blobs_beside(key))
-        if parts is None:  # The state that it builds on is obsolete, so its step has been settled without it.
-            return
-        if carried.step == self._carried and not self._replicas.get(key):
-            self._unchanged.add(carried.partition)
-        self._replicas.add(m.StateCopy(key, carried.blobs), packed, shared=True, fresh=True, blobs=parts)
+    def _save(self, carried: tasks.Carried, payload: Payload) -> None:
+        """A state that builds on an obsolete one is left out. Its step has been settled without it."""
+        pipeline, step = self._pipeline.id, carried.step
+        made = self._incoming.claim(carried.states, payload, partial(self._replicas.blobs_of, pipeline))
+        keyed = {m.Key(m.Kind.STATE, step, partition, pipeline): state for partition, state in made.items()}
+        if step == self._carried:
+            self._unchanged.update(key.partition for key in keyed if not self._replicas.get(key))
+        self._replicas.add_fresh_states(keyed)
 
     def _end(
         self,

@@ -75,10 +75,11 @@ class CommitTree:
 
     def is_saved(self, step: int, kind: Kind, taken_as_saved: Collection[int] = ()) -> bool:
         """Whether the step's states or shards are on two workers, in the whole subtree."""
-        partitions = self._steps[step].partitions[kind].union(taken_as_saved)
-        return (
-            partitions >= self._partitions[kind] and self._steps[step].children[kind] >= self._children[kind]
-        )
+        heard, own = self._steps[step], self._partitions[kind]
+        if len(heard.partitions[kind]) + len(taken_as_saved) < len(own):
+            return False
+        are_own_saved = heard.partitions[kind].union(taken_as_saved) >= own
+        return are_own_saved and heard.children[kind] >= self._children[kind]
 
     def note_replicated(self, key: Key) -> None:
         self._steps[key.step].partitions[key.kind].add(key.partition)

@@ -11,6 +11,7 @@ primary offers the tile to the new one as a leftover, in case the rank can no lo
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -18,8 +19,20 @@ from msgspec.structs import replace
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.blobs import Blobs, messages
-from tailrace.protocol.wire.messages import Channel, Copy, Got, Have, Key, Kind, Lack, TileCopy, Want
+from tailrace.protocol.wire import states
+from tailrace.protocol.wire.messages import (
+    Channel,
+    Copy,
+    Got,
+    Have,
+    Key,
+    Kind,
+    Lack,
+    StateCopies,
+    TileCopy,
+    Want,
+)
+from tailrace.protocol.wire.states import Blobs, PackedState
 from tailrace.worker.cluster.peers import Peers, channel_for
 from tailrace.worker.view import View
 
@@ -107,9 +120,9 @@ class Replicas:
         whole = {piece for piece, count in counts.items() if count == needed[piece]}
         return whole | {(key.step, key.partition) for key in self._expected if pipeline in key.readers}
 
-    def blobs_beside(self, key: Key) -> Iterable[Blobs]:
-        """Returns the blobs of each state held here that has the key's partition and pipeline."""
-        return self._blobs.get((key.partition, key.pipeline), {}).values()
+    def blobs_of(self, pipeline: int, partition: int) -> Iterable[Blobs]:
+        """Returns the blobs of each of the partition's states that is held here."""
+        return self._blobs.get((partition, pipeline), {}).values()
 
     def is_replicated(self, key: Key) -> bool:
         """Whether both of its workers hold it."""
@@ -184,6 +197,17 @@ class Replicas:
         elif shared or (expected and expected.shared):
             self._adopt(key)
 
+    def add_fresh_states(self, made: dict[Key, PackedState]) -> None:
+        """As `add`, for states that one step has just made here. They go to the standby together."""
+        unsent: dict[Link, list[Item]] = {}
+        for key, (packed, blobs) in made.items():
+            self.add(Copy(key), packed, shared=False, blobs=blobs)
+            item = self.items.get(key)
+            if item and not item.shared and (link := self._await_other_holder(item)) is not None:
+                unsent.setdefault(link, []).append(item)
+        for link, items in unsent.items():
+            self._send_states(link, items, first_saved=items[0].copy.key.step)
+
     def share(self, key: Key, *, fresh: bool = False) -> None:
         """Has the standby hold the item too, as soon as that is allowed."""
         if (item := self.get(key)) and not item.shared and self._view.may_share(key):
@@ -202,19 +226,26 @@ class Replicas:
                 self._announce([item])
 
     def _pass_on(self, item: Item, *, fresh: bool) -> None:
+        if (link := self._await_other_holder(item)) is None:
+            return
+        # Once every copy is in its place, the standby cannot have what was only its rank's.
+        key = item.copy.key
+        is_of_step = key.kind in (Kind.PIECE, Kind.TIMESTAMP) and key.step >= 0
+        is_small = channel_for(item.payload) is Channel.CONTROL
+        if fresh or (is_of_step and is_small and self._view.run_state.complete):
+            self._machine.send(link, item.copy, item.payload)
+        else:
+            self._machine.send(link, Have([key]))
+
+    def _await_other_holder(self, item: Item) -> Link | None:
+        """Makes the item a shared one. Returns the link to its other holder, if that is to hear of it now."""
         key, item.shared = item.copy.key, True
         item.waiting = set(self._view.holders(key)) - {self._view.me}
         if not item.waiting:
             self._replicated(key)
         elif not self._view.is_sealed:
-            link = self._link_for(item, next(iter(item.waiting)))
-            # Once every copy is in its place, the standby cannot have what was only its rank's.
-            is_of_step = key.kind in (Kind.PIECE, Kind.TIMESTAMP) and key.step >= 0
-            is_small = channel_for(item.payload) is Channel.CONTROL
-            if fresh or (is_of_step and is_small and self._view.run_state.complete):
-                self._send(link, item, first_saved=key.step)
-            else:
-                self._machine.send(link, Have([key]))
+            return self._link_for(item, next(iter(item.waiting)))
+        return None
 
     def consider(self, link: Link, offer: Have, *, shared: bool) -> list[Key]:
         """Asks `link` for the offered items that nobody else is sending. Returns those not needed."""
@@ -239,10 +270,12 @@ class Replicas:
 
     def supply(self, link: Link, keys: Iterable[Key]) -> None:
         for key in keys:
-            if item := self.get(key):
-                self._send(link, item)
-            else:
+            if (item := self.get(key)) is None:
                 self._machine.send(link, Lack([key]))
+            elif key.kind is Kind.STATE:
+                self._send_states(link, [item])
+            else:
+                self._machine.send(link, item.copy, item.payload)
 
     def confirm(self, worker: int, keys: Iterable[Key]) -> None:
         for key in keys:
@@ -255,6 +288,25 @@ class Replicas:
                         self._replicated(key)
                     else:
                         self.drop(key)
+
+    def take(self, link: Link, copies: Iterable[tuple[Copy, Payload, Blobs]]) -> None:
+        """Stores what a peer has sent. What nobody has offered is the second copy of something fresh."""
+        confirmed = []
+        for copy, payload, blobs in copies:
+            is_unasked = not self.is_coming(copy.key)
+            if is_unasked or self.get(copy.key):
+                confirmed.append(copy.key)
+            self.add(copy, payload, shared=is_unasked, blobs=blobs)
+        if confirmed:
+            self._machine.send(link, Got(confirmed))
+
+    def take_states(self, link: Link, message: StateCopies, payload: Payload, come: states.Incoming) -> None:
+        """One that builds on a state that is not here is asked for in full."""
+        whole = come.claim(message.states, payload, partial(self.blobs_of, message.pipeline))
+        keys = message.keys
+        self.take(link, [(Copy(key), *whole[key.partition]) for key in keys if key.partition in whole])
+        if lacking := [key for key in keys if key.partition not in whole]:
+            self._machine.send(link, Got(self.consider(link, Have(lacking), shared=True)))
 
     def closed(self, link: Link) -> None:
         self.ask_elsewhere(link, list(self._expected))
@@ -307,8 +359,11 @@ class Replicas:
             return self._peers.link_on(worker, Channel.TILES)
         return self._peers.link(worker, max(item.parts, key=len))
 
-    def _send(self, link: Link, item: Item, first_saved: int | None = None) -> None:
-        for message, payload in (*messages(item.blobs, first_saved=first_saved), (item.copy, item.payload)):
+    def _send_states(self, link: Link, items: list[Item], first_saved: int | None = None) -> None:
+        """They are of one pipeline and one step."""
+        listing = partial(StateCopies, items[0].copy.key.pipeline, items[0].copy.key.step)
+        packed = {item.copy.key.partition: PackedState(item.payload, item.blobs) for item in items}
+        for message, payload in states.messages(listing, packed, first_saved):
             self._machine.send(link, message, payload)
 
     def _announce(self, items: list[Item]) -> None:

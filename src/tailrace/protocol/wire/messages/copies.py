@@ -12,7 +12,6 @@ from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.room_votes import Refusal
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
-from tailrace.protocol.wire.blobs import BlobId
 
 
 class Kind(IntEnum):
@@ -111,13 +110,6 @@ class EndMarkerCopy(Copy):
     """The rank's latest ones, which go on counting after it has left."""
 
 
-class StateCopy(Copy):
-    """Payload: a partition's carried state."""
-
-    blobs: list[BlobId] = []
-    """Its blobs, which are part of the item."""
-
-
 class ResultCopy(Copy):
     """Payload: the result's value, or a page of results."""
 
@@ -132,7 +124,7 @@ class ShardCopy(Copy):
     shift: Shift = ()
 
 
-AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | EndMarkerCopy | StateCopy | ResultCopy | ShardCopy
+AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | EndMarkerCopy | ResultCopy | ShardCopy
 
 
 class Have(Message):

@@ -8,7 +8,8 @@ from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import Message
-from tailrace.protocol.wire.messages.copies import Kind
+from tailrace.protocol.wire.messages.copies import Key, Kind
+from tailrace.protocol.wire.states import Listed
 
 
 class Channel(IntEnum):
@@ -104,6 +105,18 @@ class Committed(Message):
     watermarks: dict[int, Watermark]
 
 
+class StateCopies(Message):
+    """Payload: the packed parts of some partitions' states. Each is an item, and is confirmed as one."""
+
+    pipeline: int
+    step: int
+    states: list[Listed]
+
+    @property
+    def keys(self) -> list[Key]:
+        return [Key(Kind.STATE, self.step, listed.partition, self.pipeline) for listed in self.states]
+
+
 AmongPeers: TypeAlias = (
-    Hello | LinkReport | Padding | Echo | Alive | Routed | Saved | Ended | NextState | Committed
+    Hello | LinkReport | Padding | Echo | Alive | Routed | Saved | Ended | NextState | Committed | StateCopies
 )
