@@ -17,9 +17,9 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from tailrace.executor.kernels.chains import SINGLE, Chain
 from tailrace.executor.kernels.reducers import Fold
+from tailrace.executor.kernels.samples.moments import piece_moments
 from tailrace.net import sockets
 from tailrace.net.stream.tags import Tagger
-from tailrace.simd import _native
 from tailrace.worker.storage.arena import Arena
 
 PIECES, ROWS, FEATURES, REPEATS = 8, 187_500, 64, 9
@@ -34,7 +34,7 @@ def growth(now: np.ndarray, before: np.ndarray) -> None:
 
 
 def scatter(now: np.ndarray, before: np.ndarray) -> None:
-    _native.moments(now, 1, 8, np.empty((FEATURES + 1, FEATURES)))
+    piece_moments(now, (1,), 8)
 
 
 def send(link: socket.socket) -> None:

@@ -40,14 +40,6 @@ def compress(
     The columns may have any stride. `rows` is how many the mask picks. It keeps the GIL.
     """
 
-def moments(samples: NDArray[Any], sample_axes: int, rank: int, out: NDArray[Any], /) -> bool:
-    """Put the mean of float32 or float64 samples in `out[0]` and their scatter matrix in `out[1:]`.
-
-    The first `sample_axes` axes count samples, and the others features. Any strides will do.
-    Products are taken in float32 only if that resolves the first `rank` directions, and never if it is -1.
-    Returns False if a sample is not finite, or lies so far from the rest that digits were lost.
-    """
-
 _Array: TypeAlias = NDArray[Any]
 _Stack: TypeAlias = tuple[_Array, ...]
 """Contiguous arrays with one length on their last axes: float32 units, two matrices with the rows of a basis

@@ -22,13 +22,13 @@
 #include "fold.h"
 #include "histogram.h"
 #include "samples.h"
+#include "scatter.h"
 #include "stack.h"
 
 typedef struct {
     void (*survey32)(Survey *, const char *, Py_ssize_t, const Streaming *);
     void (*survey64)(Survey *, const char *, Py_ssize_t, const Streaming *);
-    int (*moments32)(const Samples *, double *);
-    int (*moments64)(const Samples *, double *);
+    AddRows *add_rows32, *add_rows64;
     void (*project)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, const double *, double *);
     void (*decode)(const Stack *, Py_ssize_t, Py_ssize_t, double *);
     void (*encode)(const Stack *, Py_ssize_t, Py_ssize_t, const double *, Py_ssize_t, double, const double *, float *);
@@ -64,9 +64,7 @@ typedef struct {
 #define BAND 4
 #include "variant.h"
 
-/* With few features, most lanes of the widest vectors would be empty, so their moments take narrower ones. */
-#define FEW_FEATURES 8
-static const Loops *loops, *narrow_loops;
+static const Loops *loops;
 
 static const Loops *widest_loops(long lanes) {
 #ifdef __x86_64__
@@ -80,7 +78,8 @@ static const Loops *widest_loops(long lanes) {
 
 static void choose_loops(long lanes) {
     loops = widest_loops(lanes);
-    narrow_loops = widest_loops(Py_MIN(lanes, FEW_FEATURES));
+    add_few_singles = widest_loops(Py_MIN(lanes, FEW_FEATURES))->add_rows32;
+    add_singles = loops->add_rows32, add_doubles = loops->add_rows64;
     place_on_axis = loops->place_on_axis;
 }
 
@@ -92,6 +91,7 @@ static const struct {
     {"walk", {begin_walk, add_to_walk, finish_walk}, walk_state_bytes},
     {"variance", {begin_variance, add_to_variance, finish_variance}, variance_state_bytes},
     {"histogram", {begin_histogram, add_to_histogram, finish_histogram}, histogram_state_bytes},
+    {"scatter", {begin_scatter, add_to_scatter, finish_scatter}, scatter_state_bytes},
     {NULL},
 };
 
@@ -268,46 +268,6 @@ static PyObject *unpack(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
-static PyObject *fill_moments(const Py_buffer *view, int sample_axes, Py_ssize_t rank, const Py_buffer *out) {
-    int single = !strcmp(view->format, "f");
-    if (!(single || !strcmp(view->format, "d")) || !view->len || sample_axes < 1 || sample_axes > view->ndim)
-        return PyErr_Format(PyExc_ValueError, "moments takes aligned float32 or float64 values, sample axes first");
-    Samples samples = {view, sample_axes, extent(view, 0, sample_axes), extent(view, sample_axes, view->ndim)};
-    if (out->len != (samples.features + 1) * samples.features * (Py_ssize_t)sizeof(double))
-        return PyErr_Format(PyExc_ValueError, "moments fills a float64 array of (features + 1, features)");
-#ifdef __x86_64__
-    /* A subnormal product, as in the tail of a Maxwellian, costs a hundred cycles and adds nothing. */
-    unsigned int mode = _mm_getcsr();
-    _mm_setcsr(mode | _MM_FLUSH_ZERO_ON);
-#endif
-    double *table = out->buf;
-    const Loops *fitting = samples.features <= FEW_FEATURES ? narrow_loops : loops;
-    int trusted = single && rank >= 0 ? fitting->moments32(&samples, table) : 0;
-    if (trusted > 0)
-        trusted = resolves(table + samples.features, samples.features, Py_MIN(rank, samples.features));
-    if (!trusted)
-        trusted = loops->moments64(&samples, table);
-#ifdef __x86_64__
-    _mm_setcsr(mode);
-#endif
-    return trusted < 0 ? PyErr_NoMemory() : PyBool_FromLong(trusted);
-}
-
-static PyObject *moments(PyObject *module, PyObject *args) {
-    PyObject *array, *result = NULL;
-    int sample_axes;
-    Py_ssize_t rank;
-    Py_buffer view, out;
-    if (!PyArg_ParseTuple(args, "Oinw*", &array, &sample_axes, &rank, &out))
-        return NULL;
-    if (!PyObject_GetBuffer(array, &view, PyBUF_RECORDS_RO)) {
-        result = fill_moments(&view, sample_axes, rank, &out);
-        PyBuffer_Release(&view);
-    }
-    PyBuffer_Release(&out);
-    return result;
-}
-
 static int has_rows(const Py_buffer *view, const char *formats, Py_ssize_t features) {
     return strlen(view->format) == 1 && strchr(formats, *view->format) && view->shape[view->ndim - 1] == features;
 }
@@ -439,7 +399,6 @@ static PyMethodDef methods[] = {
     {"gather", gather, METH_VARARGS, NULL},
     {"unpack", unpack, METH_VARARGS, NULL},
     {"compress", compress, METH_VARARGS, NULL},
-    {"moments", moments, METH_VARARGS, NULL},
     {"project", project, METH_VARARGS, NULL},
     {"decode", decode, METH_VARARGS, NULL},
     {"encode", encode, METH_VARARGS, NULL},

@@ -1,4 +1,4 @@
-/* The mean and the scatter matrix of float32 or float64 samples, in one pass over memory.
+/* The loops of `scatter.h`.
  *
  * Each tile of rows is shifted and scaled into panels of WIDTH features. The lower triangle of its
  * Gram matrix is summed in registers, in the type REAL, and then added to the totals in float64.
@@ -30,7 +30,7 @@ TARGET INLINE Vector TYPED(load)(const char *first, Py_ssize_t bytes) {
     return bytes == sizeof(REAL) ? *(const Vector *)first : __builtin_convertvector(*(const Floats *)first, Vector);
 }
 
-TARGET INLINE Vector TYPED(gather)(const char *row, const Py_ssize_t *offsets, Py_ssize_t bytes) {
+TARGET INLINE Vector TYPED(gather)(const char *row, const int64_t *offsets, Py_ssize_t bytes) {
     Vector values;
     for (int lane = 0; lane < WIDTH; lane++)
         values[lane] = (REAL)value_at(row + offsets[lane], bytes);
@@ -39,7 +39,7 @@ TARGET INLINE Vector TYPED(gather)(const char *row, const Py_ssize_t *offsets, P
 
 /* For WIDTH rows that lie side by side, as in Fortran order. Each perfect shuffle moves one bit of an
  * element's index from its feature to its row. */
-TARGET INLINE void TYPED(transpose)(const char *first, const Py_ssize_t *offsets, Py_ssize_t bytes, Vector *out) {
+TARGET INLINE void TYPED(transpose)(const char *first, const int64_t *offsets, Py_ssize_t bytes, Vector *out) {
     Vector block[WIDTH], shuffled[WIDTH];
     for (int lane = 0; lane < WIDTH; lane++) {
         block[lane] = TYPED(load)(first + offsets[lane], bytes);
@@ -64,7 +64,7 @@ TARGET INLINE int TYPED(side_by_side)(const char **rows, Py_ssize_t bytes) {
 }
 
 /* Copies the `left` features at `offsets`, or the first WIDTH of them, into a panel as they are. */
-TARGET INLINE void TYPED(collect)(const char **rows, int count, const Py_ssize_t *offsets, Py_ssize_t bytes,
+TARGET INLINE void TYPED(collect)(const char **rows, int count, const int64_t *offsets, Py_ssize_t bytes,
                                   Py_ssize_t left, Vector *panel) {
     if (left <= WIDTH / 2)
         for (Py_ssize_t lane = 0; lane < left; lane++)
@@ -99,15 +99,10 @@ TARGET INLINE Vector TYPED(rotate)(Vector values, int by) {
 }
 
 /* Fills a panel with shifted and scaled values. Adds them to `sums`, and their products to `squares`, which has a
- * row of WIDTH for each distance. */
-TARGET INLINE void TYPED(pack)(const char **rows, int count, const Py_ssize_t *offsets, Py_ssize_t bytes,
-                               Py_ssize_t left, REAL scale, Vector shift, Vector *panel, double *sums,
+ * row of WIDTH for each distance. Unless the features are `adjacent`, they have been collected in the panel. */
+TARGET INLINE void TYPED(pack)(const char **rows, int count, const int64_t *offsets, Py_ssize_t bytes,
+                               int adjacent, REAL scale, Vector shift, Vector *panel, double *sums,
                                double *squares) {
-    int adjacent = 1;
-    for (int lane = 1; lane < WIDTH; lane++)
-        adjacent &= offsets[lane] == offsets[0] + lane * bytes;
-    if (!adjacent)
-        TYPED(collect)(rows, count, offsets, bytes, left, panel);
     Vector sum = {0}, products[DISTANCES] = {{0}};
     for (Py_ssize_t r = 0, first = offsets[0]; r < count; r++) {
         Vector values = (adjacent ? TYPED(load)(rows[r] + first, bytes) : panel[r]) * scale - shift;
@@ -123,27 +118,23 @@ TARGET INLINE void TYPED(pack)(const char **rows, int count, const Py_ssize_t *o
         TYPED(add_to)(squares + distance * WIDTH, products[distance]);
 }
 
-/* Puts one panel's `squares` into its block on the diagonal of the Gram matrix. */
-TARGET INLINE void TYPED(place_squares)(const double *squares, double *block, Py_ssize_t pitch) {
-    for (int distance = 0; distance < DISTANCES; distance++)
-        for (int lane = 0; lane < WIDTH; lane++) {
-            Py_ssize_t i = (lane + FIRST_ROTATION[distance]) % WIDTH, j = (i + distance) % WIDTH;
-            block[Py_MAX(i, j) * pitch + Py_MIN(i, j)] = squares[distance * WIDTH + lane];
-        }
-}
-
-/* Multiplies DEPTH features by `across` panels. Meanwhile it fetches from `ahead` on, `pace` bytes for each row. */
+/* Multiplies DEPTH features by `across` panels. */
 TARGET INLINE void TYPED(multiply)(const REAL *band, const Vector *panels, int across, int count,
-                                   double *totals, Py_ssize_t pitch, const char *ahead, Py_ssize_t pace) {
+                                   double *totals, Py_ssize_t pitch, Streams *streams, int fetches) {
     Vector sums[DEPTH][3] = {{{0}}};
+    Streams ahead = *streams;
     for (Py_ssize_t r = 0; r < count; r++) {
-        __builtin_prefetch(ahead + r * pace, 0, 2);
+        if (fetches) {
+            __builtin_prefetch(ahead.own, 0, 2), ahead.own += ahead.own_pace;
+            __builtin_prefetch(ahead.other, 0, 2), ahead.other += ahead.other_pace;
+        }
 #pragma GCC unroll 8
         for (Py_ssize_t i = 0; i < DEPTH; i++)
 #pragma GCC unroll 3
             for (Py_ssize_t j = 0; j < across; j++)
                 sums[i][j] += band[r * WIDTH + i] * panels[j * PANEL + r];
     }
+    *streams = ahead;
 #pragma GCC unroll 8
     for (Py_ssize_t i = 0; i < DEPTH; i++)
 #pragma GCC unroll 3
@@ -151,19 +142,9 @@ TARGET INLINE void TYPED(multiply)(const REAL *band, const Vector *panels, int a
             TYPED(add_to)(totals + i * pitch + j * WIDTH, sums[i][j]);
 }
 
-/* How fast `multiply` fetches the next tile, so that it is done a little early. A burst would stall the loop. */
-static Py_ssize_t TYPED(fetching_pace)(const Samples *samples) {
-    Py_ssize_t calls = 0, row_bytes = samples->view->strides[samples->axes - 1];
-    for (Py_ssize_t f = WIDTH; f < samples->features; f += DEPTH)
-        calls += (f / WIDTH + 2) / 3;
-    Py_ssize_t pace = 1 + row_bytes * 9 / 8 / Py_MAX(1, calls);
-    return Py_MAX(-CACHE_LINE_BYTES, Py_MIN(CACHE_LINE_BYTES, pace));
-}
-
 /* Adds the products between different panels. */
-TARGET INLINE void TYPED(add_gram)(const Vector *tile, int count, Py_ssize_t features, double *gram,
-                                   const char *ahead, Py_ssize_t pace) {
-    Py_ssize_t pitch = (features + WIDTH - 1) / WIDTH * WIDTH;
+TARGET INLINE void TYPED(add_gram)(const Vector *tile, int count, Py_ssize_t features, double *gram, Py_ssize_t pitch,
+                                   Streams *streams) {
     for (Py_ssize_t f = WIDTH; f < features; f += DEPTH) {
         const REAL *band = (const REAL *)(tile + f / WIDTH * PANEL) + f % WIDTH;
         for (Py_ssize_t p = 0, left = f / WIDTH; left;) {
@@ -171,63 +152,54 @@ TARGET INLINE void TYPED(add_gram)(const Vector *tile, int count, Py_ssize_t fea
             int across = left == 4 ? 2 : (int)Py_MIN(left, 3);
             double *totals = gram + f * pitch + p * WIDTH;
             if (across == 3)
-                TYPED(multiply)(band, tile + p * PANEL, 3, count, totals, pitch, ahead, pace);
+                TYPED(multiply)(band, tile + p * PANEL, 3, count, totals, pitch, streams, 1);
             else if (across == 2)
-                TYPED(multiply)(band, tile + p * PANEL, 2, count, totals, pitch, ahead, pace);
-            else
-                TYPED(multiply)(band, tile + p * PANEL, 1, count, totals, pitch, ahead, pace);
-            p += across, left -= across, ahead += count * pace;
+                TYPED(multiply)(band, tile + p * PANEL, 2, count, totals, pitch, streams, 1);
+            else if (features < 4 * WIDTH)
+                TYPED(multiply)(band, tile + p * PANEL, 1, count, totals, pitch, streams, 1);
+            else /* This loop has the most loads for each product, so it leaves the fetching to the others. */
+                TYPED(multiply)(band, tile + p * PANEL, 1, count, totals, pitch, streams, 0);
+            p += across, left -= across;
         }
     }
 }
 
-/* Returns whether the result can be trusted, or -1 without memory. */
-TARGET static int TYPED(moments)(const Samples *samples, double *out) {
-    Py_ssize_t features = samples->features, panels = (features + WIDTH - 1) / WIDTH, width = panels * WIDTH;
-    size_t row_bytes = (PANEL + 1) * sizeof(REAL) + (width + 1 + DISTANCES) * sizeof(double) + sizeof(Py_ssize_t);
-    char *memory = calloc(width * row_bytes + CACHE_LINE_BYTES, 1);
-    if (!memory)
-        return -1;
-    Vector *tile = (Vector *)(memory + -(uintptr_t)memory % CACHE_LINE_BYTES), *shift = tile + panels * PANEL;
-    double *gram = (double *)(shift + panels), *squares = gram + width * width;
-    double *sums = squares + width * DISTANCES;
-    /* The lanes beyond the last feature keep offset 0, which is safe to read. Their sums are dropped. */
-    Py_ssize_t *offsets = (Py_ssize_t *)(sums + width);
-    for (Py_ssize_t f = 0; f < features; f++)
-        offsets[f] = offset_bytes(samples->view, samples->axes, samples->view->ndim, f);
-    REAL scale = choose_frame(samples, offsets, sums);
-    for (Py_ssize_t f = 0; f < features; f++)
-        ((REAL *)shift)[f] = (REAL)sums[f], sums[f] = 0;
-    Py_ssize_t bytes = sizeof(REAL) == sizeof(float) ? (Py_ssize_t)sizeof(float) : samples->view->itemsize;
-
+/* Adds the rows up to `end`, which is the end of a tile. */
+TARGET static void TYPED(add_rows)(const Samples *samples, Scattering *state, int64_t end, Fetch fetch) {
+    Py_ssize_t features = samples->features, products = 0;
+    Py_ssize_t bytes = sizeof(REAL) == sizeof(float) ? (Py_ssize_t)sizeof(float) : samples->item_bytes;
+    for (Py_ssize_t f = features < 4 * WIDTH ? WIDTH : 2 * WIDTH; f < features; f += DEPTH)
+        products += (f / WIDTH + 2) / 3;
+    /* The next tile is fetched a little early. */
+    int64_t pace = 1 + samples->table[1] * 9 / 8 / Py_MAX(1, products), turns = Py_MAX(1, products) * (end - state->done);
+    Streams streams = {NULL, fetch.bytes ? fetch.start : state->tile, Py_MAX(-CACHE_LINE_BYTES, Py_MIN(CACHE_LINE_BYTES, pace)),
+                       Py_MIN(CACHE_LINE_BYTES, (fetch.bytes + turns - 1) / turns)};
+    Vector *tile = (Vector *)state->tile;
     const char *rows[TILE_ROWS];
-    for (Py_ssize_t done = 0, pace = TYPED(fetching_pace)(samples); done < samples->rows;) {
-        int count = locate_tile(samples, done, rows);
-        for (Py_ssize_t p = 0; p < panels; p++)
-            TYPED(pack)(rows, count, offsets + p * WIDTH, bytes, features - p * WIDTH, scale, shift[p],
-                        tile + p * PANEL, sums + p * WIDTH, squares + p * WIDTH * DISTANCES);
-        done += count;
-        TYPED(add_gram)(tile, count, features, gram, row_at(samples, done), pace);
+    for (state->panel_width = WIDTH; state->done < end;) {
+        int count = locate_tile(samples, state, rows);
+        int64_t tiles = state->done / TILE_ROWS;
+        if (!state->scale)
+            choose_frame(samples, state, rows, count);
+        else if (!(tiles % TILES_A_SHIFT && tiles & (tiles - 1)))
+            move_shift(samples, state);
+        for (Py_ssize_t f = 0; f < features; f += WIDTH) {
+            Vector shift, *panel = tile + f / WIDTH * PANEL;
+            const int64_t *offsets = offsets_of(samples) + f;
+            int64_t apart = 0;
+            for (int lane = 0; lane < WIDTH; lane++)
+                shift[lane] = (REAL)state->shift[f + lane], apart |= offsets[lane] - offsets[0] - lane * bytes;
+            double *sums = state->sums + f, *squares = state->squares + f * DISTANCES;
+            if (apart) {
+                TYPED(collect)(rows, count, offsets, bytes, features - f, panel);
+                TYPED(pack)(rows, count, offsets, bytes, 0, state->scale, shift, panel, sums, squares);
+            } else
+                TYPED(pack)(rows, count, offsets, bytes, 1, state->scale, shift, panel, sums, squares);
+        }
+        state->done += count;
+        streams.own = row_at(samples, state->first, state->done);
+        TYPED(add_gram)(tile, count, features, state->gram, state->pitch, &streams);
     }
-
-    for (Py_ssize_t f = 0; f < width; f += WIDTH)
-        TYPED(place_squares)(squares + f * DISTANCES, gram + f * width + f, width);
-    double unit = 1.0 / scale, trace = 0, shifted_trace = 0, *scatter = out + features;
-    for (Py_ssize_t i = 0; i < features; i++) {
-        double excess = sums[i] / samples->rows;
-        out[i] = (((REAL *)shift)[i] + excess) * unit;
-        for (Py_ssize_t j = 0; j <= i; j++)
-            scatter[i * features + j] = scatter[j * features + i] =
-                (gram[i * width + j] - excess * sums[j]) * unit * unit;
-        trace += scatter[i * features + i];
-        shifted_trace += gram[i * width + i] * unit * unit;
-    }
-    free(memory);
-    /* Beside a large constant feature, the others' float32 products can underflow. */
-    if (sizeof(REAL) == sizeof(float) && trace * scale * scale < 1e-20 * samples->rows)
-        return 0;
-    /* A probe that hit an outlier leaves the shift far from the mean, and the correction cancels digits. */
-    return isfinite(trace) && shifted_trace <= 2 * trace;
 }
 
 #undef Vector

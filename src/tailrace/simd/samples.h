@@ -1,4 +1,4 @@
-/* What the loops of all instruction sets share: their types, and the walk over a strided array. */
+/* What the loops of all instruction sets share: the types of surveys and of packing. */
 
 /* What a survey finds, as it travels. Each pair has the lowest value's first, and then the highest's. */
 typedef struct {
@@ -86,129 +86,10 @@ static void begin_survey(Survey *survey, const Py_buffer *source, int is_fortran
 /* Flips these bits of a negative float. Flipping its sign alone gives the key of its magnitude. */
 #define FLIPPED(bits, flip) ((bits) ^ (((bits) >> (8 * sizeof(KEY) - 1)) & (flip)))
 
-/* An array of any strides, read as a matrix. Its leading axes are rows, and the others features. */
-typedef struct {
-    const Py_buffer *view;
-    int axes;
-    Py_ssize_t rows, features;
-} Samples;
-
 /* The processor's own prefetcher stops at each page's end. */
 #define PREFETCH_BYTES 4096
 
 INLINE void prefetch_ahead(const void *current, int bytes) {
     for (int ahead = 0; ahead < bytes; ahead += CACHE_LINE_BYTES)
         __builtin_prefetch((const char *)current + PREFETCH_BYTES + ahead, 0, 3);
-}
-
-/* Products are summed in their own type over one tile only. At 64 float32 features a tile fits the L1 cache. */
-#define TILE_ROWS 128
-#define PROBE_ROWS 32
-/* Lanes that are a distance apart meet in the product of two rotations: this one, and that by the distance more.
- * These choices need only the rotations by 1, 2, 5 and 8. */
-static const int FIRST_ROTATION[] = {0, 0, 0, 2, 1, 0, 2, 1, 0};
-
-static Py_ssize_t extent(const Py_buffer *view, int first_axis, int end_axis) {
-    Py_ssize_t size = 1;
-    for (int axis = first_axis; axis < end_axis; axis++)
-        size *= view->shape[axis];
-    return size;
-}
-
-static Py_ssize_t offset_bytes(const Py_buffer *view, int first_axis, int end_axis, Py_ssize_t index) {
-    Py_ssize_t offset = 0;
-    for (int axis = end_axis - 1; axis >= first_axis; axis--) {
-        offset += index % view->shape[axis] * view->strides[axis];
-        index /= view->shape[axis];
-    }
-    return offset;
-}
-
-INLINE const char *row_at(const Samples *samples, Py_ssize_t row) {
-    return (const char *)samples->view->buf + offset_bytes(samples->view, 0, samples->axes, row);
-}
-
-/* Finds the rows of the tile that starts at `first`, and returns how many there are. */
-INLINE int locate_tile(const Samples *samples, Py_ssize_t first, const char **rows) {
-    Py_ssize_t length = samples->view->shape[samples->axes - 1];
-    Py_ssize_t stride = samples->view->strides[samples->axes - 1];
-    int count = (int)Py_MIN(TILE_ROWS, samples->rows - first);
-    for (int done = 0; done < count;) {
-        const char *start = row_at(samples, first + done);
-        int run = (int)Py_MIN(count - done, length - (first + done) % length);
-        for (int i = 0; i < run; i++)
-            rows[done++] = start + i * stride;
-    }
-    return count;
-}
-
-INLINE double value_at(const char *place, Py_ssize_t bytes) {
-    return bytes == sizeof(float) ? *(const float *)place : *(const double *)place;
-}
-
-/* Adds a row to `sums`, and returns its largest magnitude. */
-INLINE double probe_row(const Samples *samples, Py_ssize_t row, const Py_ssize_t *offsets, double *sums) {
-    const char *start = row_at(samples, row);
-    double largest = 0;
-    for (Py_ssize_t f = 0; f < samples->features; f++) {
-        double value = value_at(start + offsets[f], samples->view->itemsize);
-        sums[f] += value;
-        largest = fabs(value) > largest ? fabs(value) : largest;
-    }
-    return largest;
-}
-
-/* Returns a power of two that brings the values near 2^16. `means` is zero, and becomes each feature's scaled,
- * approximate mean. The probed rows follow the golden ratio, which no period of the grid falls in step with. */
-INLINE float choose_frame(const Samples *samples, const Py_ssize_t *offsets, double *means) {
-    Py_ssize_t probes = Py_MIN(PROBE_ROWS, samples->rows);
-    double largest = 0;
-    for (Py_ssize_t i = 0; i < probes; i++) {
-        double place = (uint32_t)(i * 2654435769u) * 0x1p-32;
-        Py_ssize_t row = probes == samples->rows ? i : (Py_ssize_t)(place * samples->rows);
-        largest = fmax(largest, probe_row(samples, row, offsets, means));
-    }
-    int sparse = largest == 0;
-    for (Py_ssize_t row = 0; largest == 0 && row < samples->rows; row++)
-        largest = probe_row(samples, row, offsets, means);
-    int exponent = 0;
-    frexp(largest, &exponent);
-    float scale = ldexpf(1, Py_MAX(-120, Py_MIN(120, 16 - exponent)));
-    for (Py_ssize_t f = 0; f < samples->features; f++)
-        means[f] = sparse ? 0 : means[f] / probes * scale;
-    return scale;
-}
-
-/* Float32 products leave noise of up to 1e-8 of the largest variance in every direction. */
-#define WEAKEST_VARIANCE 1e-5
-
-/* Whether a scatter matrix's first `rank` directions all stand clear of that noise, or -1 without memory.
- * The pivots of a Cholesky factorisation that takes the largest first follow the eigenvalues. */
-static int resolves(const double *scatter, Py_ssize_t features, Py_ssize_t rank) {
-    double *left = malloc((rank + 1) * features * sizeof(double)), floor = 0;
-    if (!left)
-        return -1;
-    for (Py_ssize_t f = 0; f < features; f++) {
-        left[f] = scatter[f * features + f];
-        floor = fmax(floor, WEAKEST_VARIANCE * left[f]);
-    }
-    Py_ssize_t found = 0;
-    for (; found < rank; found++) {
-        Py_ssize_t pivot = 0;
-        for (Py_ssize_t f = 0; f < features; f++)
-            pivot = left[f] > left[pivot] ? f : pivot;
-        if (left[pivot] < floor)
-            break;
-        double *restrict row = left + (found + 1) * features, scale = 1 / sqrt(left[pivot]);
-        memcpy(row, scatter + pivot * features, features * sizeof(double));
-        for (const double *earlier = left + features; earlier < row; earlier += features)
-            for (Py_ssize_t f = 0; f < features; f++)
-                row[f] -= earlier[pivot] * earlier[f];
-        for (Py_ssize_t f = 0; f < features; f++) {
-            row[f] *= scale;
-            left[f] -= row[f] * row[f];
-        }
-    }
-    free(left);
-    return found == rank;
 }

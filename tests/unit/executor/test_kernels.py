@@ -9,10 +9,11 @@ from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import Chain, identity
 from tailrace.executor.kernels.gradients import gradient
 from tailrace.executor.kernels.reducers import Fold, Variance
-from tailrace.executor.kernels.samples.moments import merge_moments, piece_moments
+from tailrace.executor.kernels.samples.moments import merge_moments, piece_moments, scatter_kernel
 from tailrace.executor.kernels.samples.statistics import Histogram
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
+from tailrace.simd.binding import Layout
 from tests.unit.processors import LANES, limited_to
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -226,7 +227,7 @@ def test_weak_directions_of_float32_are_multiplied_in_float64(rng, layout, width
 @pytest.mark.parametrize("unit", [1e-38, 1e-19, 1, 1e19, 3e38])
 def test_small_fluctuations_survive_any_unit(rng, unit):
     rows = (unit * (1 + 1e-3 * rng.normal(size=(5000, 24)))).astype("f4")
-    assert _native.moments(rows, 1, 24, np.empty((25, 24)))
+    assert not scatter_kernel(Layout.of(rows), (1,), 24).run(rows, np.empty((25, 24)))
     assert_moments(piece_moments(rows, (1,), 1), rows, 1e-6)
 
 
@@ -292,8 +293,6 @@ def test_a_basis_is_stored_to_its_last_bit_and_the_rounding_is_measured(rng, kin
 def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.gather(bytearray(40), [(np.zeros(4, np.int16), 0, 0, (4, 4, bytes(16), 0, 0, 0))], True)
-    with pytest.raises(ValueError, match="features"):
-        _native.moments(np.zeros((4, 3), "f4"), 1, 1, np.empty((3, 3)))
     for arrays in (
         (),
         (np.zeros(4),) * 4,

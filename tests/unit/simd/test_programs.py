@@ -5,15 +5,21 @@ import itertools
 import mmap
 import subprocess
 import sys
+from functools import partial
 
 import msgspec
 import numpy as np
 import pytest
 
+from tailrace.executor.kernels.reducers import Fold
+from tailrace.executor.kernels.samples.moments import group_moments, scatter_kernel
+from tailrace.executor.kernels.scanning import as_scan
+from tailrace.graph.ir.fusing import kernel
 from tailrace.simd import binding, loops
 from tailrace.simd.binding import Layout, bind
 from tailrace.simd.programs import FUNCTIONS, Output, Program, Step, fused
 from tests.unit.graph.test_fusing import random_shape, with_random_strides
+from tests.unit.harness import Simulation
 from tests.unit.processors import LANES, limited_to
 
 ODD = [0.0, -0.0, 1.5, -2.25, 0.1, 1e-30, 3e30, np.inf, -np.inf, np.nan]
@@ -225,3 +231,42 @@ def test_the_loops_compile_for_arm():
 def test_llvm_is_loaded_only_when_a_program_is_bound():
     imports = "import sys, tailrace.bridge, tailrace.simd.binding, tailrace.executor.runner"
     subprocess.run([sys.executable, "-c", f"{imports}; assert 'llvmlite' not in sys.modules"], check=True)
+
+
+def assert_scan_gives_the_tasks_bits(function, *inputs):
+    scan = as_scan(function, *inputs)
+    ends = np.sort(np.random.default_rng(0).integers(scan.bound.size, size=30))
+    operands = scan.operands(*inputs)
+    for operand, place in zip(operands, scan.places, strict=True):
+        assert place is None or operand.ctypes.data == inputs[place[0]].ctypes.data + place[1]
+    (output,), flags = in_stretches(scan.bound, operands, ends)
+    assert not flags & scan.redo
+    np.testing.assert_equal(scan.value(output), function(*inputs))
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_a_scan_gives_what_its_task_does(order):
+    steps = np.random.default_rng(3).normal(size=(2, 50, 60, 40)).astype("f4")
+    x, (now, before) = Simulation({"x": steps}, (1,))["x"], [np.asarray(step, order=order) for step in steps]
+    change = kernel(abs((x - x.lag(1))[:, ::-1] / x.time).expression)
+    largest = Fold((0, 1), np.maximum, np.dtype("f4"))
+    assert_scan_gives_the_tasks_bits(partial(change.reduce, largest), now, before, np.array(0.1))
+    assert_scan_gives_the_tasks_bits(partial(group_moments, (2,), 4), now)
+    assert as_scan(partial(kernel(np.exp(x).expression).reduce, largest), now) is None
+
+
+def test_the_scatter_follows_a_profile_without_a_second_pass():
+    rng = np.random.default_rng(4)
+    rows = (np.linspace(0, 100, 30_000)[:, None] ** 2 + rng.normal(size=(30_000, 24))).astype("f4")
+    rows[:300] = 0
+    arriving, bound = np.full_like(rows, np.nan), scatter_kernel(Layout.of(rows), (1,), 1)
+
+    def arrive():
+        for count in range(1000, len(rows) + 1, 1000):
+            arriving[count - 1000 : count] = rows[count - 1000 : count]
+            yield bound.ready(0, arriving[:count].nbytes)
+        arriving[...] = np.nan
+
+    (table,), flags = in_stretches(bound, [arriving], arrive())
+    assert not flags
+    np.testing.assert_allclose(table[1:], np.cov(rows.T, ddof=0) * len(rows), 1e-7)

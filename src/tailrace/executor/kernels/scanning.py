@@ -10,6 +10,7 @@ import numpy as np
 from tailrace.executor.kernels.chains import readable
 from tailrace.executor.kernels.elementwise import Kernel, reduce_or_widen, same
 from tailrace.executor.kernels.reducers import Array, Reducer
+from tailrace.executor.kernels.samples.moments import Moments, group_moments, scatter_kernel
 from tailrace.simd.binding import GAVE_UP, OVERFLOWED, UNDERFLOWED, Bound, Layout, bind
 
 
@@ -43,7 +44,16 @@ def as_scan(function: Callable[..., Any], *inputs: Any) -> Scan | None:
         narrow, wide, reducer = given
         widened = partial(np.asarray, dtype=wide.dtype)
         return _reducing(narrow, reducer, inputs, value=widened, redo=OVERFLOWED | UNDERFLOWED)
+    if function is group_moments and len(given) == 2 and len(inputs) == 1:
+        return _scattering(inputs[0], *given)
     return None
+
+
+def _scattering(piece: Array, feature_axes: tuple[int, ...], rank: int | None) -> Scan | None:
+    if not (piece.flags.aligned and (bound := scatter_kernel(Layout.of(piece), feature_axes, rank))):
+        return None
+    samples = piece.size // bound.outputs[0].shape[1]
+    return Scan(bound, ((0, 0),), lambda piece: [piece], partial(Moments, samples))
 
 
 def _reducing(kernel: Kernel, reducer: Reducer, inputs: Sequence[Any], **options: Any) -> Scan | None:

@@ -4,13 +4,15 @@ No raw sum of squares is ever formed: near 1e19 it would overflow float32, and d
 """
 
 import math
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
-from tailrace.simd import _native
+from tailrace.simd.binding import Bound, Layout, bound_by, plan
+from tailrace.simd.vectors import LANES
 
 MIN_TILE_SAMPLES = 1024
 """With fewer, adding a wide tile's product to the total costs more than computing it."""
@@ -46,21 +48,49 @@ def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...], rank: int 
 
     NaN or infinity in it leaves the scatter's diagonal not finite.
     """
-    # The samples' order is free, so they are read in the order of memory.
-    sample_axes = [axis for axis in range(piece.ndim) if axis not in feature_axes]
-    sample_axes.sort(key=lambda axis: (piece.shape[axis] > 1, -abs(piece.strides[axis])))
-    samples = piece.transpose(*sample_axes, *feature_axes)
-    if not sample_axes:
-        samples = samples[None]
-    leading = samples.ndim - len(feature_axes)
-    features = math.prod(samples.shape[leading:])
+    features = math.prod(piece.shape[axis] for axis in feature_axes)
     if not piece.size:
         return no_moments(features, piece.dtype)
-    if piece.dtype in (np.float32, np.float64) and piece.flags.aligned:
+    if piece.flags.aligned and (kernel := scatter_kernel(Layout.of(piece), feature_axes, rank)):
         table = np.empty((features + 1, features))
-        if _native.moments(samples, leading, -1 if rank is None else rank, table):
+        if not kernel.run(piece, table):
             return Moments(piece.size // features, table)
-    return _centred_moments(samples, leading, features)
+    samples = piece.transpose(*_sample_axes(Layout.of(piece), feature_axes), *feature_axes)[None]
+    return _centred_moments(samples, samples.ndim - len(feature_axes), features)
+
+
+@lru_cache(256)
+def scatter_kernel(piece: Layout, feature_axes: tuple[int, ...], rank: int | None) -> Bound | None:
+    """The `Samples` of `scatter.h`, for aligned floats. Its output is a table of `Moments`.
+
+    It gives up if a sample is not finite, or lies so far from the rest that digits were lost.
+    """
+    dtype, shape, strides = piece
+    if dtype not in (np.float32, np.float64) or not (size := math.prod(shape)):
+        return None
+    sample_axes = _sample_axes(piece, feature_axes)
+    axes = [[1, 0]]
+    for axis in reversed(sample_axes):
+        if axes[-1][0] == 1:
+            axes[-1] = [shape[axis], strides[axis]]
+        elif strides[axis] == math.prod(axes[-1]):
+            axes[-1][0] *= shape[axis]
+        else:
+            axes.append([shape[axis], strides[axis]])
+    offsets = np.zeros(1, int)
+    for axis in feature_axes:
+        offsets = np.add.outer(offsets, strides[axis] * np.arange(shape[axis])).ravel()
+    features, padded = len(offsets), [*offsets, *[0] * (-len(offsets) % LANES)]
+    head = dtype.itemsize, size // features, features, len(axes), -1 if rank is None else rank
+    table = Layout.dense(np.float64, (features + 1, features), (0, 1))
+    walk = [(axis, shape[axis]) for axis in (*sample_axes, *feature_axes)]
+    return bound_by([plan("scatter", size, 2, *head, *np.ravel(axes), *padded)], [piece], [table], walk)
+
+
+def _sample_axes(piece: Layout, feature_axes: tuple[int, ...]) -> list[int]:
+    """The samples' order is free, so they are read in the order of memory."""
+    others = [axis for axis in range(len(piece.shape)) if axis not in feature_axes]
+    return sorted(others, key=lambda axis: (piece.shape[axis] > 1, -abs(piece.strides[axis])))
 
 
 @np.errstate(invalid="ignore", over="ignore")
