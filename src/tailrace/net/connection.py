@@ -82,6 +82,8 @@ class Connection(asyncio.BufferedProtocol):
         """Set it to have large payloads received in threads."""
         self.turn = Turn()
         """The place in the pump's order of the payload that is coming."""
+        self.asks: Callable[[Connection], None] | None = None
+        """It is called when the peer has begun a body that needs a further grant."""
         self.shared: Callable[[int, int], memoryview] | None = None
         """Set it before `adopt` if the peer leaves payloads in shared memory. See `FrameReader`."""
         self.may_lend: Callable[[Payload], bool] | None = None
@@ -207,6 +209,24 @@ class Connection(asyncio.BufferedProtocol):
         """Whether a payload has partly come over the network."""
         return self.token is not None and self._reader is not None and self._reader.unfilled is not None
 
+    @property
+    def asked_bytes(self) -> int:
+        return self._segments.asked_bytes if self._segments else 0
+
+    @property
+    def taken_bytes(self) -> int:
+        return self._segments.taken_bytes if self._segments else 0
+
+    @property
+    def round_trip_s(self) -> float:
+        return 0.0 if self._is_closing() else sockets.round_trip_s(self._socket)
+
+    def grant(self, total_bytes: int) -> None:
+        """Lets a rank send this many bytes of bodies on the link, counted from its beginning."""
+        if self._segments and self._segments.granted != total_bytes:
+            self._segments.granted, self._segments.owes_header = total_bytes, True
+            self.drain()
+
     def limit_window(self, bytes_per_s: float) -> None:
         """Keeps a peer that can send at this rate from filling the network's queues."""
         if not self._is_closing():
@@ -218,12 +238,9 @@ class Connection(asyncio.BufferedProtocol):
         return not self._is_closing() and sockets.is_unanswered(self._socket)
 
     def hold(self, held: bool) -> None:
-        """Stops reading for the time being, or goes on."""
+        """Stops reading for the time being, or goes on. The pump first finishes a body that it has begun."""
         self._held = held
-        if self._pumped_bytes is None:
-            self._choose_reader()
-        elif held:  # The caller does not expect to be given a frame.
-            asyncio.get_running_loop().call_soon(self._stop_pump_if_held)
+        self._choose_reader()
 
     def count_pumped(self) -> None:
         """Brings `heard` and `traffic` up to date with what the pump has read, or has yet to."""
@@ -318,6 +335,8 @@ class Connection(asyncio.BufferedProtocol):
             self._give_up(str(error))
         if self._segments and (self._segments.owes_header or self._tls):
             self.drain()
+        if self.asks and self._segments and self._segments.asked_bytes > self._segments.granted:
+            self.asks(self)
         if self._is_paused or (self.pump and self._segments and self._segments.unfilled):
             self._choose_reader()
 
@@ -352,10 +371,6 @@ class Connection(asyncio.BufferedProtocol):
         if self._pumped_bytes is not None and self.pump and self._segments:
             return self.pump.end(self._segments.stream)
         return None
-
-    def _stop_pump_if_held(self) -> None:
-        if self._held and (outcome := self._stop_pump()):
-            self._pumped(*outcome)
 
     @property
     def _socket(self) -> socket.socket:

@@ -122,17 +122,21 @@ def make_control_link(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, CONTROL_LINK_RETRY_MS)
 
 
+def round_trip_s(sock: socket.socket) -> float:
+    """The least that the kernel has measured lately."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT_US.stop)
+    return int.from_bytes(info[TCP_INFO_MIN_RTT_US], sys.byteorder) / 1e6
+
+
 def limit_window(sock: socket.socket, bytes_per_s: float) -> None:
     """Lets the peer have only as much under way as this rate needs to double, and `QUEUE_S` more.
 
     Left alone, TCP sends more until the slowest hop's queue overflows. Every other packet on that hop then
     waits behind the whole queue, or is dropped. The kernel may widen the window again, so repeat the call.
     """
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT_US.stop)
-    round_trip_s = int.from_bytes(info[TCP_INFO_MIN_RTT_US], sys.byteorder) / 1e6
     segment_bytes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
     window_bytes = max(
-        round(bytes_per_s * (ROUND_TRIPS * round_trip_s + QUEUE_S)),
+        round(bytes_per_s * (ROUND_TRIPS * round_trip_s(sock) + QUEUE_S)),
         LEAST_WINDOW_SEGMENTS * segment_bytes,
         LEAST_WINDOW_BYTES,
     )

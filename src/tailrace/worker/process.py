@@ -200,9 +200,9 @@ class _StoreShell(Shell[Store]):
         """Done once the cluster is stopped, or the scheduler of another has dismissed this worker."""
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
         self._started_bytes = self._private_bytes = _private_bytes()
-        self._intake = Intake(self.connections)
-        self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self.pump: Pump = Pump()
+        self._intake = Intake(self.connections, working_s=self.pump.working_s)
+        self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._deposits = Deposits(self._arena, self._make_room_and_take)
         self._executors: dict[Link, Executor] = {}
         self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
@@ -284,12 +284,12 @@ class _StoreShell(Shell[Store]):
 
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, TileCopy):
+            key = message.key
             if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
+                self._intake.begin(link, key, size_bytes)
                 return memoryview(bytearray(size_bytes))
-            turn = self.connections[link].turn = Turn(
-                self.machine.view.priority_of(message.key), message.key.step
-            )
-            self._intake.begin(link, message.key, size_bytes, turn.priority)
+            self.connections[link].turn = Turn(self.machine.view.priority_of(key), key.step)
+            self._intake.begin(link, key, size_bytes)
             return self._take_buffer(link, size_bytes)
         self.connections[link].turn = Turn()
         if isinstance(message, Blob):
@@ -344,7 +344,9 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Probe) and self.machine.is_summoned_by(message):
             self._locator.hear_of(message.scheduler)
             self.follow_contact()
-        if isinstance(message, Attach) and not message.bulk:
+        if isinstance(message, Attach) and message.bulk:
+            self._intake.attach(link)
+        elif isinstance(message, Attach):
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)
         elif isinstance(message, Join):

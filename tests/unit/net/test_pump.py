@@ -87,7 +87,7 @@ def with_peer(story):
     uvloop.run(run())
 
 
-@pytest.mark.parametrize("fate", ["pauses", "is held", "closes", "resets"])
+@pytest.mark.parametrize("fate", ["pauses", "closes", "resets"])
 def test_the_pump_gives_the_socket_back_whatever_the_sender_does(fate):
     async def story(peer):
         sent, before_bytes = peer.frame(PAYLOAD) + peer.frame(PAYLOAD), peer.receiver.traffic.bytes_in
@@ -95,18 +95,8 @@ def test_the_pump_gives_the_socket_back_whatever_the_sender_does(fate):
         await peer.send(sent[: 9 << 20])
         await peer.until_read(before_bytes + (9 << 20))
         assert peer.receiver.heard and await peer.heard.get() == PAYLOAD
-        if fate == "is held":
-            peer.receiver.hold(True)
-            await asyncio.sleep(0)
-            sending = asyncio.create_task(peer.send(sent[9 << 20 :]))
-            await asyncio.sleep(0.02)
-            peer.receiver.count_pumped()
-            assert peer.receiver.traffic.bytes_in == before_bytes + (9 << 20)
-            peer.receiver.hold(False)
-            await sending
-        elif fate == "pauses":
+        if fate == "pauses":
             await peer.send(sent[9 << 20 :])
-        if fate in ("pauses", "is held"):
             assert [await peer.heard.get(), await peer.heard.get()] == [PAYLOAD, b""]
             assert peer.receiver.traffic.bytes_in == before_bytes + len(sent)
             peer.socket.shutdown(socket.SHUT_WR)
@@ -117,6 +107,26 @@ def test_the_pump_gives_the_socket_back_whatever_the_sender_does(fate):
             peer.socket.shutdown(socket.SHUT_WR)
         assert await peer.heard.get() is Ending.CLOSED
         assert 2 <= peer.receiver.pump.fill.call_count < 6
+
+    with_peer(story)
+
+
+def test_a_held_link_fills_no_buffer_until_it_is_let_go():
+    async def story(peer):
+        sent, allocated = peer.frame(PAYLOAD), asyncio.Event()
+
+        def allocate(message, size_bytes):
+            peer.receiver.hold(True)
+            allocated.set()
+            return frames.allocate(message, size_bytes)
+
+        peer.receiver._inner_readers[0]._allocate = allocate
+        sending = asyncio.create_task(peer.send(sent))
+        await allocated.wait()
+        assert not (peer.receiver.pump.fill.called or peer.receiver._transport.is_reading())
+        peer.receiver.hold(False)
+        assert await peer.heard.get() == PAYLOAD
+        await sending
 
     with_peer(story)
 

@@ -3,15 +3,13 @@
 import asyncio
 from collections import Counter
 from math import inf
-from socket import TCP_INFO
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
 from tailrace.net.activity import Work
 from tailrace.net.connection import Traffic
-from tailrace.net.sockets import QUEUE_S, limit_window
+from tailrace.net.pump import Turn
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.control.step_timings import LINK
@@ -26,13 +24,18 @@ PIECE_BYTES, RANKS, TICKS_A_STEP = 10_000_000, 10, 50
 
 
 class Socket:
-    is_in_transfer = False
+    is_in_transfer, turn, limit_bytes_per_s = False, Turn(), inf
 
     def __init__(self):
-        self.traffic, self.held, self.heard = Traffic(), False, False
+        self.traffic, self.is_read, self.heard = Traffic(), True, False
+
+    @property
+    def held(self):
+        """Beside the other links, one with the least window brings next to nothing."""
+        return self.limit_bytes_per_s == 0 or not self.is_read
 
     def hold(self, held):
-        self.held = held
+        self.is_read = not held
 
     def limit_window(self, bytes_per_s):
         self.limit_bytes_per_s = bytes_per_s
@@ -284,29 +287,3 @@ def test_a_task_that_is_no_longer_than_an_earlier_one_does_not_hang():
 def test_a_new_executor_counts_as_hung_if_those_before_it_kept_overrunning(overrunning_s, is_hung):
     timing = TaskTimer(Tasks([])).timing(0, 1.0, 100, 1.0, overrunning_s)
     assert bool(timing and timing.is_hung) is is_hung
-
-
-@pytest.mark.parametrize(
-    "ranks",
-    [12, pytest.param(256, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3501"))],
-)
-def test_the_windows_of_all_ranks_together_hold_only_a_moment_of_a_slow_link(ranks):
-    """Whatever they hold may be in the network's queue, ahead of an alert's summary."""
-    bytes_per_s, step_bytes, now = 50_000_000, 38_000_000, 0.0
-    links = {rank: Socket() for rank in range(ranks)}
-    intake = Intake(links, lambda: now)
-    for rank in links:
-        intake.begin(rank, Key(Kind.PIECE, 0, rank), step_bytes // ranks)
-    for _ in range(12):  # The worker learns the link's rate.
-        now += 0.05
-        for link in links.values():
-            link.traffic.bytes_in += bytes_per_s // 20 // ranks
-        intake.tick(bytes_per_s)
-
-    receiver = mock.Mock()
-    receiver.getsockopt = lambda level, option, size=0: bytes(size) if option == TCP_INFO else 1448
-    for link in links.values():
-        if not link.held:
-            limit_window(receiver, link.limit_bytes_per_s)
-    under_way_bytes = sum(call.args[-1] for call in receiver.setsockopt.call_args_list)
-    assert 0 < under_way_bytes / bytes_per_s < 5 * QUEUE_S

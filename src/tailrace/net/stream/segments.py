@@ -124,11 +124,22 @@ class Segments(Reader):
         """How much of the large body has come. It grows while the pump has the link."""
         return _receiver.landed(self.stream)
 
+    @property
+    def taken_bytes(self) -> int:
+        """The bytes of all bodies that have come."""
+        return self._received_bytes + self.landed_bytes
+
+    @property
+    def asked_bytes(self) -> int:
+        """The same once the body that is coming is whole."""
+        return self._received_bytes + self.coming_bytes
+
     def header_for(self, body: Payload) -> bytes:
         """Makes the body the next segment. The caller sends this header, the body and the body's tag."""
         number = self._confirmed + len(self.unconfirmed)
         self._serial += 1
-        answer = (self._received, self._damaged, self.granted)
+        # After damage, the peer must first finish a body whose header has been passed over.
+        answer = (self._received, self._damaged, UNLIMITED if self._failed_tries else self.granted)
         header = self._mark + FIELDS.pack(self._serial, self._round, number, len(body), *answer)
         self.owes_header, self._bytes_to_confirm = False, 0
         if body:
@@ -162,8 +173,8 @@ class Segments(Reader):
         self._bytes_to_confirm += OVERHEAD_BYTES * (received - self._received)
         self._bytes_to_confirm += received_bytes - self._received_bytes
         self._received, self._received_bytes, self._damaged = received, received_bytes, damaged
-        self.coming_bytes, self._failed_tries = coming_bytes, tries
         self.owes_header |= not is_intact
+        self.coming_bytes, self._failed_tries = coming_bytes, tries
         self._note_answer(*answer)
         if (body := self._large_body) is not None:  # Its tag is all that has been parsed.
             self._large_body = None

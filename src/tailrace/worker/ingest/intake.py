@@ -1,23 +1,26 @@
-"""Taking large pieces in a few at a time, so that tasks start on the first while the rest still come.
+"""The pieces that are on their way to a worker: how fast they come, and which come first.
 
-Read all at once, they would all be complete at the last moment, with the executors idle until then. More are
-let in whenever those few do not fill the link. The highest priority goes first, and then the
-earliest step.
+Large ones come a few at a time, so that tasks start on the first while the rest still come. More are let in
+whenever those few do not fill the link. The highest priority goes first, and then the earliest step.
 
 Their senders, ranks and workers alike, may have only as much under way as keeps the link busy. Any more would
-lie in the network's queues, in front of summaries, partial results and heartbeats.
+lie in the network's queues, in front of summaries, partial results and heartbeats. TCP's windows see to that
+on a calm link, and grants on a full one (`grants.py`).
 """
 
-from asyncio import Future
+import asyncio
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
+from heapq import nsmallest
 from math import inf
 from time import monotonic
 from typing import NamedTuple
 
 from tailrace.net.connection import Connection
+from tailrace.net.stream.parsing import READ_BYTES
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.messages import Key
+from tailrace.worker.ingest.grants import POLL_S, Grants
 
 LARGE_BYTES = 4 << 20
 AT_ONCE = 3
@@ -33,7 +36,6 @@ class _Arrival(NamedTuple):
     connection: Connection
     began_at: float
     read_before_bytes: int
-    priority: int
 
     @property
     def read_bytes(self) -> int:
@@ -42,29 +44,39 @@ class _Arrival(NamedTuple):
 
 class Intake:
     def __init__(
-        self, connections: Mapping[Link, Connection], clock: Callable[[], float] = monotonic
+        self,
+        connections: Mapping[Link, Connection],
+        clock: Callable[[], float] = monotonic,
+        working_s: Callable[[], float] = float,
     ) -> None:
+        """`working_s` is as in `Pump`."""
+        self.grants = Grants(clock, working_s)
         self.slowest_s = 0.0
         """How long a large piece may take to come. Every heartbeat to a rank says so."""
         self._slowest = (0.0, 0)
         """The longest that a piece has taken lately, and its rank."""
-        self._connections, self._clock = connections, clock
+        self._connections, self._clock, self._working_s = connections, clock, working_s
         self._arrivals: dict[Link, _Arrival] = {}
-        self._held: set[Link] = set()
-        self._unready: dict[Link, Future[None]] = {}
+        self._in_line: dict[Link, tuple[int, int]] = {}
+        """The large pieces, each with its place in the order."""
+        self._first: set[Link] = set()
+        """Those of them whose turn it is. The others get the least window."""
+        self._unready: set[Link] = set()
+        self._is_granting = False
         self._at_once = AT_ONCE
         self._bytes_per_s = BEST_BYTES_PER_S
         """The rate at which pieces have come lately. It only halves in a tick, so a pause costs little."""
         self._took_s: deque[float] = deque(maxlen=1)
-        self._ended_bytes = 0
+        self._ended_bytes = self._small_bytes = 0
         self._ended_s = self._busy_since = 0.0
         self._completed = False
         """Whether a large piece has been completed since the last tick."""
-        self._at_last_tick = self.totals()
+        self._at_last_tick = (0, 0.0, working_s())
 
     def totals(self) -> tuple[int, float]:
         """The bytes of pieces that have been read so far, and for how long any has been on its way."""
-        size_bytes = self._ended_bytes + sum(arrival.read_bytes for arrival in self._arrivals.values())
+        size_bytes = self._ended_bytes + self._small_bytes
+        size_bytes += sum(arrival.read_bytes for arrival in self._arrivals.values())
         return size_bytes, self._ended_s + (self._clock() - self._busy_since if self._arrivals else 0.0)
 
     def take_slowest_rank(self) -> int:
@@ -76,23 +88,37 @@ class Intake:
         """Resets the transfer times for a new placement's pieces. Two steps' worth of times are kept."""
         self._took_s = deque(maxlen=2 * len(sizes))
         self.slowest_s = sum(size for size in sizes if size >= LARGE_BYTES) / BEST_BYTES_PER_S
+        self.grants.expect(sum(sizes))
 
-    def begin(self, link: Link, key: Key, size_bytes: int, priority: int = 0) -> None:
+    def attach(self, link: Link) -> None:
+        """The link has turned out to be a rank's bulk link."""
+        self._connections[link].asks = self._hear_request
+        self.grants.add(self._connections[link])
+
+    def begin(self, link: Link, key: Key, size_bytes: int) -> None:
+        """The link's `turn` must be that of the piece."""
+        if size_bytes <= READ_BYTES:  # It has come with its message.
+            self._small_bytes += size_bytes
+            return
         connection, now = self._connections[link], self._clock()
         if not self._arrivals:
             self._busy_since, self._completed = now, True
-        self._arrivals[link] = _Arrival(
-            key, size_bytes, connection, now, connection.traffic.bytes_in, priority
-        )
+        self._arrivals[link] = _Arrival(key, size_bytes, connection, now, connection.traffic.bytes_in)
         if size_bytes >= LARGE_BYTES:
-            self._throttle()
-            self._limit_windows({link} - self._held)  # Holding a link has limited its window already.
+            self._in_line[link] = (-connection.turn.priority, key.step)
+            self._limit_windows(self._take_turns() | {link})
 
-    def hold_until(self, link: Link, ready: Future[None]) -> None:
+    def hold_until(self, link: Link, ready: asyncio.Future[None]) -> None:
         """Reads nothing from the link, whatever it is bringing, until its buffer is ready."""
-        self._unready[link] = ready
-        ready.add_done_callback(lambda _: self._throttle())
-        self._throttle()
+        connection = self._connections[link]
+
+        def go_on(_: object) -> None:
+            self._unready.discard(link)
+            connection.hold(False)
+
+        self._unready.add(link)
+        connection.hold(True)
+        ready.add_done_callback(go_on)
 
     def end(self, link: Link) -> None:
         if (arrival := self._arrivals.get(link)) is None:
@@ -104,7 +130,7 @@ class Intake:
             self._took_s.append(took_s)
             self.slowest_s = max(self._took_s, default=self.slowest_s)
             self._completed = True
-            self._throttle()
+            self._limit_windows(self._take_turns())
 
     def tick(self, link_bytes_per_s: float) -> None:
         """Adjusts how many large pieces are read at once, so that they fill the link.
@@ -113,22 +139,30 @@ class Intake:
         """
         for link in self._arrivals.keys() - self._connections.keys():
             self._forget(link, self._arrivals[link].read_bytes)
-        before, self._at_last_tick = self._at_last_tick, self.totals()
-        size_bytes, busy_s = self._at_last_tick[0] - before[0], self._at_last_tick[1] - before[1]
+        self.grants.keep(self._connections.values())
+        total_bytes, total_s = self.totals()
+        before, self._at_last_tick = (
+            self._at_last_tick,
+            (total_bytes - self._small_bytes, total_s, self._working_s()),
+        )
+        size_bytes, busy_s, working_s = (
+            now - then for now, then in zip(self._at_last_tick, before, strict=True)
+        )
+        self.grants.watch_calm(size_bytes, busy_s - working_s)
+        self._grant_soon()
         if link_bytes_per_s == inf:
             filled = self._completed
         else:
             filled = size_bytes >= FILLED_SHARE * link_bytes_per_s * busy_s
         if filled and busy_s:
             self._at_once = max(AT_ONCE, self._at_once - 1)
-        elif self._held and not self._unready:
+        elif self._at_once < len(self._arrivals) and not self._unready:
             self._at_once *= 2
-        for link in (
-            self._held & self._connections.keys()
-        ):  # They are silent only because this worker is not reading.
-            self._connections[link].heard = True
+        # These are silent only because of this worker.
+        for connection in (*self.grants.waiting(), *filter(None, map(self._connections.get, self._unready))):
+            connection.heard = True
         self._completed = False
-        self._throttle()
+        self._take_turns()
         if busy_s:
             self._bytes_per_s = max(size_bytes / busy_s, self._bytes_per_s / 2)
         self._limit_windows(self._arrivals)
@@ -146,27 +180,38 @@ class Intake:
             connection.limit_window(link_bytes_per_s / len(others))
 
     def _limit_windows(self, links: Iterable[Link]) -> None:
-        """Divides the rate among the links that are being read. A held one gets the least window."""
-        share = self._bytes_per_s / max(1, len(self._arrivals.keys() - self._held))
+        """Divides the rate among the pieces that do not wait for their turn."""
+        share = self._bytes_per_s / max(1, len(self._arrivals) - len(self._in_line) + len(self._first))
         for link in links:
-            self._connections[link].limit_window(0 if link in self._held else share)
+            waits = link in self._in_line and link not in self._first
+            self._arrivals[link].connection.limit_window(0 if waits else share)
 
     def _forget(self, link: Link, read_bytes: int) -> None:
         del self._arrivals[link]
+        self._in_line.pop(link, None)
+        self._first.discard(link)
         self._ended_bytes += read_bytes
         if not self._arrivals:
             self._ended_s += self._clock() - self._busy_since
 
-    def _throttle(self) -> None:
-        turns = {
-            link: (-arrival.priority, arrival.key.step)
-            for link, arrival in self._arrivals.items()
-            if arrival.size_bytes >= LARGE_BYTES
-        }
-        held = set(sorted(turns, key=turns.__getitem__)[self._at_once :])
-        self._unready = {link: ready for link, ready in self._unready.items() if not ready.done()}
-        held.update(self._unready)
-        changed, self._held = (held ^ self._held) & self._connections.keys(), held
-        self._limit_windows(changed & self._arrivals.keys())
-        for link in changed:
-            self._connections[link].hold(link in held)
+    def _take_turns(self) -> set[Link]:
+        """Returns the links whose turns have begun or ended."""
+        before, self._first = (
+            self._first,
+            set(nsmallest(self._at_once, self._in_line, self._in_line.__getitem__)),
+        )
+        return before ^ self._first
+
+    def _hear_request(self, connection: Connection) -> None:
+        self.grants.ask(connection)
+        self._grant_soon()
+
+    def _grant_soon(self, delay_s: float = 0.0) -> None:
+        if self.grants.is_busy and not self._is_granting:
+            self._is_granting = True
+            asyncio.get_running_loop().call_later(delay_s, self._grant)
+
+    def _grant(self) -> None:
+        self._is_granting = False
+        self.grants.advance(self._at_once)
+        self._grant_soon(POLL_S)
