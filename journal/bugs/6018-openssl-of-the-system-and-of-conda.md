@@ -1,6 +1,6 @@
 # 6018: A C code with the system's HDF5 cannot open a bridge from a conda Python
 
-State: open. Harm: stops. Found by a model that tested 0.7.0.
+State: fixed, if `cryptography` comes from its wheel. Harm: stops. Found by a model that tested 0.7.0.
 
 ## How it showed
 
@@ -8,8 +8,14 @@ The code has loaded the system's OpenSSL through HDF5. The rank's Python then fa
 
 ## Cause
 
-A rank imports `ssl`, although its own links carry no TLS.
+A rank imports `ssl`, although its own links carry no TLS. uvloop needs that module's names.
+
+## Fix
+
+A Python that the library has started itself imports the bridge with a module of empty names in the place of `ssl`. A host's own Python is left alone.
+Falling back on asyncio's loop was not chosen, since those ranks would then run on a loop that nothing else tests. A namespace of its own by `dlmopen` would bring a second C library.
+Conda's build of `cryptography` links conda's OpenSSL too, and would clash in the same way. That was not tried, and the manual says to take the wheel.
 
 ## Test
 
-It has no expected failure yet.
+`test_a_host_may_have_loaded_an_openssl_that_is_too_old_for_python` in `tests/cluster/bridge/test_native.py`. The finder's case, with conda's Python 3.13 and Debian's libcurl, passes too.

@@ -90,7 +90,7 @@ def _environment_header() -> str:
         "        sys.path[:] = [folder + path for path in os.fsdecode(file.read()).splitlines()]\n"
         f"else: sys.path[:0] = {paths!r}\n"
         "from tailrace.native.embedded import install\n"
-        f"install({__version__!r}, calls, report)"
+        f"install({__version__!r}, calls, report, is_own)"
     )
     values = {
         "PYTHON": sys.executable,

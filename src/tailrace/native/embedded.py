@@ -1,9 +1,11 @@
 """The first Python to run in a C or Fortran rank. It hands the library its entry points."""
 
 import os
+import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from ctypes import CFUNCTYPE, c_char_p, c_int, c_void_p, cast
+from types import ModuleType
 
 from tailrace import __version__
 
@@ -12,8 +14,10 @@ ERROR = -1
 _callbacks: list[object] = []  # The library holds bare pointers to these.
 
 
-def install(library_version: str, calls_address: int, report_address: int) -> None:
-    """Fills in a `struct tailrace_calls`, or reports why not."""
+def install(
+    library_version: str, calls_address: int, report_address: int, is_own_python: bool = False
+) -> None:
+    """Fills in a `struct tailrace_calls`, or reports why not. A host may share its Python instead."""
     write = CFUNCTYPE(None, c_char_p)(report_address)
 
     def report(message: str) -> None:
@@ -25,7 +29,7 @@ def install(library_version: str, calls_address: int, report_address: int) -> No
             f"{__version__}; link it again with `tailrace config --libs`"
         )
         return
-    with _without_blas_threads():
+    with _without_blas_threads(), _without_ssl() if is_own_python else nullcontext():
         from tailrace.native.calls import SIGNATURES, Calls
 
     calls = Calls(report)
@@ -45,6 +49,29 @@ def _guarded(name: str, call: Callable[..., int], report: Callable[[str], None])
             return ERROR
 
     return guarded
+
+
+class _AnyNames(ModuleType):
+    """It has every constant, and every class."""
+
+    def __getattr__(self, name: str) -> int | type:
+        if name.startswith("__"):
+            raise AttributeError(name)
+        return 0 if name.isupper() else type(name, (OSError,), {})
+
+
+@contextmanager
+def _without_ssl() -> Iterator[None]:
+    """A rank's links carry no TLS, but uvloop imports `ssl` for its names.
+
+    The real module cannot be loaded beside an older OpenSSL, which a host gets with the system's HDF5.
+    """
+    names = sys.modules.setdefault("ssl", _AnyNames("ssl"))
+    try:
+        yield
+    finally:
+        if isinstance(names, _AnyNames):
+            del sys.modules["ssl"]
 
 
 @contextmanager

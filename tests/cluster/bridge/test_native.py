@@ -267,6 +267,21 @@ def test_a_rank_with_a_bundle_hardly_touches_the_python_environment(tmp_path, is
     assert len(looked_up) < 10 if is_unpacked else len(looked_up) > 1000
 
 
+def test_a_host_may_have_loaded_an_openssl_that_is_too_old_for_python(cluster, client, tmp_path):
+    (tmp_path / "old.c").write_text("int version = 0;")
+    need_to_link()
+    run("cc", "-shared", "-Wl,-soname,libssl.so.3", "old.c", "-o", "libssl.so.3", cwd=tmp_path)
+    old = "-Wl,--no-as-needed", tmp_path / "libssl.so.3", f"-Wl,-rpath,{tmp_path}"
+    program = build(HERE / "named.c", tmp_path, *old)
+    with running(program, cluster.address, "0") as first, running(program, cluster.address, "1") as second:
+        eventually(lambda: client.status().run or first.poll() is not None)
+        assert first.poll() is None
+        job = client.submit({"u": client.array("u") + 0})
+        for host in first, second:
+            host.communicate(timeout=PATIENCE_S)
+    assert list(job.results("u", start=0, timeout=PATIENCE_S))[-1].value.tolist() == [1, 1]
+
+
 @pytest.mark.parametrize("source", ["named.c", "named.f90"])
 def test_ranks_state_their_names_and_steps_and_get_one_id(cluster, client, tmp_path, source):
     """Without the launch id that they give, the two processes would form no run."""

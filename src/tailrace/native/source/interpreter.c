@@ -57,8 +57,8 @@ int tailrace_interpreter_runs(void) {
 static const char *install(struct tailrace_calls *calls, void (*report)(const char *)) {
     /* A process has room for one Python, so a host that already runs one shares it. */
     void *library = RTLD_DEFAULT;
-    int is_bundled = 0;
-    if (!tailrace_interpreter_runs()) {
+    int is_bundled = 0, is_own = !tailrace_interpreter_runs();
+    if (is_own) {
         char home[PATH_MAX], libpython[PATH_MAX];
         is_bundled = find_in_bundle(home, TAILRACE_BUNDLED_HOME) &&
                      find_in_bundle(libpython, TAILRACE_BUNDLED_LIBPYTHON);
@@ -69,8 +69,8 @@ static const char *install(struct tailrace_calls *calls, void (*report)(const ch
     }
 
     char script[sizeof TAILRACE_BOOTSTRAP + 128];
-    snprintf(script, sizeof script, "exec(%s, {'calls': %zu, 'report': %zu, 'is_bundled': %d})",
-             TAILRACE_BOOTSTRAP, (size_t)calls, (size_t)report, is_bundled);
+    snprintf(script, sizeof script, "exec(%s, {'calls': %zu, 'report': %zu, 'is_bundled': %d, 'is_own': %d})",
+             TAILRACE_BOOTSTRAP, (size_t)calls, (size_t)report, is_bundled, is_own);
     PyGILState_STATE gil = PYTHON(PyGILState_Ensure)();
     int failed = PYTHON(PyRun_SimpleStringFlags)(script, NULL);
     PYTHON(PyGILState_Release)(gil);
