@@ -293,7 +293,8 @@ class Outbox:
         """Offers the copies that were sent, so that the primary can ask for those that it lacks.
 
         Call it in a new epoch, and on a new bulk link. A new primary is simply sent the due steps, since it
-        lacks them, and the rank might read its answer a step late.
+        lacks them, and the rank might read its answer a step late. It also gets the summaries and timestamps
+        unasked, so that no alert waits for the bulk link.
         """
         for entry in self.entries.values():
             entry.replicating = False
@@ -302,9 +303,16 @@ class Outbox:
         due = range(self.due_before if is_new_primary else 0)
         if have.excess or have.granted:
             self._ship(replace(have, keys=[]), b"")
-        if offered := [key for key in have.keys if key.step not in due]:
+        unasked = {key for key in have.keys if key.step in due or (is_new_primary and self._is_slight(key))}
+        if offered := [key for key in have.keys if key not in unasked]:
             self._ship(Have(offered), b"")
-        self.supply([key for key in have.keys if key.step in due])
+        self.supply([key for key in have.keys if key in unasked])
+
+    def _is_slight(self, key: Key) -> bool:
+        copy, _ = (self.entries[key.step].copies or {})[key]
+        return key.kind is Kind.TIMESTAMP or (
+            isinstance(copy, TileCopy) and copy.is_summary and key.step >= 0
+        )
 
     def confirm(self, keys: list[Key]) -> None:
         """Notes what the primary holds. The payloads of static arrays go, since they can be cut again."""

@@ -39,7 +39,7 @@ from tailrace.worker.results.store import ResultStore
 from tailrace.worker.results.takes import Takes
 from tailrace.worker.storage import fencing
 from tailrace.worker.storage.programs import Programs
-from tailrace.worker.storage.replicas import Item, Replicas
+from tailrace.worker.storage.replicas import MADE_BY_STEPS, Item, Replicas
 from tailrace.worker.view import View
 
 _FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.Replicate | m.AnyCopy | m.Beat
@@ -62,7 +62,6 @@ _FROM_OTHERS = (
 )
 _ROUTINE = frozenset(get_args(_FROM_RANKS | _FROM_EXECUTORS | _FROM_OTHERS))
 """These messages come often, and do not by themselves call for a review."""
-_MADE_BY_STEPS = (m.Kind.STATE, m.Kind.SHARD, m.Kind.RESULT)
 
 
 class Store(Machine):
@@ -193,6 +192,8 @@ class Store(Machine):
             self.departure.hear(link, message)
         elif self._helpers.owns(link):
             self._helpers.receive(link, message, payload)
+        elif self._peers.stops_at_fence(link, message):
+            pass
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
         elif link in (self._scheduler_link.link, self._downloads.link):
@@ -408,6 +409,9 @@ class Store(Machine):
                 self._replicas.take_states(link, message, payload, self._incoming[link])
             case m.Beat():
                 self._peers.hear_beat(link, message)
+            case m.Goodbye():
+                self.closed(link, Ending.UNKNOWN)
+                self._peers.set_aside(link, worker)
             case m.Got():
                 self._needs_review |= not self._replicas.settled
                 self._replicas.confirm(worker, message.keys)
@@ -616,7 +620,7 @@ class Store(Machine):
 
     def _added(self, item: Item) -> None:
         key = item.copy.key
-        if key.kind in _MADE_BY_STEPS:
+        if key.kind in MADE_BY_STEPS:
             self._stirred.add(key.pipeline)
         elif key.kind is m.Kind.TIMESTAMP:  # The root tells the scheduler at once that a step has begun.
             self._ranks.has_news |= self.view.me == self.view.placement.root

@@ -52,6 +52,25 @@ class View:
         """By pipeline: the commits that the root has announced since it lost the scheduler."""
         self.amend(placement, specs)
 
+    def comes_right_after(self, before: "View") -> bool:
+        """Whether every serving worker took up the earlier epoch, and no other lies between the two."""
+        is_next = self.epoch == before.epoch + 1 and self.placement.run == before.placement.run
+        return is_next and before.run_state.schedule.serial > 0
+
+    def lasting_twin(self, before: "View", partition: int, pipeline: int) -> str:
+        """The id of the worker with which this one holds a pipeline's partition in both epochs, if any."""
+
+        def holders_in(view: View) -> set[str]:
+            places = view.placement.holders(partition, view.pipelines[pipeline])
+            return {view.workers[place].id for place in places}
+
+        if not (
+            self.comes_right_after(before) and pipeline in self.pipelines and pipeline in before.pipelines
+        ):
+            return ""
+        holders, own = holders_in(self), self.workers[self.me].id
+        return "".join(holders - {own}) if own in holders and holders == holders_in(before) else ""
+
     def follow(self, run_state: RunState) -> None:
         self.run_state = run_state
 

@@ -310,7 +310,8 @@ def test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_r
     world, simulation = story.world, story.simulation
     world.task_s = 0.5
     world.run(2)
-    accepted = {put.step for put in simulation.logs()[0].puts if put.final == "accepted"}
+    told = ({put.step for put in log.puts if put.final == "accepted"} for log in simulation.logs())
+    accepted = set.intersection(*told)  # A lost rank may never deliver a step that it has pending.
     for node in (story.cluster.workers[1], *simulation.nodes[-lost_ranks:]):
         world.lose_power(node)
     if killed_after_s is not None:

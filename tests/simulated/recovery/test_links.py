@@ -60,7 +60,7 @@ def test_a_slow_dial_in_a_new_epoch_evicts_nobody():
             slowed.append(end)
 
     with mock.patch.object(World, "_dial", lose_two_tries):
-        story.scheduler.seal()
+        story.cluster.add_worker()
         story.world.run(4)
     assert slowed
     assert story.scheduler.membership.evictions == 0

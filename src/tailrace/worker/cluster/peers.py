@@ -1,15 +1,19 @@
 """A worker's links to other workers, and the heartbeats on them.
 
-A link belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks ends the epoch,
+A message belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks ends the epoch,
 and the next repeats whatever was lost. Each `Channel` has its own
 link, so that no heartbeat, small message or state waits behind a tile, or shares its TCP back-off.
+
+A working control link outlasts a seal, and its dialler takes it up again in place of a new dial. Each end
+drops what comes on it from its own seal, or the other's `Goodbye`, until the other's `Hello`.
+The other channels close, since they may have a long queue of void data.
 """
 
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Set
 
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
-from tailrace.protocol.wire.messages import Beat, Channel, Hello
+from tailrace.protocol.wire.messages import Beat, Channel, Goodbye, Hello
 from tailrace.worker.cluster.reachability import Reachability
 from tailrace.worker.view import View
 
@@ -31,16 +35,35 @@ class Peers:
         """By control link: the tick in the latest heartbeat, less this worker's own when that came."""
         self._broken: set[int] = set()
         self._early: dict[Link, tuple[int, list[tuple[Message, Payload]]]] = {}
+        self._fenced: dict[Link, str] = {}
+        """The control links that await a `Hello`, each with the id of its peer."""
+        self._spares: dict[str, tuple[Link, int]] = {}
+        """By the peer's id: those that this worker has dialled, each with the epoch that last used it."""
 
     def seal(self) -> None:
-        for link in self.workers:
-            self._machine.hangup(link)
+        self._drop_fenced(link for link, epoch in self._spares.values() if epoch < self._view.epoch)
+        for link, worker in self.workers.items():
+            is_working = self._clocks.get(link) is not None and self._silent[link] < TIMEOUTS.witness
+            if is_working or (link > 0 and link in self._clocks):
+                self._machine.send(link, Goodbye())
+                self.set_aside(link, worker)
+            else:
+                self._fenced.pop(link, None)
+                self._machine.hangup(link)
         self.workers, self._links, self._silent, self._clocks, self._broken = {}, {}, {}, {}, set()
         self._reachability.seal()
+
+    def set_aside(self, link: Link, worker: int) -> None:
+        """Keeps a control link for the next epoch."""
+        peer = self._fenced[link] = self._view.workers[worker].id
+        if link < 0:
+            self._spares[peer] = link, self._view.epoch
 
     def install(self, view: View) -> None:
         self._view = view
         self._reachability.install(view)
+        placed = {worker.id for worker in view.workers}
+        self._drop_fenced(link for link, peer in self._fenced.items() if peer not in placed)
 
     def early(self) -> Iterator[tuple[Link, Message, Payload]]:
         """Returns and forgets the messages that arrived before this worker had their epoch's placement."""
@@ -56,18 +79,30 @@ class Peers:
         if (worker, channel) not in self._links:
             if channel is not Channel.CONTROL:
                 self.link(worker)
-            link = self._machine.dial(self._view.workers[worker].address)
-            self._machine.send(link, Hello(self._view.epoch, self._view.me, channel))
+            peer = self._view.workers[worker]
+            spare = self._spares.pop(peer.id, None) if channel is Channel.CONTROL else None
+            link = spare[0] if spare else self._machine.dial(peer.address)
+            self._machine.send(link, Hello(self._view.epoch, self._view.me, channel, is_again=bool(spare)))
             self._add(link, worker, channel)
         return self._links[worker, channel]
 
     def greet(self, link: Link, hello: Hello, sealed: int) -> None:
         if not self._view.is_sealed and hello.epoch == self._view.epoch:
             self._add(link, hello.worker, hello.channel)
+            if hello.is_again:
+                self._machine.send(link, Hello(hello.epoch, self._view.me, hello.channel))
         elif hello.epoch >= sealed:
             self._early[link] = (self._machine.ticks, [(hello, b"")])
         else:
             self._machine.hangup(link)
+
+    def stops_at_fence(self, link: Link, message: Message) -> bool:
+        """Whether the message is to go no further. Only a dialler's `Hello` passes, for `greet`."""
+        if link not in self._fenced:
+            return False
+        if type(message) is Hello:
+            del self._fenced[link]
+        return link < 0 or link in self._fenced
 
     def holds_back(self, link: Link, message: Message, payload: Payload) -> bool:
         if link in self._early:
@@ -76,6 +111,7 @@ class Peers:
 
     def closed(self, link: Link) -> None:
         self._early.pop(link, None)
+        self._forget_fenced(link)
         if link in self.workers:
             self._broken.add(self.workers.pop(link))
             del self._silent[link]
@@ -125,6 +161,15 @@ class Peers:
         silent = self._reachability.silent(timeout_ticks + ROUND_TRIPS * self._reachability.round_trip_ticks)
         linked = (self._view.workers[worker].id for worker in self.workers.values() if self._serves(worker))
         return self.broken() + (sorted(silent.keys() & linked) if silent else [])
+
+    def _drop_fenced(self, links: Iterable[Link]) -> None:
+        for link in list(links):
+            self._machine.hangup(link)
+            self._forget_fenced(link)
+
+    def _forget_fenced(self, link: Link) -> None:
+        if (peer := self._fenced.pop(link, "")) in self._spares and self._spares[peer][0] == link:
+            del self._spares[peer]
 
     def _beat(self, link: Link) -> Beat:
         """Only control links are timed, since a heartbeat on another waits behind that link's own data."""

@@ -32,6 +32,8 @@ class ControlLinks:
         """By rank: its latest complaint, and the tick at which that came."""
         self._witnessed: dict[int, tuple[int, m.Complaint]] = {}
         """The same for the complaints that count against a primary."""
+        self._routes: dict[Link, list[str]] = {}
+        """The holders that each link's rank was last told of."""
         self._told: dict[int, m.LinkReport] = {}
         """By primary, the link report that was last sent to it."""
         self._changed = self._is_pinging = False
@@ -93,6 +95,8 @@ class ControlLinks:
 
     def install(self, view: View) -> None:
         self._moved = {run: epoch for run, epoch in self._moved.items() if run == view.placement.run}
+        if self._is_pinging or not view.comes_right_after(self._view):
+            self._routes.clear()
         self._view, self._told, self._changed, self._is_pinging = view, {}, True, False
         self._closed = {(run, rank) for run, rank in self._closed if run == self._run}
         self._last_words = {
@@ -124,6 +128,7 @@ class ControlLinks:
     def closed(self, link: Link, ending: Ending) -> None:
         attach, was_unanswered = self.attached.pop(link), link in self._unanswered
         self._unanswered.discard(link)
+        self._routes.pop(link, None)
         if self._latest.get(who := (legs.whole_run(attach.run), attach.rank)) == link:
             del self._latest[who]
             self._changed = True
@@ -145,7 +150,10 @@ class ControlLinks:
         self._changed = True
 
     def route(self, link: Link) -> bool:
-        """Tells a rank where its holders are. Returns whether this worker is its primary."""
+        """Tells a rank where its holders are. Returns whether this worker is its primary.
+
+        If they stay the same, the primary alone wakes the rank.
+        """
         view, attach = self._view, self.attached[link]
         if attach.epoch > view.epoch:
             return False
@@ -155,7 +163,9 @@ class ControlLinks:
             return False
         holders = view.placement.holders(attach.rank)
         addresses = [view.workers[worker].address for worker in holders]
-        self._machine.send(link, m.Route(view.epoch, addresses, schedulers=view.placement.schedulers))
+        if holders[0] == view.me or self._routes.get(link) != addresses:
+            self._machine.send(link, m.Route(view.epoch, addresses, schedulers=view.placement.schedulers))
+        self._routes[link] = addresses
         return holders[0] == view.me
 
     def complain(self, link: Link, complaint: m.Complaint) -> None:

@@ -11,7 +11,8 @@ primary offers the tile to the new one as a leftover, in case the rank can no lo
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
+from itertools import compress
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -39,6 +40,7 @@ from tailrace.worker.view import View
 FEW_PARTS = 8
 """A part takes about 400 bytes, which no plan counts. So tiles with more than this share equal lists."""
 BATCH_KEYS = 128
+MADE_BY_STEPS = (Kind.STATE, Kind.SHARD, Kind.RESULT)
 
 
 @dataclass(slots=True)
@@ -50,6 +52,8 @@ class Item:
     waiting: set[int] = field(default_factory=set)
     """The holders that have yet to confirm it in this epoch."""
     blobs: Blobs = field(default_factory=dict)
+    twin: str = ""
+    """The id of a worker that has had it too. A new epoch leaves it alone if the two stay its holders."""
 
     @property
     def parts(self) -> list[Payload]:
@@ -143,7 +147,7 @@ class Replicas:
         self._expected.clear()
 
     def install(self, view: View, is_void: Callable[[Key], bool]) -> None:
-        self._view = view
+        lasting_twin, self._view = cache(partial(view.lasting_twin, self._view)), view
         self._moving.clear()
         for key in [
             *filter(is_void, self.results),
@@ -154,9 +158,15 @@ class Replicas:
             is_leftover = key.kind is Kind.PIECE or view.lacks_verdict(key)
             if not is_leftover and view.holders(key)[0] != view.me:
                 item.shared = True
-        unconfirmed = [item for item in self.results.values() if item.waiting]
-        self._backlog = [key for key, item in self.results.items() if not item.waiting]
-        self._announce([*self.items.values(), *unconfirmed])
+        displaced = []
+        for key, item in (*self.items.items(), *self.results.items()):
+            has_twin = key.kind in MADE_BY_STEPS and item.twin and not item.waiting
+            if not (has_twin and item.twin == lasting_twin(key.partition, key.pipeline)):
+                item.twin = ""
+                displaced.append(item)
+        can_wait = [item.copy.key.kind is Kind.RESULT and not item.waiting for item in displaced]
+        self._backlog = [item.copy.key for item in compress(displaced, can_wait)]
+        self._announce([item for item, waits in zip(displaced, can_wait, strict=True) if not waits])
 
     def watch(self) -> None:
         """Asks for the leftovers that their ranks have not offered in time.
@@ -282,6 +292,7 @@ class Replicas:
             item = self.get(key)
             if item and worker in item.waiting:
                 item.waiting.remove(worker)
+                item.twin = self._view.workers[worker].id
                 if not item.waiting:
                     self._moving.discard(key)
                     if self._view.me in self._keepers(item):
@@ -291,12 +302,14 @@ class Replicas:
 
     def take(self, link: Link, copies: Iterable[tuple[Copy, Payload, Blobs]]) -> None:
         """Stores what a peer has sent. What nobody has offered is the second copy of something fresh."""
-        confirmed = []
+        confirmed, sender = [], self._view.workers[self._peers.workers[link]].id
         for copy, payload, blobs in copies:
             is_unasked = not self.is_coming(copy.key)
             if is_unasked or self.get(copy.key):
                 confirmed.append(copy.key)
             self.add(copy, payload, shared=is_unasked, blobs=blobs)
+            if item := self.get(copy.key):
+                item.twin = sender
         if confirmed:
             self._machine.send(link, Got(confirmed))
 

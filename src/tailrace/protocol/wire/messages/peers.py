@@ -1,4 +1,4 @@
-"""Between workers. A link lives for one epoch."""
+"""Between workers. A message counts only in the epoch that the latest `Hello` on its link has named."""
 
 from enum import IntEnum
 from typing import TypeAlias
@@ -24,11 +24,17 @@ class Channel(IntEnum):
 
 
 class Hello(Message):
-    """A worker's first message on a link to another worker."""
+    """A worker's first message of an epoch on a link to another."""
 
     epoch: int
     worker: int
     channel: Channel
+    is_again: bool = False
+    """Whether the link has served an earlier epoch. The other worker then answers with its own `Hello`."""
+
+
+class Goodbye(Message):
+    """Its last message of an epoch on a control link, which stays open. It counts as that link's end."""
 
 
 class LinkReport(Message):
@@ -118,5 +124,16 @@ class StateCopies(Message):
 
 
 AmongPeers: TypeAlias = (
-    Hello | LinkReport | Padding | Echo | Alive | Routed | Saved | Ended | NextState | Committed | StateCopies
+    Hello
+    | Goodbye
+    | LinkReport
+    | Padding
+    | Echo
+    | Alive
+    | Routed
+    | Saved
+    | Ended
+    | NextState
+    | Committed
+    | StateCopies
 )

@@ -1,0 +1,73 @@
+"""A new epoch keeps the links and the second copies that its change does not concern."""
+
+from collections import Counter
+
+import pytest
+
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.state_machine import Store
+from tests.simulated.story import SIZE, Story
+
+
+def traffic_of_a_seal(story):
+    """What arrives anywhere, from a seal that changes nothing until the cluster is whole again."""
+    arrivals = []
+    story.world.trace = lambda now, end, item: arrivals.append(item if isinstance(item, tuple) else (item,))
+    epoch = story.scheduler.placement.epoch
+    story.scheduler.seal()
+    assert story.world.run(5, lambda: story.scheduler.placement.epoch > epoch and story.cluster.is_repaired())
+    return [arrival[0] for arrival in arrivals]
+
+
+def test_a_seal_that_changes_nothing_keeps_the_links_of_the_relay_tree():
+    story = Story(workers=4)
+    story.world.run(2)
+    links = story.primary(0).machine._relay._children
+    traffic_of_a_seal(story)
+    assert story.primary(0).machine._relay._children == links
+    assert story.finish() == []
+
+
+def test_such_a_seal_wakes_each_rank_from_its_primary_alone():
+    story = Story(workers=4)
+    assert Counter(map(type, traffic_of_a_seal(story)))[m.Route] == SIZE
+
+
+def test_results_and_states_that_stay_with_their_holders_are_not_offered_again():
+    story = Story(workers=4, analysis="chunked")
+    story.world.run(3)
+    story.simulation.halted = set(range(SIZE))
+    story.world.run(0.5)
+    offers = [message for message in traffic_of_a_seal(story) if isinstance(message, m.Have)]
+    assert not [key for offer in offers for key in offer.keys if key.pipeline]
+    story.simulation.go_on()
+    story.world.kill(story.primary(0))
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("seals", [1, 2, 3])
+@pytest.mark.parametrize("held_by", ["dialler", "acceptor"])
+def test_what_a_kept_link_delivers_late_counts_in_no_later_epoch(monkeypatch, held_by, seals):
+    story = Story(workers=3, analysis="chunked", period_s=0.1)
+    world, from_peer, late = story.world, Store._from_peer, []
+    world.run(2)
+
+    def check_epoch(store, link, message, payload):
+        late.extend([message] * (getattr(message, "epoch", store.view.epoch) != store.view.epoch))
+        from_peer(store, link, message, payload)
+
+    monkeypatch.setattr(Store, "_from_peer", check_epoch)
+    links = ((node, link) for node in story.cluster.workers for link in node.machine._peers.workers)
+    ends = [node.ends[link] for node, link in links if (link < 0) == (held_by == "dialler")]
+    for end in ends:
+        world.hold(end)
+    for _ in range(seals):
+        world.run(0.15)
+        story.scheduler.seal()
+    world.run(0.1)
+    assert any(end.inbox for end in ends)
+    for end in ends:
+        world.release(end)
+    assert story.finish() == []
+    assert late == []
+    assert story.scheduler.membership.evictions == 0
