@@ -14,13 +14,14 @@ from concurrent.futures import Future
 from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
-from typing import NoReturn, TypeAlias, TypeVar, cast
+from typing import Any, NoReturn, TypeAlias, TypeVar, cast
 
 import numpy as np
 import psutil
 
 from tailrace.executor import children, failures
 from tailrace.executor.copies import tables
+from tailrace.executor.engine import scan
 from tailrace.executor.engine.seats import Seats
 from tailrace.executor.engine.timesheets import Clocks, Timesheet
 from tailrace.executor.kernels import guards
@@ -248,33 +249,56 @@ class _TaskLoop:
         return True
 
     def _run_round(self, turns: list[_Turn], is_out_of_time: Callable[[], bool]) -> bool:
-        """Gives each pipeline one batch of tasks. Returns whether that has ended a step."""
-        clocks, activity, has_ended = self._clocks, self._activity, False
+        """Gives each pipeline one batch of tasks, and all one scan. Returns whether that has ended a step."""
+        clocks, has_ended, scanned = self._clocks, False, []
         clocks.begin_round([pipeline.sheet for pipeline, _ in turns])
         for pipeline, step in turns:
-            sheet = pipeline.sheet
-            if sheet.task_cpu_ns > HOLD_NS:
-                self._send()
-            activity.mark(step, pipeline.seat)
-            outputs = pipeline.runner.work(is_out_of_time)
-            self._emit(pipeline, outputs)
-            if pipeline is turns[-1][0]:
-                self._send()
-            clocks.end_turn(sheet)
-            clocks.leave_round(sheet, step)
-            if activity.applying_ns:
-                sheet.applying_ns[step] += activity.applying_ns
-                activity.applying_ns = 0
-            if outputs and type(outputs[-1][0]) is tasks.Finished:
-                has_ended = True
-                if sheet.close(step, clocks.scheduled_ns()):
-                    self._shed(pipeline)
-            if outputs and pipeline.runner.is_overdrawn:
-                outputs.clear()
-                self._send()
-                stop_keeping_freed_memory()
+            ends = pipeline.runner.needs_turn(step) and self._take_turn(pipeline, step, is_out_of_time)
+            if passes := pipeline.runner.passes(step):
+                scanned.append((pipeline, passes))
+            else:
+                clocks.leave_round(pipeline.sheet, step)
+            if ends and pipeline.sheet.close(step, clocks.scheduled_ns()):
+                self._shed(pipeline)
+            has_ended |= ends
         self._send()
+        if scanned:
+            self._scan(scanned)
         return has_ended
+
+    def _take_turn(self, pipeline: _Pipeline, step: int, is_out_of_time: Callable[[], bool]) -> bool:
+        """Returns whether the step has ended."""
+        runner, sheet, activity = pipeline.runner, pipeline.sheet, self._activity
+        if sheet.task_cpu_ns > HOLD_NS:
+            self._send()
+        activity.mark(step, pipeline.seat)
+        runner.take_turn(step, is_out_of_time)
+        self._emit(pipeline, outputs := runner.take())
+        has_ended, has_emitted = bool(outputs) and type(outputs[-1][0]) is tasks.Finished, bool(outputs)
+        outputs.clear()
+        if not self._is_engine or (has_emitted and runner.is_overdrawn):
+            self._send()
+        if has_emitted and runner.is_overdrawn:
+            stop_keeping_freed_memory()
+        self._clocks.end_turn(sheet)
+        if activity.applying_ns:
+            sheet.applying_ns[step] += activity.applying_ns
+            activity.applying_ns = 0
+        return has_ended
+
+    def _scan(self, scanned: list[tuple[_Pipeline, scan.Passes[Any]]]) -> None:
+        """Its time is divided by what each pipeline's kernels took."""
+        first, passes = scanned[0]
+        self._activity.mark(passes.step, first.seat)
+        self._activity.count_from(first.runner.spent_ticks(passes.step))
+        scan.run([passes for _, passes in scanned])
+        total_ns, ticks = sum(passes.spent_ns for _, passes in scanned) or 1, self._activity.lap_ticks()
+        shares = [(pipeline.sheet, passes.spent_ns / total_ns) for pipeline, passes in scanned]
+        for (pipeline, passes), (_, share) in zip(scanned, shares, strict=True):
+            pipeline.runner.take_scanned(passes.step, share * ticks)
+        self._clocks.end_scan(shares)
+        for pipeline, passes in scanned:
+            self._clocks.leave_round(pipeline.sheet, passes.step)
 
     def _emit(self, pipeline: _Pipeline, outputs: Sequence[tuple[Message, Payload]]) -> None:
         if outputs:

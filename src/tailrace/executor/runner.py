@@ -4,13 +4,15 @@
 countdown for each task: of its inputs, and of the one arrival (a piece, a timestamp or a carry) that it may
 need. Ready tasks run last in, first out, so one piece's intermediate values are gone before the next
 piece is begun. A piece that can be read in place needs no turn of its own: its view is made on arrival.
+Nor does a task that is one native pass over such views, which waits for a scan (see `engine.scan`).
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from copy import deepcopy
-from dataclasses import dataclass, field
 from functools import partial
+from dataclasses import dataclass, field, replace
 from itertools import count
 from typing import Any, Literal, Protocol, TypeAlias
 
@@ -18,6 +20,8 @@ import numpy as np
 
 from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
 from tailrace.executor.copies.opened import Opened
+from tailrace.executor.engine import scan
+from tailrace.executor.kernels.reducers import contiguous
 from tailrace.executor.own_code import noise
 from tailrace.executor.own_code.changes import Changes
 from tailrace.executor.program import (
@@ -65,6 +69,8 @@ from tailrace.protocol.wire.tasks import (
 BATCH_TASKS = 128
 BATCH_BYTES = 4 << 20
 """One call of `work` stops at either limit, so that its caller soon hears of earlier steps' inputs."""
+HELD_FACTOR = 4
+"""A task waits for a scan only if it reads this many times more in place than it holds of other values."""
 UNPLANNED_BYTES = 4 << 20
 """Later steps wait while uncommitted ones have emitted this much that no plan has made room for.
 
@@ -116,6 +122,9 @@ class _Task:
     leaves_partition: bool
     workers: set[int]
     is_observed: bool
+    function: Callable[..., Any] | None = None
+    """What it calls with its inputs alone, as long as that may be a pass for a scan."""
+    binding: scan.Binding | None = None
 
 
 @dataclass(slots=True)
@@ -125,6 +134,7 @@ class _Step:
     uses: dict[int, int]
     unfinished: int
     state_uses: dict[int, int]
+    passes: scan.Passes[_Task]
     window: list[int] | None = None
     ready: list[_Task] = field(default_factory=list)
     values: dict[int, Any] = field(default_factory=dict)
@@ -158,7 +168,13 @@ class _Step:
         The coordinator's leave before any rank's task runs, or the other workers would start only once this
         one had finished.
         """
-        return not self.ready or (self.has_handout and self.ready[-1].partition != COORDINATOR)
+        if self.ready:
+            return self.has_handout and self.ready[-1].partition != COORDINATOR
+        return self.has_handout or not self.passes.waiting
+
+    @property
+    def needs_turn(self) -> bool:
+        return bool(self.ready or self.inbox or not self.unfinished or (self.outbox and self.is_outbox_due))
 
 
 class Runner:
@@ -216,13 +232,39 @@ class Runner:
         return step
 
     def work(self, out_of_time: Callable[[], bool] = lambda: False) -> Emitted:
-        """Runs a small batch of one step's tasks, and returns what to emit.
+        """Runs a small batch of one step's tasks, and a scan of its own. Returns what to emit."""
+        if (number := self.next_step()) is not None:
+            self.take_turn(number, out_of_time)
+            if passes := self.passes(number):
+                scan.run([passes])
+                self.take_scanned(number)
+        return self.take()
 
-        `out_of_time` is asked after each task, and ends the batch early.
-        """
-        number = self.next_step()
-        if number is None:
-            return self.take()
+    def passes(self, number: int) -> scan.Passes[_Task] | None:
+        """Those of the step, if any wait for a scan. `take_scanned` must follow that."""
+        step = self._steps.get(number)
+        return step.passes if step and step.passes.waiting else None
+
+    def spent_ticks(self, number: int) -> float:
+        return self._steps[number].spent_ticks
+
+    def take_scanned(self, number: int, spent_ticks: float = 0) -> None:
+        step = self._steps[number]
+        step.spent_ticks += spent_ticks
+        for task, value in step.passes.done:
+            if value is scan.REDO:
+                step.ready.append(replace(task, function=None, binding=None))
+            else:
+                self._finish(step, task, value)
+        step.passes.done, step.passes.spent_ns = [], 0
+        if not (step.needs_turn or step.passes.waiting):
+            self._runnable.remove(number)
+
+    def needs_turn(self, number: int) -> bool:
+        return self._steps[number].needs_turn
+
+    def take_turn(self, number: int, out_of_time: Callable[[], bool]) -> None:
+        """Runs a small batch of the step's tasks. `out_of_time` is asked after each, and ends it early."""
         step = self._steps[number]
         try:
             with np.errstate(all="ignore"), noise.in_step(number):
@@ -237,14 +279,13 @@ class Runner:
             reason = self.imports.refusal(step.imports) or reason
             self._emit(Outcome(self._load.epoch, number, "failed", reason, is_behind=is_behind))
             step.unfinished = 0
-        if not (step.ready and step.unfinished):
+        if not (step.unfinished and (step.ready or step.passes.waiting)):
             self._runnable.remove(number)
         if not step.unfinished:
             del self._steps[number]
             if not self._load.is_caller:  # A caller may be asked for another call of the same step.
                 self._finished.add(number)
             self._emit(Finished(self._load.epoch, number))
-        return self.take()
 
     def _emit(self, message: Output, payload: Payload = b"") -> None:
         self._emitted.append((message, payload))
@@ -259,6 +300,9 @@ class Runner:
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
         self._turns = count()
+        self._bindings = scan.Bindings()
+        self._in_place: set[int] = set()
+        """The tasks whose values have been views of the store's memory, and so cost none while they wait."""
         self._users: dict[int, list[_Task]] = defaultdict(list)
         self._missing: dict[int, int] = {}
         self._uses: dict[int, int] = {}
@@ -311,6 +355,8 @@ class Runner:
             for task in self._remote.values():
                 task.leaves_partition, task.workers = True, {primaries[COORDINATOR]}
         for task in tasks.values():
+            if task.kind == CALL and task.inputs and task.number not in self._remote:
+                task.function = _sole_function(task.details)
             for number in task.inputs:
                 self._users[number].append(task)
                 if number in tasks and tasks[number].kind == PIECE:
@@ -333,9 +379,8 @@ class Runner:
         if not self._usable or number < self._retained.first or number in self._finished:
             return None
         if number not in self._steps:
-            self._steps[number] = _Step(
-                number, self._missing.copy(), self._uses.copy(), len(self._missing), self._state_uses.copy()
-            )
+            counts = self._missing.copy(), self._uses.copy(), len(self._missing), self._state_uses.copy()
+            self._steps[number] = _Step(number, *counts, scan.Passes(number))
         return self._steps[number]
 
     def _retain(self, first: int, lagged: list[int]) -> None:
@@ -398,7 +443,7 @@ class Runner:
         for task in reversed(self._external):
             arrival = self._needs(step, task)
             if arrival is None:
-                _count_down(step, task)
+                self._count_down(step, task)
             elif arrival in self._arrivals:
                 self._supply(step, task, self._arrivals[arrival])
             else:
@@ -408,14 +453,15 @@ class Runner:
     def _supply(self, step: _Step, task: _Task, arrived: Any) -> None:
         view = task.details[0].view(*arrived) if task.kind == PIECE and not task.leaves_partition else None
         if view is None:
-            _count_down(step, task)
+            self._count_down(step, task)
         else:
+            self._in_place.add(task.number)
             self._provide(step, task.number, view)
             step.unfinished -= 1
 
     def _wake(self, step: _Step) -> None:
         has_begun = step.window is not None or self._load.is_caller
-        if has_begun and (step.ready or step.inbox or not step.unfinished):
+        if has_begun and (step.passes.waiting or step.needs_turn):
             self._runnable.add(step.number)
 
     def _needs(self, step: _Step, task: _Task) -> _Arrival | None:
@@ -451,6 +497,8 @@ class Runner:
         while step.ready and tasks < BATCH_TASKS and nbytes < BATCH_BYTES:
             task = step.ready.pop()
             if task.number in self._remote and self._awaits_caller(step, task):
+                continue
+            if task.function and self._binds(step, task):
                 continue
             self._reads.observe(task.is_observed, self._run, step, task)
             tasks += 1
@@ -522,15 +570,26 @@ class Runner:
             self._unplanned[step.number] = self._unplanned.get(step.number, 0) + size_bytes
             self._unplanned_bytes += size_bytes
 
+    def _binds(self, step: _Step, task: _Task) -> bool:
+        """Whether the task now waits for a scan. One that would hold on to other tasks' values does not."""
+        inputs = [step.values[number] for number in task.inputs]
+        if task.function is None or any(x is ABSENT for x in inputs):
+            return False
+        sizes = [
+            (number in self._in_place, getattr(x, "nbytes", 0))
+            for number, x in zip(task.inputs, inputs, strict=True)
+        ]
+        if sum(size if is_view else -HELD_FACTOR * size for is_view, size in sizes) > 0:
+            with suppress(Exception):  # The ordinary call raises it again.
+                task.binding = self._bindings.find(task.function, inputs)
+        if task.binding is None and task.function is not contiguous:
+            task.function = None
+        return task.binding is not None and step.passes.add(task, task.binding, inputs)
+
     def _run(self, step: _Step, task: _Task) -> None:
-        inputs = []
-        absent = False
-        for number in task.inputs:
-            inputs.append(value := step.values[number])
+        inputs, absent = self._take_inputs(step, task), False
+        for value in inputs:
             absent |= value is ABSENT
-            step.uses[number] -= 1
-            if not step.uses[number]:
-                del step.values[number]
         if task.kind == CALL and absent:
             value = ABSENT
         elif task.number in step.calls.returned:
@@ -539,6 +598,23 @@ class Runner:
             value = task.details[0](*task.details[1:], *inputs)
         else:
             value = self._exchange(step, task, inputs, absent)
+        self._hand_on(step, task, value)
+
+    def _take_inputs(self, step: _Step, task: _Task) -> list[Any]:
+        inputs, values, uses = [], step.values, step.uses
+        for number in task.inputs:
+            inputs.append(values[number])
+            uses[number] -= 1
+            if not uses[number]:
+                del values[number]
+        return inputs
+
+    def _finish(self, step: _Step, task: _Task, value: Any) -> None:
+        """For a task that has got its value without a turn."""
+        self._take_inputs(step, task)
+        self._hand_on(step, task, value)
+
+    def _hand_on(self, step: _Step, task: _Task, value: Any) -> None:
         if task.leaves_partition:
             value = nested.apply(_as_if_sent, value)
             for worker in task.workers:
@@ -552,7 +628,22 @@ class Runner:
         if number in self._users:
             step.values[number] = value
             for user in self._users[number]:
-                _count_down(step, user)
+                self._count_down(step, user)
+
+    def _count_down(self, step: _Step, task: _Task) -> None:
+        step.missing[task.number] = missing = step.missing[task.number] - 1
+        if missing:
+            return None
+        if task.binding:
+            if step.passes.add(task, task.binding, [step.values[number] for number in task.inputs]):
+                return None
+        elif task.function is contiguous and task.inputs[0] in self._in_place:
+            piece = step.values[task.inputs[0]]
+            if type(piece) is np.ndarray and piece.flags.forc and not task.leaves_partition:
+                self._in_place.add(task.number)
+                self._finish(step, task, piece)
+                return
+        step.ready.append(task)
 
     def _exchange(self, step: _Step, task: _Task, inputs: list[Any], absent: bool) -> Any:
         """Runs a task that takes something from the store, or gives something to it."""
@@ -669,10 +760,10 @@ def _rest_on(step: _Step, imports: bytes) -> None:
         step.imports = import_pins.merged(step.imports, imports)
 
 
-def _count_down(step: _Step, task: _Task) -> None:
-    step.missing[task.number] -= 1
-    if not step.missing[task.number]:
-        step.ready.append(task)
+def _sole_function(details: tuple[Any, ...]) -> Callable[..., Any] | None:
+    """That of a call without constants. A native pass raises nothing, so `attempt` adds nothing to it."""
+    function, *constants = details[1:] if details[0] is outcomes.attempt else details
+    return None if constants else function
 
 
 def _as_if_sent(value: Any) -> Any:

@@ -84,7 +84,7 @@ class Activity:
         self._promotions = 0
         self.applying_ns = 0
         """The wall time of the calls of `apply`, until the executor takes it from here."""
-        self._ticks_by_clock = 0.0
+        self._ticks_before = self._ticks_by_clock = 0.0
         """When the marked step's work would have begun, had it been done in one stretch."""
         if fd is None:
             self.mark(LOADING)
@@ -114,11 +114,15 @@ class Activity:
     def count_from(self, spent_ticks: float) -> None:
         """Notes for how many of the stores' ticks the marked step has been worked on already."""
         self._words[_BEGAN_AT] = self._words[_TICKS] - int(spent_ticks)
-        self._ticks_by_clock = time.monotonic() / TICK_S - spent_ticks
+        self._ticks_by_clock, self._ticks_before = time.monotonic() / TICK_S - spent_ticks, spent_ticks
 
     def exact_ticks(self) -> float:
         """As `spent_ticks`, with fractions. The store's count bounds it, since a pause is no work."""
         return min(time.monotonic() / TICK_S - self._ticks_by_clock, self.spent_ticks() + 2)
+
+    def lap_ticks(self) -> float:
+        """The part of `exact_ticks` that has passed since `count_from`."""
+        return max(0, self.exact_ticks() - self._ticks_before)
 
     def spent_ticks(self) -> int:
         """For how many ticks the marked step has been worked on by now. The store asks this too."""

@@ -113,6 +113,12 @@ class Clocks:
         sheet.spent.turns_ns += wall_ns
         self._task_cpu_ns[sheet] += cpu_ns
 
+    def end_scan(self, shares: Iterable[tuple[Timesheet, float]]) -> None:
+        cpu_ns, wall_ns = self._lap()
+        for sheet, share in shares:
+            sheet.spent.cpu_ns += int(share * cpu_ns)
+            sheet.spent.turns_ns += int(share * wall_ns)
+
     def leave_round(self, sheet: Timesheet, step: int) -> None:
         """The pipeline has done all that it can in this round."""
         sheet.spent.wall_ns += (wall_ns := self._wall_ns - self._round_began_ns)

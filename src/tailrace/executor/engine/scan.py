@@ -1,0 +1,124 @@
+"""One scan: the tasks that are a single native pass over a piece, run together for all pipelines.
+
+Such a task is bound to its kernel once. From then on it needs no turn in Python. As soon as its inputs are
+there, it waits among its step's `Passes`, and `run` takes all the passes over one piece through it together.
+A kernel gives the same bits however it is run, so a task may always be called in the ordinary way instead.
+"""
+
+import os
+from collections.abc import Callable, Sequence
+from typing import Any, Generic, Protocol, TypeVar
+
+import numpy as np
+
+from tailrace.executor.engine import _scan
+from tailrace.executor.kernels.scanning import Scan, as_scan
+
+THREADS = min(8, len(os.sched_getaffinity(0)))
+THREAD_BYTES = 4 << 20
+"""A further thread is started for each so many bytes that the passes read."""
+BATCH_BYTES = 64 << 20
+OUTPUT_BYTES = 4 << 20
+"""A scan takes no further piece once each thread has the former to read, or all have the latter to write."""
+MOST_BINDINGS = 1024
+REDO: Any = object()
+"""In place of a value: the task has to be called in the ordinary way, which warns, widens or raises."""
+
+
+class Binding:
+    """The kernel of one function, for inputs with certain layouts."""
+
+    def __init__(self, scan: Scan, inputs: Sequence[Any]) -> None:
+        self.scan, self.layouts, self.address = scan, layouts_of(inputs), scan.bound.address
+        self.singles = [place for place, x in enumerate(inputs) if x.size <= 1]
+        """The inputs that the kernel's single numbers may depend on."""
+        numbers = iter(range(len(inputs), len(inputs) + len(scan.places) + 1))
+        places = [place or (next(numbers), 0) for place in (*scan.places, None)]
+        self.places = np.array(places, np.int64).tobytes()
+        """Where each operand, and then the output, lies among the inputs, the numbers and the output."""
+        self.read_bytes = max(x.nbytes for x in inputs)
+        (self.output,) = scan.bound.outputs
+        self.output_bytes = self.output.nbytes
+
+
+def layouts_of(inputs: Sequence[Any]) -> list[Any] | None:
+    """None unless all are plain arrays or NumPy's numbers."""
+    try:
+        return [(x.shape, x.strides, x.dtype, type(x)) for x in inputs]
+    except AttributeError:
+        return None
+
+
+class Bindings:
+    """Those of one program. Ranks whose pieces are alike share them."""
+
+    def __init__(self) -> None:
+        self._known: dict[tuple[Any, ...], Binding | None] = {}
+
+    def find(self, function: Callable[..., Any], inputs: Sequence[Any]) -> Binding | None:
+        if not all(type(x) is np.ndarray or isinstance(x, np.generic) for x in inputs):
+            return None
+        if (key := (id(function), *(layouts_of(inputs) or ()))) not in self._known:
+            if len(self._known) >= MOST_BINDINGS:  # The layouts of particles change with each step.
+                self._known.clear()
+            scan = as_scan(function, *inputs)
+            self._known[key] = Binding(scan, inputs) if scan else None
+        return self._known[key]
+
+
+class Bindable(Protocol):
+    partition: int
+    inputs: tuple[int, ...]
+
+
+Task = TypeVar("Task", bound=Bindable)
+
+
+class Passes(Generic[Task]):
+    """The tasks of one pipeline's step that wait for a scan, and those that one has done."""
+
+    def __init__(self, step: int) -> None:
+        self.step, self.spent_ns = step, 0
+        self.waiting: dict[int, list[tuple[Task, Binding, list[Any]]]] = {}
+        """By partition. The list has the task's inputs, and then its numbers."""
+        self.done: list[tuple[Task, Any]] = []
+        self._numbers: dict[tuple[Any, ...], list[Any]] = {}
+
+    def add(self, task: Task, binding: Binding, inputs: list[Any]) -> bool:
+        """Returns False if the inputs do not fit the binding. It keeps the list."""
+        if layouts_of(inputs) != binding.layouts:
+            return False
+        key = (binding, *[task.inputs[place] for place in binding.singles]) if binding.singles else (binding,)
+        if (numbers := self._numbers.get(key)) is None:
+            try:
+                with np.errstate(all="ignore"):
+                    numbers = self._numbers[key] = binding.scan.numbers(*inputs)
+            except Exception:  # The ordinary call raises it again, and fails the step.
+                return False
+        inputs += numbers
+        self.waiting.setdefault(task.partition, []).append((task, binding, inputs))
+        return True
+
+
+def run(steps: Sequence[Passes[Any]]) -> None:
+    """Scans a batch of pieces, and moves their passes from `waiting` to `done`."""
+    pieces, taken, read_bytes, output_bytes = [], [], 0, 0
+    for number, partition in dict.fromkeys((step.step, key) for step in steps for key in step.waiting):
+        piece, largest_bytes = [], 0
+        for step in steps:
+            for task, binding, sources in step.waiting.pop(partition, ()) if step.step == number else ():
+                dtype, shape, strides = binding.output
+                sources.append(output := np.ndarray(shape, dtype, None, 0, strides))
+                piece.append((binding.address, binding.places, sources))
+                taken.append((step, task, binding.scan, output))
+                largest_bytes = max(largest_bytes, binding.read_bytes)
+                output_bytes += binding.output_bytes
+        pieces.append(piece)
+        read_bytes += largest_bytes
+        if read_bytes >= THREADS * BATCH_BYTES or output_bytes >= OUTPUT_BYTES:
+            break
+    outcomes = _scan.run(pieces, min(THREADS, read_bytes // THREAD_BYTES))
+    with np.errstate(all="ignore"):
+        for (step, task, scan, output), (flags, spent_ns) in zip(taken, outcomes, strict=True):
+            step.spent_ns += spent_ns
+            step.done.append((task, REDO if flags & scan.redo else scan.value(output)))
