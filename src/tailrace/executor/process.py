@@ -53,6 +53,8 @@ BATCH_S = 0.05
 """No more tasks join a batch after this long, so a batch that lasts much longer is one long task."""
 HOLD_NS = 500_000
 """Outputs wait for the next pipeline's turn, and so share a write, if its steps take less CPU than this."""
+GATHERED_BYTES = 2 << 20
+"""An engine lets small pieces gather up to this size, since a round costs more than their tasks."""
 M_MMAP_THRESHOLD, M_TRIM_THRESHOLD = -3, -1
 """Options of `mallopt`: the size from which a block has its own mapping, and what a heap may keep free."""
 INBOX_BYTES = 256 << 10
@@ -174,6 +176,9 @@ class _TaskLoop:
         self._seats = Seats(self._seat)
         self._outputs: list[tuple[Message, Payload]] = []
         self._is_engine = False
+        self._gathered: set[int] = set()
+        self._gathered_bytes = 0
+        """The ranks of the tiles since the last round, and their size. Any other input counts as large."""
 
     def run(self) -> None:
         """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
@@ -185,7 +190,10 @@ class _TaskLoop:
         while not activity.is_promoted():
             if idle := not self._turns():
                 activity.mark(IDLE)
+                self._gathered, self._gathered_bytes = set(), 0
             self._take_inputs(wait=idle)
+            while idle and self._is_gathering():
+                self._take_inputs(wait=True)
             if not (turns := self._turns()) or activity.is_promoted():
                 continue
             if self.imports.calls_for_a_new_process():
@@ -217,11 +225,23 @@ class _TaskLoop:
         ]
         return sorted(turns, key=lambda turn: turn[0].sheet.task_cpu_ns)
 
+    def _is_gathering(self) -> bool:
+        """Whether to wait for more small pieces. The batches shrink, so that the last piece waits for few."""
+        if not self._is_engine or self._gathered_bytes >= GATHERED_BYTES:
+            return False
+        awaited = (pipeline.runner.awaited() for pipeline in self._seats.occupants.values())
+        return all(pieces is None or pieces > 2 * len(self._gathered) for pieces in awaited)
+
     def _take_inputs(self, *, wait: bool) -> None:
         """Its return lets go of the payloads, which an idle executor would otherwise keep."""
         inputs = self._inbox.take(wait=wait)
         self._limit.follow()
         for message, payload in inputs:
+            if type(message) is tasks.Arrived:
+                self._gathered.add(message.rank)
+                self._gathered_bytes += len(payload)
+            else:
+                self._gathered_bytes = GATHERED_BYTES
             if type(message) is not tasks.Load:
                 self._seats.receive(message, payload)
                 continue
@@ -238,7 +258,7 @@ class _TaskLoop:
 
         One loan covers them all, since each loan means a wait for the store.
         """
-        is_out_of_time = _timer(BATCH_S)
+        is_out_of_time = _timer(BATCH_S, may_fork=not self._is_engine)
         while not self._run_round(turns, is_out_of_time):
             if is_out_of_time() or self._activity.is_promoted() or not self._turns():
                 return False
@@ -351,12 +371,13 @@ def stop_keeping_freed_memory() -> None:
         bytearray(UNPLANNED_BYTES // 4)  # The top of a thread's heap goes back only as a block is freed.
 
 
-def _timer(seconds: float) -> Callable[[], bool]:
+def _timer(seconds: float, *, may_fork: bool) -> Callable[[], bool]:
     """A test of whether that much time has passed, which the runner makes after each task."""
     deadline = time.monotonic() + seconds
 
     def has_passed() -> bool:
-        children.end_if_forked()
+        if may_fork:
+            children.end_if_forked()
         return time.monotonic() > deadline
 
     return has_passed

@@ -69,8 +69,8 @@ from tailrace.protocol.wire.tasks import (
 BATCH_TASKS = 128
 BATCH_BYTES = 4 << 20
 """One call of `work` stops at either limit, so that its caller soon hears of earlier steps' inputs."""
-HELD_FACTOR = 4
-"""A task waits for a scan only if it reads this many times more in place than it holds of other values."""
+LEAST_IN_PLACE = 0.75
+"""A task waits for a scan only if this share of its inputs' bytes lies in the store's memory."""
 UNPLANNED_BYTES = 4 << 20
 """Later steps wait while uncommitted ones have emitted this much that no plan has made room for.
 
@@ -100,6 +100,8 @@ LEAST_SPENT_TICKS = 0.1
 Emitted: TypeAlias = list[tuple[Output, Payload]]
 _Arrival: TypeAlias = tuple[int, int, int]
 """PIECE, a step and a rank; TIMESTAMP, a step and 0; or RECALL, a step and a partition."""
+_Need: TypeAlias = tuple[int, int | None, int]
+"""The same, with a lag in place of the step. That of a static piece is None."""
 
 
 class Stopwatch(Protocol):
@@ -125,6 +127,9 @@ class _Task:
     function: Callable[..., Any] | None = None
     """What it calls with its inputs alone, as long as that may be a pass for a scan."""
     binding: scan.Binding | None = None
+    waits_for_scan: bool = False
+    need: _Need | None = None
+    static_view: Any = None
 
 
 @dataclass(slots=True)
@@ -139,6 +144,8 @@ class _Step:
     ready: list[_Task] = field(default_factory=list)
     values: dict[int, Any] = field(default_factory=dict)
     inbox: list[Payload] = field(default_factory=list)
+    awaited: int = 0
+    """How many pieces it still waits for."""
     received: set[int] = field(default_factory=set)
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
     estimates: dict[int, int] = field(default_factory=dict)
@@ -245,6 +252,10 @@ class Runner:
         step = self._steps.get(number)
         return step.passes if step and step.passes.waiting else None
 
+    def awaited(self) -> int | None:
+        """How many pieces the earliest step with work to do still waits for, if there is such a step."""
+        return self._steps[min(self._runnable)].awaited if self._runnable else None
+
     def spent_ticks(self, number: int) -> float:
         return self._steps[number].spent_ticks
 
@@ -295,7 +306,7 @@ class Runner:
         self._usable = False
         self._copies: list[Opened] = []
         self._changes = Changes()
-        self._external: list[_Task] = []
+        self._external: dict[_Need, list[_Task]] = {}
         self._sources: list[_Task] = []
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
@@ -322,7 +333,7 @@ class Runner:
         """By number, the tiles of each piece that is not whole yet."""
         self._parts: dict[int, pieces.PartIndex] = {}
         """By rank: those of its latest piece. Readers know by the same object that nothing has changed."""
-        self._waiting: dict[_Arrival, list[tuple[int, _Task]]] = {}
+        self._waiting: dict[_Arrival, list[tuple[int, list[_Task]]]] = {}
         self._retained = Retain(0, [])
 
     def _take_load(self, load: Load, payload: Payload) -> None:
@@ -364,12 +375,13 @@ class Runner:
             external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, SHARD)
             self._missing[task.number] = len(task.inputs) + external
             if external:
-                self._external.append(task)
+                task.need = _need_of(task)
+                self._external.setdefault(task.need, []).append(task)
             elif not task.inputs:
                 self._sources.append(task)
         self._uses = dict(Counter(number for task in tasks.values() for number in task.inputs))
         self._state_uses = dict(
-            Counter(task.partition for task in self._external if task.kind in (RECALL, SAVE))
+            Counter(task.partition for task in tasks.values() if task.kind in (RECALL, SAVE))
         )
         self._saving_ranks = sum(task.kind == SAVE and task.partition >= 0 for task in self._external)
         self._usable = True
@@ -413,67 +425,76 @@ class Runner:
             self._arrive((RECALL, carry.step, partition), (state, carry.afresh, caches))
 
     def _add_tile(self, message: Arrived, payload: Payload) -> None:
-        arrival = PIECE, message.step, message.rank
-        if arrival in self._arrivals or not self._is_kept(arrival):
+        arrival, parts, payloads = (PIECE, message.step, message.rank), [message.parts], [payload]
+        if arrival in self._arrivals or not (message.step >= self._retained.first or self._is_kept(arrival)):
             return
-        parts, payloads = [message.parts], [payload]
         if message.tiles > 1:
             tiles = self._tiles.setdefault(arrival, {})
             tiles.setdefault(message.tile, (message.parts, payload))
             if len(tiles) < message.tiles:
                 return
-            in_order = [tile for _, tile in sorted(self._tiles.pop(arrival).items())]
-            parts, payloads = [held for held, _ in in_order], [data for _, data in in_order]
-        if message.rank not in self._parts or self._parts[message.rank].tiles != parts:
-            self._parts[message.rank] = pieces.PartIndex(parts)
-        self._arrive(arrival, (self._parts[message.rank], payloads))
+            parts, payloads = [], []
+            for tile in sorted(self._tiles.pop(arrival)):
+                parts.append(tiles[tile][0])
+                payloads.append(tiles[tile][1])
+        index = self._parts.get(message.rank)
+        if index is None or index.tiles != parts:
+            index = self._parts[message.rank] = pieces.PartIndex(parts)
+        self._keep(arrival, (index, payloads))
 
     def _arrive(self, arrival: _Arrival, value: Any) -> None:
         if arrival not in self._arrivals and self._is_kept(arrival):
-            self._arrivals[arrival] = value
-            for number, task in self._waiting.pop(arrival, ()):
-                if step := self._steps.get(number):
-                    self._supply(step, task, value)
-                    self._wake(step)
+            self._keep(arrival, value)
+
+    def _keep(self, arrival: _Arrival, value: Any) -> None:
+        self._arrivals[arrival] = value
+        for number, tasks in self._waiting.pop(arrival, ()):
+            if step := self._steps.get(number):
+                step.awaited -= arrival[0] == PIECE
+                self._supply(step, tasks, value)
+                self._wake(step)
 
     def _begin(self, step: _Step, window: list[int]) -> None:
         step.window = window
         self._changes.begin(step.number)
         step.ready += self._sources
-        for task in reversed(self._external):
-            arrival = self._needs(step, task)
-            if arrival is None:
-                self._count_down(step, task)
+        for need, tasks in reversed(self._external.items()):
+            if (arrival := self._arrival_for(step, need)) is None:
+                for task in tasks:
+                    self._count_down(step, task)
             elif arrival in self._arrivals:
-                self._supply(step, task, self._arrivals[arrival])
+                self._supply(step, tasks, self._arrivals[arrival])
             else:
-                self._waiting.setdefault(arrival, []).append((step.number, task))
+                self._waiting.setdefault(arrival, []).append((step.number, tasks))
+                step.awaited += arrival[0] == PIECE
         self._wake(step)
 
-    def _supply(self, step: _Step, task: _Task, arrived: Any) -> None:
-        view = task.details[0].view(*arrived) if task.kind == PIECE and not task.leaves_partition else None
-        if view is None:
-            self._count_down(step, task)
-        else:
-            self._in_place.add(task.number)
-            self._provide(step, task.number, view)
-            step.unfinished -= 1
+    def _supply(self, step: _Step, tasks: list[_Task], arrived: Any) -> None:
+        for task in reversed(tasks):
+            view = task.static_view
+            if view is None and task.kind == PIECE and not task.leaves_partition:
+                reader, lag = task.details
+                view = reader.view(*arrived)
+                task.static_view = view if lag is None else None
+            if view is None:
+                self._count_down(step, task)
+            else:
+                self._in_place.add(task.number)
+                self._provide(step, task.number, view)
+                step.unfinished -= 1
 
     def _wake(self, step: _Step) -> None:
-        has_begun = step.window is not None or self._load.is_caller
-        if has_begun and (step.passes.waiting or step.needs_turn):
+        if step.number in self._runnable or (step.window is None and not self._load.is_caller):
+            return
+        if step.passes.waiting or step.needs_turn:
             self._runnable.add(step.number)
 
-    def _needs(self, step: _Step, task: _Task) -> _Arrival | None:
-        """Returns the arrival that the task waits for, or None for a lag that reaches back too far."""
-        if task.kind in (RECALL, SAVE):
-            return RECALL, step.number, task.partition
-        lag = task.details[-1]
-        if lag is None:
-            return PIECE, self._load.static_step, task.partition
-        if lag > len(window := step.window or ()):
-            return None
-        return task.kind, window[lag - 1] if lag else step.number, task.partition if task.kind == PIECE else 0
+    def _arrival_for(self, step: _Step, need: _Need) -> _Arrival | None:
+        """None for a lag that reaches back too far."""
+        kind, lag, partition = need
+        if not lag:
+            return kind, self._load.static_step if lag is None else step.number, partition
+        return (kind, step.window[lag - 1], partition) if step.window and lag <= len(step.window) else None
 
     def _advance(self, step: _Step, out_of_time: Callable[[], bool]) -> None:
         while step.inbox:
@@ -498,12 +519,15 @@ class Runner:
             task = step.ready.pop()
             if task.number in self._remote and self._awaits_caller(step, task):
                 continue
-            if task.function and self._binds(step, task):
+            if task.function and not task.binding and self._binds(step, task):
                 continue
-            self._reads.observe(task.is_observed, self._run, step, task)
+            if task.is_observed:
+                self._reads.observe(True, self._run, step, task)
+            else:
+                self._run(step, task)
             tasks += 1
             nbytes += task.nbytes
-            if out_of_time() or step.is_outbox_due:
+            if out_of_time() or (step.has_handout and step.is_outbox_due):
                 break
         if self._stopwatch:
             step.spent_ticks = self._stopwatch.exact_ticks()
@@ -571,20 +595,23 @@ class Runner:
             self._unplanned_bytes += size_bytes
 
     def _binds(self, step: _Step, task: _Task) -> bool:
-        """Whether the task now waits for a scan. One that would hold on to other tasks' values does not."""
+        """Looks for the task's kernel. Returns whether it now waits for a scan.
+
+        One that reads other tasks' values does not wait, since those would pile up.
+        """
         inputs = [step.values[number] for number in task.inputs]
-        if task.function is None or any(x is ABSENT for x in inputs):
+        if task.function is None or task.function is contiguous or any(x is ABSENT for x in inputs):
             return False
-        sizes = [
-            (number in self._in_place, getattr(x, "nbytes", 0))
-            for number, x in zip(task.inputs, inputs, strict=True)
-        ]
-        if sum(size if is_view else -HELD_FACTOR * size for is_view, size in sizes) > 0:
-            with suppress(Exception):  # The ordinary call raises it again.
-                task.binding = self._bindings.find(task.function, inputs)
-        if task.binding is None and task.function is not contiguous:
+        with suppress(Exception):  # The ordinary call raises it again.
+            task.binding = self._bindings.find(task.function, inputs)
+        if task.binding is None:
             task.function = None
-        return task.binding is not None and step.passes.add(task, task.binding, inputs)
+            return False
+        in_place = sum(
+            x.nbytes for number, x in zip(task.inputs, inputs, strict=True) if number in self._in_place
+        )
+        task.waits_for_scan = in_place > LEAST_IN_PLACE * sum(x.nbytes for x in inputs)
+        return task.waits_for_scan and step.passes.add(task, task.binding, inputs)
 
     def _run(self, step: _Step, task: _Task) -> None:
         inputs, absent = self._take_inputs(step, task), False
@@ -594,7 +621,10 @@ class Runner:
             value = ABSENT
         elif task.number in step.calls.returned:
             value = step.calls.returned.pop(task.number)
+        elif task.binding and (value := step.passes.run_now(task, task.binding, inputs)) is not scan.REDO:
+            pass
         elif task.kind in (CALL, ALWAYS):
+            task.binding = None  # Its inputs may have other layouts from now on.
             value = task.details[0](*task.details[1:], *inputs)
         else:
             value = self._exchange(step, task, inputs, absent)
@@ -625,18 +655,25 @@ class Runner:
         step.unfinished -= 1
 
     def _provide(self, step: _Step, number: int, value: Any) -> None:
-        if number in self._users:
-            step.values[number] = value
-            for user in self._users[number]:
-                self._count_down(step, user)
+        if users := self._users.get(number):
+            step.values[number], missing = value, step.missing
+            for user in users:
+                missing[user.number] -= 1
+                if not missing[user.number]:
+                    self._release(step, user)
 
     def _count_down(self, step: _Step, task: _Task) -> None:
-        step.missing[task.number] = missing = step.missing[task.number] - 1
-        if missing:
-            return None
+        step.missing[task.number] -= 1
+        if not step.missing[task.number]:
+            self._release(step, task)
+
+    def _release(self, step: _Step, task: _Task) -> None:
+        """For a task that has all of its inputs."""
         if task.binding:
-            if step.passes.add(task, task.binding, [step.values[number] for number in task.inputs]):
-                return None
+            if task.waits_for_scan and step.passes.add(
+                task, task.binding, [step.values[number] for number in task.inputs]
+            ):
+                return
         elif task.function is contiguous and task.inputs[0] in self._in_place:
             piece = step.values[task.inputs[0]]
             if type(piece) is np.ndarray and piece.flags.forc and not task.leaves_partition:
@@ -659,7 +696,7 @@ class Runner:
             return ABSENT if absent else self._shard(step, task, *inputs)
         if task.kind == STEPS:
             return step.number, *(step.window or ())
-        arrival = self._needs(step, task)
+        arrival = task.need and self._arrival_for(step, task.need)
         if arrival is None:
             return ABSENT
         arrived = self._arrivals[arrival]
@@ -758,6 +795,12 @@ def _rest_on(step: _Step, imports: bytes) -> None:
         if refusal := import_pins.refusal(step.imports, imports):
             raise ImportChangedError(refusal)
         step.imports = import_pins.merged(step.imports, imports)
+
+
+def _need_of(task: _Task) -> _Need:
+    if task.kind in (RECALL, SAVE):
+        return RECALL, 0, task.partition
+    return task.kind, task.details[-1], task.partition if task.kind == PIECE else 0
 
 
 def _sole_function(details: tuple[Any, ...]) -> Callable[..., Any] | None:

@@ -37,8 +37,9 @@ class Binding:
         self.places = np.array(places, np.int64).tobytes()
         """Where each operand, and then the output, lies among the inputs, the numbers and the output."""
         self.read_bytes = max(x.nbytes for x in inputs)
-        (self.output,) = scan.bound.outputs
-        self.output_bytes = self.output.nbytes
+        (output,) = scan.bound.outputs
+        self.output, self.output_bytes = (output.shape, output.dtype, None, 0, output.strides), output.nbytes
+        """The former has the arguments of `np.ndarray` for a new output."""
 
 
 def layouts_of(inputs: Sequence[Any]) -> list[Any] | None:
@@ -82,22 +83,33 @@ class Passes(Generic[Task]):
         self.waiting: dict[int, list[tuple[Task, Binding, list[Any]]]] = {}
         """By partition. The list has the task's inputs, and then its numbers."""
         self.done: list[tuple[Task, Any]] = []
-        self._numbers: dict[tuple[Any, ...], list[Any]] = {}
+        self._numbers: dict[object, list[Any]] = {}
 
     def add(self, task: Task, binding: Binding, inputs: list[Any]) -> bool:
-        """Returns False if the inputs do not fit the binding. It keeps the list."""
+        """Returns False if the inputs do not fit the binding."""
+        if sources := self._sources(task, binding, inputs):
+            self.waiting.setdefault(task.partition, []).append((task, binding, sources))
+        return bool(sources)
+
+    def run_now(self, task: Task, binding: Binding, inputs: list[Any]) -> Any:
+        """Returns the task's value, or REDO."""
+        if not (sources := self._sources(task, binding, inputs)):
+            return REDO
+        sources.append(output := np.ndarray(*binding.output))
+        ((flags, _),) = _scan.run([[(binding.address, binding.places, sources)]], 1)
+        return REDO if flags & binding.scan.redo else binding.scan.value(output)
+
+    def _sources(self, task: Task, binding: Binding, inputs: list[Any]) -> list[Any] | None:
         if layouts_of(inputs) != binding.layouts:
-            return False
-        key = (binding, *[task.inputs[place] for place in binding.singles]) if binding.singles else (binding,)
+            return None
+        key = (binding, *[task.inputs[place] for place in binding.singles]) if binding.singles else binding
         if (numbers := self._numbers.get(key)) is None:
             try:
                 with np.errstate(all="ignore"):
                     numbers = self._numbers[key] = binding.scan.numbers(*inputs)
             except Exception:  # The ordinary call raises it again, and fails the step.
-                return False
-        inputs += numbers
-        self.waiting.setdefault(task.partition, []).append((task, binding, inputs))
-        return True
+                return None
+        return inputs + numbers
 
 
 def run(steps: Sequence[Passes[Any]]) -> None:
@@ -107,8 +119,7 @@ def run(steps: Sequence[Passes[Any]]) -> None:
         piece, largest_bytes = [], 0
         for step in steps:
             for task, binding, sources in step.waiting.pop(partition, ()) if step.step == number else ():
-                dtype, shape, strides = binding.output
-                sources.append(output := np.ndarray(shape, dtype, None, 0, strides))
+                sources.append(output := np.ndarray(*binding.output))
                 piece.append((binding.address, binding.places, sources))
                 taken.append((step, task, binding.scan, output))
                 largest_bytes = max(largest_bytes, binding.read_bytes)

@@ -442,7 +442,7 @@ class TaskDriver:
                 analysis.static_step,
                 analysis.spec.result_bytes,
                 spare_bytes,
-                analysis.spec.states.observed_tasks,
+                b"" if analysis.spec.program.is_built_in else analysis.spec.states.observed_tasks,
                 view.placement.callers(self._pipeline),
                 self.is_caller,
                 ENGINE if self.executor.is_engine else analysis.spec.name,
