@@ -11,8 +11,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
-from functools import partial
 from dataclasses import dataclass, field, replace
+from functools import partial
 from itertools import count
 from typing import Any, Literal, Protocol, TypeAlias
 
@@ -383,7 +383,7 @@ class Runner:
         self._state_uses = dict(
             Counter(task.partition for task in tasks.values() if task.kind in (RECALL, SAVE))
         )
-        self._saving_ranks = sum(task.kind == SAVE and task.partition >= 0 for task in self._external)
+        self._saving_ranks = sum(task.kind == SAVE and task.partition >= 0 for task in tasks.values())
         self._usable = True
         self._emit(Loaded(load.epoch))
 

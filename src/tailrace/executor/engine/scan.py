@@ -7,6 +7,7 @@ A kernel gives the same bits however it is run, so a task may always be called i
 
 import os
 from collections.abc import Callable, Sequence
+from itertools import chain, repeat
 from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
@@ -114,22 +115,34 @@ class Passes(Generic[Task]):
 
 def run(steps: Sequence[Passes[Any]]) -> None:
     """Scans a batch of pieces, and moves their passes from `waiting` to `done`."""
-    pieces, taken, read_bytes, output_bytes = [], [], 0, 0
+    taken: list[tuple[Passes[Any], Any, Binding, list[Any]]] = []
+    try:
+        outcomes = _scan.run(*_batch(steps, taken))
+    except MemoryError:  # The ordinary calls run one at a time, and fail only their own steps.
+        outcomes = []
+    with np.errstate(all="ignore"):
+        for (step, task, binding, sources), (flags, spent_ns) in zip(
+            taken, chain(outcomes, repeat((-1, 0))), strict=False
+        ):
+            step.spent_ns += spent_ns
+            step.done.append((task, REDO if flags & binding.scan.redo else binding.scan.value(sources[-1])))
+
+
+def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[Any]], int]:
+    """The arguments of the native scan. Its passes are also added to `taken`."""
+    pieces, read_bytes, output_bytes = [], 0, 0
     for number, partition in dict.fromkeys((step.step, key) for step in steps for key in step.waiting):
         piece, largest_bytes = [], 0
         for step in steps:
-            for task, binding, sources in step.waiting.pop(partition, ()) if step.step == number else ():
-                sources.append(output := np.ndarray(*binding.output))
+            passes = step.waiting.pop(partition, ()) if step.step == number else ()
+            taken += [(step, *waiting) for waiting in passes]
+            for _, binding, sources in passes:
+                sources.append(np.ndarray(*binding.output))
                 piece.append((binding.address, binding.places, sources))
-                taken.append((step, task, binding.scan, output))
                 largest_bytes = max(largest_bytes, binding.read_bytes)
                 output_bytes += binding.output_bytes
         pieces.append(piece)
         read_bytes += largest_bytes
         if read_bytes >= THREADS * BATCH_BYTES or output_bytes >= OUTPUT_BYTES:
             break
-    outcomes = _scan.run(pieces, min(THREADS, read_bytes // THREAD_BYTES))
-    with np.errstate(all="ignore"):
-        for (step, task, scan, output), (flags, spent_ns) in zip(taken, outcomes, strict=True):
-            step.spent_ns += spent_ns
-            step.done.append((task, REDO if flags & scan.redo else scan.value(output)))
+    return pieces, min(THREADS, read_bytes // THREAD_BYTES)

@@ -1,0 +1,105 @@
+"""One scan runs several pipelines' kernels, and changes no bit of what each gives alone."""
+
+import pickle
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.executor.engine import _scan, scan
+from tailrace.executor.runner import Runner
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.wire import tasks
+from tests.unit.harness import STATIC_STEP, Simulation
+
+STEPS, RANKS = 4, 3
+ANALYSES = {
+    "growth": lambda x, _: abs(tailrace.derivative(x)).max(axis=(1, 2, 3)),
+    "energy": lambda x, g: (x * x * g).sum(axis=(1, 2, 3)),
+    "profile": lambda x, _: x.mean(axis=(1, 2)),
+    "level": lambda x, _: x.std(axis=(2, 3)),
+    "column": lambda x, _: (x[..., 0] * x[:, ::-1, :, -1]).sum(axis=(1, 2)),
+    "over": lambda x, _: (x > 1).sum(axis=(1, 2, 3)),
+    "steepness": lambda x, _: (np.gradient(x, axis=2) ** 2).sum(axis=(1, 2, 3)),
+}
+
+
+def simulation(order="C", scale=1):
+    """A piece takes several of the scan's turns."""
+    rng, shape = np.random.default_rng(0), (RANKS * 37, 41, 67)
+    arrays = {"x": scale * rng.normal(size=(STEPS, *shape)).astype("f4"), "g": rng.random(shape)}
+    return Simulation(arrays, (RANKS,), static=["g"], order=order)
+
+
+def specs_of(sim):
+    return [sim.compile(analysis(sim["x"], sim["g"])) for analysis in ANALYSES.values()]
+
+
+def in_company(sim, specs):
+    """Each analysis' values, from runners that share their scans as in an engine."""
+    runners, values = [Runner() for _ in specs], [[] for _ in specs]
+    for runner, spec in zip(runners, specs, strict=True):
+        runner.receive(tasks.Load(0, 0, [0] * (RANKS + 1), STATIC_STEP), spec.program.pack())
+    for step in (STATIC_STEP, *range(STEPS)):
+        for runner, spec in zip(runners, specs, strict=True):
+            for rank, reads in spec.reads.items():
+                parts, payload = sim.piece(reads, step)
+                runner.receive(tasks.Arrived(step, rank, parts), payload)
+            if step >= 0:
+                runner.receive(Timestamp(step, step / 3))
+                runner.receive(tasks.Begin(step, [*range(step)][::-1][: spec.depth]))
+        while busy := [runner for runner in runners if runner.next_step() is not None]:
+            for runner in busy:
+                if runner.needs_turn(step):
+                    runner.take_turn(step, lambda: False)
+            if waiting := [runner for runner in busy if runner.passes(step)]:
+                scan.run([runner.passes(step) for runner in waiting])
+            for runner in waiting:
+                runner.take_scanned(step)
+        for runner, own in zip(runners, values, strict=True):
+            own += [pickle.loads(data) for out, data in runner.take() if type(out) is tasks.Outcome and data]
+    return values
+
+
+def called_plainly(monkeypatch, sim, specs):
+    with monkeypatch.context() as patch:
+        patch.setattr(scan, "as_scan", lambda *_: None)
+        return [in_company(sim, [spec])[0] for spec in specs]
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_company_and_threads_change_no_bit(monkeypatch, order, threads):
+    sim, companies, run = simulation(order), [], _scan.run
+    expected = called_plainly(monkeypatch, sim, specs := specs_of(sim))
+    monkeypatch.setattr(_scan, "run", lambda pieces, _: companies.extend(pieces) or run(pieces, threads))
+    np.testing.assert_equal(in_company(sim, specs), expected)
+    assert [len(values) for values in expected] == [STEPS - 1] + [STEPS] * (len(specs) - 1)
+    assert max(map(len, companies)) >= 5
+
+
+def test_a_pass_that_overflows_is_done_again_in_the_ordinary_way(monkeypatch):
+    sim = simulation(scale=np.float32(5e37))
+    found = in_company(sim, specs := specs_of(sim)[:1])
+    assert min(found[0]) > np.finfo("f4").max
+    np.testing.assert_equal(found, called_plainly(monkeypatch, sim, specs))
+
+
+def test_a_kernel_is_bound_again_when_its_pieces_change_their_layout():
+    sim = simulation()
+    piece, orders = sim.piece, "CFFC"
+
+    def in_changing_order(reads, step):
+        sim.order = orders[step]
+        return piece(reads, step)
+
+    sim.piece = in_changing_order
+    (found,) = in_company(sim, [sim.compile(sim["x"].mean(axis=(1, 2)))])
+    np.testing.assert_allclose(found, sim.arrays["x"].mean(axis=(1, 2), dtype="f8"), rtol=0, atol=1e-7)
+
+
+def test_a_kernel_is_bound_once_for_all_ranks_and_steps(monkeypatch):
+    sim, bound, as_scan = simulation(), [], scan.as_scan
+    monkeypatch.setattr(scan, "as_scan", lambda *given: bound.append(as_scan(*given)) or bound[-1])
+    in_company(sim, specs_of(sim)[1:2])
+    assert sum(found is not None for found in bound) == 1
