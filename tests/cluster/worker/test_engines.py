@@ -31,6 +31,8 @@ def test_a_killed_engine_costs_no_step_and_changes_no_bit(cluster, client):
         with run(cluster, {"x": STEPS}, {"x": (4,)}) as ranks:
             jobs = [client.submit({name: x}) for name, x in analyses(client.array("x")).items()]
             ranks.put(6)
+            for job in jobs:
+                next(job.results(*job.analyses, start=5, timeout=60))
             assert [len(executors(cluster, name)) for name in ("engine", "energy")] == [2, 0]
             for job in client.status().jobs[-3:]:
                 assert job.analyses[0].step_cpu_s > 0
@@ -39,7 +41,7 @@ def test_a_killed_engine_costs_no_step_and_changes_no_bit(cluster, client):
                 for engine in executors(cluster, "engine"):
                     engine.kill()
             ranks.put(6)
-            assert len(executors(cluster, "energy")) == 2 * is_killed
+            eventually(lambda: len(executors(cluster, "energy")) == 2 * is_killed)
         found = [values(steps[1:]) for job in jobs for steps in published(job).values()]
         eventually(lambda: not executors(cluster, "engine") and not executors(cluster, "energy"))
         return found

@@ -15,6 +15,7 @@
 
 /* A piece's operands together take about this much in one turn, which must stay in a core's own cache. */
 #define STRETCH_BYTES (128 << 10)
+#define LEADING_STATE_BYTES (16 << 10)
 #define STACK_BYTES (1 << 20)
 #define MOST_THREADS 8
 #define MOST_STREAMS 16
@@ -37,6 +38,8 @@ typedef struct {
 typedef struct {
     Pass *passes;
     Py_ssize_t count;
+    /* The pass that goes first. One with a large state computes long enough to hide its waits for memory. */
+    Pass *lead;
     /* The large arrays that its passes read, each once. */
     Stream streams[MOST_STREAMS];
     int stream_count;
@@ -61,7 +64,8 @@ static int64_t part_of(int64_t size, int64_t turn, int64_t turns) { return (int6
 static void scan_piece(Piece *piece) {
     int64_t turns = piece->count > 1 ? piece->bytes / STRETCH_BYTES + 1 : 1, began_ns = now_ns();
     for (int64_t turn = 1; turn <= turns; turn++)
-        for (Pass *pass = piece->passes; pass < piece->passes + piece->count; pass++) {
+        for (Py_ssize_t n = 0; n < piece->count; n++) {
+            Pass *pass = !n ? piece->lead : piece->passes + n - (piece->passes + n <= piece->lead);
             const Kernel *kernel = pass->kernel;
             if (turn == 1)
                 kernel->begin(kernel, pass->state, pass->arrays);
@@ -154,10 +158,13 @@ static int read_piece(PyObject *given, Piece *piece) {
     for (Py_ssize_t n = 0; n < count; n++)
         if (read_pass(PyList_GetItem(given, n), piece, piece->passes + n))
             return -1;
-    for (Pass *pass = piece->passes; pass < piece->passes + count; pass++)
+    for (Pass *pass = piece->passes; pass < piece->passes + count; pass++) {
         for (int n = 0; n < piece->stream_count; n++)
             if (!(pass->reads >> n & 1))
                 pass->other = piece->streams + n;
+        if (!piece->lead || pass->kernel->state_bytes > Py_MAX(piece->lead->kernel->state_bytes, LEADING_STATE_BYTES))
+            piece->lead = pass;
+    }
     return 0;
 }
 
