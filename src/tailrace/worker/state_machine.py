@@ -267,7 +267,7 @@ class Store(Machine):
         if self.running and self.ticks % TIMEOUTS.beat == 0:
             self.pipelines.report_losses()
             for unreachable in self._control_links.upheld_complaints():
-                self._scheduler_link.tell(unreachable)
+                self._tell(unreachable.primary, unreachable, b"")
 
     def advance(self, now: float) -> None:
         if self.view.epoch != self._flushed[0]:
@@ -424,6 +424,10 @@ class Store(Machine):
                 self._replicas.ask_elsewhere(link, message.keys)
             case m.Alive():
                 self._control_links.forget_closed(message.ranks)
+            case m.Unreachable(self.view.epoch, self.view.me):
+                self._ranks.check_complaint(link, message)
+            case m.Unreachable(self.view.epoch):
+                self._scheduler_link.tell(message)
             case m.LinkReport():
                 self._ranks.take_link_report(worker, message)
             case RunState() if self._relay:

@@ -349,7 +349,24 @@ def test_a_standby_passes_on_a_complaint_that_is_firm_or_that_most_ranks_share(s
     for rank in ranks:
         store.hear(f"rank{rank}", m.Complaint("b", firm, is_witnessed=True))
     store.tick(TIMEOUTS.beat)
-    assert store.take(SCHEDULER, m.Unreachable) == [m.Unreachable(2, 1, ["sim"], firm)] * upheld
+    asked = store.take("b", m.Unreachable)
+    assert asked == [m.Unreachable(2, 1, ["sim"], firm)] * upheld
+    assert store.take(SCHEDULER, m.Unreachable) == []
+    store.hear("b", *asked)
+    assert store.take(SCHEDULER, m.Unreachable) == asked
+
+
+@pytest.mark.parametrize(
+    ("ticks", "is_heard", "upheld"),
+    [(TIMEOUTS.failover - 1, True, False), (TIMEOUTS.failover, True, True), (TIMEOUTS.uneasy, False, True)],
+)
+def test_a_primary_keeps_a_machine_while_any_of_its_ranks_delivers(store, ticks, is_heard, upheld):
+    store.follow([0], 1)
+    store.put(0)
+    for _ in range(ticks):
+        store.machine.tick({store.links["b"], *[store.links["rank0"]] * is_heard})
+    store.hear("b", complaint := m.Unreachable(1, 0, ["sim"], True))
+    assert store.take("b", m.Unreachable) == [complaint] * upheld
 
 
 @pytest.mark.parametrize("is_dead", [False, True])

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import reduce
+from math import inf
 
 from msgspec.structs import replace
 
@@ -30,6 +31,8 @@ class RankSession:
     silent_ticks: int = 0
     unmatched_beats: dict[int, int] = field(default_factory=lambda: {0: 0})
     """By lane: the heartbeats that have come on its control link since anything came on that bulk link."""
+    delivered_at: float = -inf
+    """The tick on which a copy last came on one of its bulk links."""
     disconnected: bool = False
     """Whether the rank has no control link here, and its machine has closed one."""
     was_cut_off: bool = False
@@ -68,6 +71,9 @@ class RankSession:
     def is_bulk_silent(self) -> bool:
         """It goes by the rank's own clock, which stands still while a solver holds the GIL."""
         return max(self.unmatched_beats.values()) * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
+
+    def is_delivering(self, ticks: int) -> bool:
+        return ticks - self.delivered_at < TIMEOUTS.failover and self.silent_ticks < TIMEOUTS.uneasy
 
     @property
     def room_votes(self) -> RoomVotes:

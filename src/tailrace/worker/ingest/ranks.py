@@ -129,6 +129,8 @@ class Ranks:
             self._control_links.note_end_marker(attach, message)
         match message:
             case m.Copy() if session and not session.gone and _is_well_formed(attach.rank, message):
+                if attach.bulk:
+                    session.delivered_at = self._machine.ticks
                 self._take(session, message, payload)
                 self._send_schedule_if_due(attach.rank, session)
             case m.Detach(epoch) if not attach.bulk:
@@ -301,6 +303,17 @@ class Ranks:
             for rank, session in self._sessions.items()
             if session.silent_ticks >= TIMEOUTS.silent_rank and not session.has_left
         }
+
+    def check_complaint(self, standby: Link, complaint: m.Unreachable) -> None:
+        """Returns the complaint for the machines from which no rank delivers.
+
+        The others reach this worker. Their ranks that do not are queued on a full link, which a move would
+        only fill further.
+        """
+        machines, ticks = self._view.run.machines if self._view.run else [], self._machine.ticks
+        delivering = {machines[rank] for rank, own in self._sessions.items() if own.is_delivering(ticks)}
+        if cut_off := [machine for machine in complaint.machines if machine not in delivering]:
+            self._machine.send(standby, replace(complaint, machines=cut_off))
 
     def progress(self) -> ProgressReport:
         self.has_news = self.has_changed = False
