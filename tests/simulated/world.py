@@ -20,6 +20,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from tailrace.bridge.state_machine import Rank
+from tailrace.executor import packing
 from tailrace.executor.engine.seats import Seats
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
@@ -110,7 +111,31 @@ class Thread(Node):
         pass
 
 
-class Executor(Machine):
+class Rebuilding(Machine):
+    """What every executor's process does beside its pipelines' tasks: it rebuilds blobs, after a while."""
+
+    ingredients = ()
+
+    def deliver(self, link, message, payload):
+        if isinstance(message, tasks.Ingredient):
+            self.ingredients += (payload,)
+        elif isinstance(message, tasks.Rebuild):
+            world = self.world
+            world.after(world.rng.expovariate(1 / world.task_s), self._rebuild, message, self.ingredients)
+            self.ingredients = ()
+        else:
+            super().deliver(link, message, payload)
+
+    def _rebuild(self, order, ingredients):
+        if self.node.alive and order.answer.pipeline not in self.world.hung:
+            packing.rebuild(
+                order.recipe, ingredients, memory := memoryview(bytearray(order.recipe.size_bytes))
+            )
+            self.send(1, order.answer, bytes(memory))
+            self.world.flush(self.node)
+
+
+class Executor(Rebuilding):
     """The production runner, taking a random while over each batch of tasks."""
 
     def __init__(self, world, node=None, seat=tasks.ONLY_SEAT):
@@ -169,14 +194,14 @@ class Executor(Machine):
         self.world.flush(self.node)
 
 
-class Engine(Machine):
+class Engine(Rebuilding):
     """The production seats. Each has an `Executor` with a clock of its own, so their work interleaves."""
 
     pipeline = None
 
     def __init__(self, world, node):
         super().__init__()
-        self.node, self.runner, self.executors = node, self, {}
+        self.world, self.node, self.runner, self.executors = world, node, self, {}
 
         def seat(number):
             self.executors[number] = Executor(world, node, number)

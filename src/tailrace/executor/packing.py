@@ -13,7 +13,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import accumulate
 from types import BuiltinFunctionType, FunctionType
-from typing import Any, Literal
+from typing import Any, Literal, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,7 +24,7 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Payload
-from tailrace.protocol.wire.states import Blobs, PackedState
+from tailrace.protocol.wire.states import JOINED_BYTES, BlobId, Blobs, PackedState, Recipe
 
 APART_BYTES = 64 << 10
 """Smaller arrays stay inside the pickle, where they do not keep a whole packed value alive."""
@@ -41,8 +41,16 @@ class Cached:
     cache: Any = None
     """It is not packed. The next step finds it only if it goes on from this state in the same executor."""
 
+    origin: tuple[NDArray[Any], "Replayable"] | None = None
+    """One of its arrays that this step has made, and what gives that again. It is not packed either."""
+
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name != "cache"}
+        return {name: value for name, value in vars(self).items() if name not in ("cache", "origin")}
+
+
+class Replayable(Protocol):
+    def replay(self, memory: memoryview | None = None) -> NDArray[Any]:
+        """Computes an array, in this memory if there is any. It gives the same bytes on any worker."""
 
 
 class _NotPlainError(Exception):
@@ -111,6 +119,22 @@ def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
         return list(blobs).index(name)
 
     return PackedState(_pack(value, "the state of a scan", old.packed, make_blob), blobs)
+
+
+def recipes_for(values: Iterable[Any], old: Blobs, new: Blobs, step: int) -> dict[BlobId, Recipe]:
+    """Those for the new blobs whose origins consist of little but blobs of the old state and the new one."""
+    recipes: dict[BlobId, Recipe] = {}
+    for array, source in (value.origin for value in values if isinstance(value, Cached) and value.origin):
+        packed, blobs = pack_state(source, PackedState(b"", old | new), step + 1)
+        if len(packed) < JOINED_BYTES and blobs.keys() <= old.keys() | new.keys():
+            recipe, place = Recipe(array.nbytes, bytes(packed), [*blobs]), (array.ctypes.data, array.nbytes)
+            recipes |= {name: recipe for name, blob in new.items() if (address_of(blob), len(blob)) == place}
+    return recipes
+
+
+def rebuild(recipe: Recipe, ingredients: Iterable[Payload], memory: memoryview) -> None:
+    source: Replayable = unpack(recipe.packed, ingredients)
+    source.replay(memory)
 
 
 def read_only(array: NDArray[Any]) -> NDArray[Any]:

@@ -11,7 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NoReturn, TypeAlias, TypeVar, cast
@@ -19,7 +19,7 @@ from typing import Any, NoReturn, TypeAlias, TypeVar, cast
 import numpy as np
 import psutil
 
-from tailrace.executor import children, failures
+from tailrace.executor import children, failures, packing
 from tailrace.executor.copies import tables
 from tailrace.executor.engine import scan
 from tailrace.executor.engine.seats import Seats
@@ -201,7 +201,8 @@ class _TaskLoop:
             if borrows := activity.must_borrow(peaks.highest_bytes):
                 activity.mark(IDLE)
                 self._outbox.send([(tasks.Borrow(turns[0][1], peaks.highest_bytes, turns[0][0].seat), b"")])
-                self._inbox.await_answer(tasks.Lent)
+                # The loan may have to wait for a commit, and that for a blob.
+                self._inbox.await_answer(tasks.Lent, self._outbox.rebuild)
             if self._work_on(turns):
                 self._end_step()
             if borrows:
@@ -252,6 +253,7 @@ class _TaskLoop:
             loaded.sheet.forget_steps()
             self._emit(loaded, loaded.runner.take())
         self._send()
+        self._outbox.rebuild()
 
     def _work_on(self, turns: list[_Turn]) -> bool:
         """Runs rounds for about `BATCH_S` at most, or until a step has ended. Returns whether one has.
@@ -391,23 +393,28 @@ class Inbox:
         self._poll = select.poll()
         self._poll.register(store, select.POLLIN)
         self._frames: list[tuple[Message, Payload]] = []
-        self._reader = frames.FrameReader(
-            lambda *frame: self._frames.append(frame),
-            shared=self._view,
-            inbox_bytes=INBOX_BYTES,
-        )
+        self._ingredients: list[Payload] = []
+        self._orders: list[tuple[tasks.Rebuild, list[Payload]]] = []
+        self._reader = frames.FrameReader(self._add, shared=self._view, inbox_bytes=INBOX_BYTES)
 
     def take(self, *, wait: bool) -> list[tuple[tasks.Input | tasks.AboutSeats, Payload]]:
-        """The frames that have arrived. With `wait`, there is at least one."""
-        while self._poll.poll(None if wait and not self._frames else 0):
+        """The frames that have arrived. With `wait`, there is at least one, or else an order."""
+        while self._poll.poll(None if wait and not (self._frames or self._orders) else 0):
             self._read()
         taken, self._frames = self._frames, []
         return cast(list[tuple[tasks.Input | tasks.AboutSeats, Payload]], taken)
 
-    def await_answer(self, kind: type[Answer]) -> Answer:
-        """Waits for a message of this kind. What comes meanwhile is kept for `take`."""
+    def take_orders(self) -> list[tuple[tasks.Rebuild, list[Payload]]]:
+        """The blobs to rebuild, each with its ingredients."""
+        orders, self._orders = self._orders, []
+        return orders
+
+    def await_answer(self, kind: type[Answer], meanwhile: Callable[[], None] = lambda: None) -> Answer:
+        """Waits for a message of this kind. What comes before it is kept for `take`."""
+        meanwhile()
         while not (answers := [message for message, _ in self._frames if isinstance(message, kind)]):
             self._read()
+            meanwhile()
         self._frames = [frame for frame in self._frames if not isinstance(frame[0], kind)]
         return answers[0]
 
@@ -416,6 +423,21 @@ class Inbox:
         offset = tables.address_of(payload) - self._origin
         unused_bytes = self._sizes_bytes.get(offset, 0) - len(payload)
         return offset if 0 <= unused_bytes <= MOST_UNUSED_SHARE * len(payload) else frames.INLINE
+
+    def writable(self, offset: int, size_bytes: int) -> AbstractContextManager[memoryview]:
+        """A buffer that the store has allocated for this process, or one of its own for INLINE."""
+        if offset == frames.INLINE:
+            return nullcontext(np.empty(size_bytes, np.uint8).data)
+        return shared_pages.writable(self._origin + offset, size_bytes)
+
+    def _add(self, message: Message, payload: Payload) -> None:
+        if type(message) is tasks.Ingredient:
+            self._ingredients.append(payload)
+        elif type(message) is tasks.Rebuild:
+            self._orders.append((message, self._ingredients))
+            self._ingredients = []
+        else:
+            self._frames.append((message, payload))
 
     def _view(self, offset: int, size_bytes: int) -> memoryview:
         self._sizes_bytes[offset] = size_bytes
@@ -447,15 +469,33 @@ class Outbox:
             parts += frames.head(message, len(payload), offset), payload if offset == frames.INLINE else b""
         _write(self._store, parts)
 
+    def rebuild(self) -> None:
+        """Carries out the orders that have come. Each blob is computed straight into the store's memory."""
+        while orders := self._inbox.take_orders():
+            offsets = self._allocate([order.recipe.size_bytes for order, _ in orders])
+            parts: list[Payload] = []
+            for (order, ingredients), offset in zip(orders, offsets, strict=True):
+                size_bytes = order.recipe.size_bytes
+                with self._inbox.writable(offset, size_bytes) as memory, np.errstate(all="ignore"):
+                    packing.rebuild(order.recipe, ingredients, memory)
+                parts += (
+                    frames.head(order.answer, size_bytes, offset),
+                    memory if offset == frames.INLINE else b"",
+                )
+            _write(self._store, parts)
+
     def _deposit(self, payloads: list[Payload]) -> list[int]:
-        send_frame(self._store, [(tasks.Allocate([*map(len, payloads)]), b"")])
-        offsets = self._inbox.await_answer(tasks.Allocated).offsets
+        offsets = self._allocate([*map(len, payloads)])
         for payload, offset in zip(payloads, offsets, strict=True):
             if offset != frames.INLINE:
                 written = 0
                 while written < len(payload):
                     written += os.pwrite(self._arena_fd, memoryview(payload)[written:], offset + written)
         return offsets
+
+    def _allocate(self, sizes_bytes: list[int]) -> list[int]:
+        send_frame(self._store, [(tasks.Allocate(sizes_bytes), b"")])
+        return self._inbox.await_answer(tasks.Allocated).offsets
 
 
 def send_frame(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:

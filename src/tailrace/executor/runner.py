@@ -157,6 +157,7 @@ class _Step:
     """By partition: the packed state that it started from, until the new state is packed."""
     unsent: dict[int, PackedState] = field(default_factory=dict)
     """By partition: the new states that wait for the others."""
+    recipes: dict[int, dict[wire_states.BlobId, wire_states.Recipe]] = field(default_factory=dict)
     unsent_bytes: int = 0
     saved_ranks: int = 0
     calls: remote_calls.Calls = field(default_factory=remote_calls.Calls)
@@ -735,9 +736,9 @@ class Runner:
         return self._save(step, task.partition, state | updates)
 
     def _save(self, step: _Step, partition: int, slots: dict[int, Any]) -> None:
-        packed, blobs = step.unsent[partition] = packing.pack_state(
-            slots, step.opened.pop(partition), step.number
-        )
+        opened = step.opened.pop(partition)
+        packed, blobs = step.unsent[partition] = packing.pack_state(slots, opened, step.number)
+        step.recipes[partition] = packing.recipes_for(slots.values(), opened.blobs, blobs, step.number)
         older = {name: blob for name, blob in blobs.items() if name[0] != step.number}
         if step.number > self._last_state.get(partition, (-1,))[0]:
             caches = {slot: value.cache for slot, value in slots.items() if isinstance(value, packing.Cached)}
@@ -748,7 +749,7 @@ class Runner:
         if is_last or partition == COORDINATOR or step.unsent_bytes >= UNSENT_STATE_BYTES:
             self._rest_on_own_imports(step)
             listing = partial(Carried, self._load.epoch, step.number)
-            self._emitted += wire_states.messages(listing, step.unsent, step.number)
+            self._emitted += wire_states.messages(listing, step.unsent, step.number, step.recipes)
             step.unsent, step.unsent_bytes = {}, 0
 
     def _of_timestamp(self, wanted: object, now: Timestamp) -> Any:

@@ -103,6 +103,10 @@ class Pipelines:
         """Whether the link is to an executor."""
         return link in self.seated
 
+    def executor_of(self, pipeline: int) -> Link | None:
+        driver = self.drivers.get(pipeline)
+        return driver.link if driver and driver.has_work and not driver.error else None
+
     def from_executor(self, link: Link, message: Message, payload: Payload) -> None:
         """An engine's death counts against no step, since any of its pipelines may have caused it."""
         executor = next(iter(self.seated[link].values())).executor

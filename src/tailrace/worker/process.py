@@ -105,7 +105,7 @@ _COMMONEST_SENDS = frozenset(
 )
 _COMMONEST_ARRIVALS = frozenset([*_COMMONEST_SENDS, RankStatus, Poll, tasks.Outcome, tasks.Finished])
 """The shell only passes these on, so they skip the checks for all the other kinds."""
-_MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Table
+_MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Ingredient | tasks.Table
 """An executor reads the payloads of these in the shared memory, if they lie there."""
 
 
@@ -292,7 +292,7 @@ class _StoreShell(Shell[Store]):
             self._intake.begin(link, key, size_bytes)
             return self._take_buffer(link, size_bytes)
         self.connections[link].turn = Turn()
-        if isinstance(message, Blob):
+        if isinstance(message, Blob | tasks.Rebuilt):
             return self._take_buffer(link, size_bytes)
         if size_bytes < REUSED_STATE_BYTES:
             return super().allocate(link, message, size_bytes)

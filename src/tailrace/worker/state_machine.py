@@ -5,7 +5,6 @@ the new epoch does not build on, offers every item to its new holders, and resum
 committed state. A job comes or goes by `Amend`, which touches nothing of the other jobs.
 """
 
-from collections import defaultdict
 from collections.abc import Set
 from typing import get_args
 
@@ -38,12 +37,15 @@ from tailrace.worker.pipelines import Pipelines
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.results.takes import Takes
 from tailrace.worker.storage import fencing
+from tailrace.worker.storage.incoming_states import IncomingStates
 from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import MADE_BY_STEPS, Item, Replicas
 from tailrace.worker.view import View
 
 _FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.Replicate | m.AnyCopy | m.Beat
-_FROM_EXECUTORS = tasks.Seat | tasks.Value | tasks.Carried | states.Blob | tasks.Outcome | tasks.Finished
+_FROM_EXECUTORS = (
+    tasks.Seat | tasks.Value | tasks.Carried | tasks.Rebuilt | states.Blob | tasks.Outcome | tasks.Finished
+)
 _FROM_OTHERS = (
     m.Routed
     | m.Want
@@ -119,7 +121,7 @@ class Store(Machine):
         self._relay: Relay | None = None
         self._voted_before = 0
         """As in the latest relay that a seal has ended."""
-        self._incoming: dict[Link, states.Incoming] = defaultdict(states.Incoming)
+        self._incoming = IncomingStates(self, self._replicas, self.pipelines.executor_of)
         self._flushed = (0, 0.0)
         """The epoch and the time of the latest flush, by which the next one times an install."""
         self._stirred: set[int] = set()
@@ -184,6 +186,8 @@ class Store(Machine):
             self._reachability.answered(link)
         elif link in self.lobby.links:
             self.lobby.receive(link, message)
+        elif type(message) is tasks.Rebuilt and self.pipelines.owns(link):
+            self._incoming.note_rebuilt(message, payload)
         elif self.pipelines.owns(link):
             self.pipelines.from_executor(link, message, payload)
         elif link in self._surveys.links and isinstance(message, m.WorkerStats):
@@ -219,7 +223,7 @@ class Store(Machine):
         self._peers.closed(link)
         self._reachability.probes.pop(link, None)
         self.departure.probes.discard(link)
-        self._incoming.pop(link, None)
+        self._incoming.closed(link)
         self._replicas.closed(link)
         self._results.closed(link)
         self._takes.closed(link)
@@ -260,6 +264,7 @@ class Store(Machine):
         self._scheduler_link.tell_reach(self._reachability.measured(has_able_stand_in=self.stand_in.is_able))
         self._ranks.watch(heard, self._stale, self.ticks + self.phase_ticks)
         self._replicas.watch()
+        self._incoming.watch()
         self._helpers.watch()
         self._surveys.watch()
         if self.running:
@@ -402,11 +407,11 @@ class Store(Machine):
             case m.Copy(m.Key(m.Kind.PROGRAM)) if self._programs.receive(message, payload):
                 pass
             case states.Blob():
-                self._incoming[link].add(message, payload)
+                self._incoming.add_blob(link, message, payload)
             case m.Copy():
                 self._replicas.take(link, [(message, payload, {})])
             case m.StateCopies():
-                self._replicas.take_states(link, message, payload, self._incoming[link])
+                self._incoming.add(link, message, payload)
             case m.Beat():
                 self._peers.hear_beat(link, message)
             case m.Goodbye():
@@ -527,7 +532,7 @@ class Store(Machine):
         self.pipelines.seal()
         self._scheduler_link.forget_told()
         self._peers.seal()
-        self._incoming.clear()
+        self._incoming.seal()
         self._replicas.seal()
 
     def _install(self, install: m.Install) -> None:

@@ -1,5 +1,7 @@
 """A time average through times that go back, at restarts and within runs, amid faults."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -70,7 +72,9 @@ def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(seed, monkeypatch):
     monkeypatch.setattr(logs, "SMALL_BYTES", 0)
     monkeypatch.setattr(logs, "log_length", lambda *sizes: 4)
     monkeypatch.setattr(packing, "APART_BYTES", 1)
+    monkeypatch.setattr(packing, "rebuild", rebuild := mock.Mock(wraps=packing.rebuild))
     check_averages(seed)
+    assert rebuild.called
 
 
 def check_averages(seed):

@@ -52,6 +52,28 @@ def test_each_step_sends_and_holds_what_the_plan_says_on_a_worker_with_every_sec
     assert sum(size_bytes for _, size_bytes in sizes) == sum(spec.state_bytes[rank] for rank in ranks)
 
 
+@pytest.mark.parametrize(("dtype", "order"), [("f4", "C"), ("f4", "F"), ("f8", "C")])
+def test_each_saved_mean_has_a_recipe_that_gives_its_bytes_from_blobs_that_the_standby_has(
+    dtype, order, monkeypatch
+):
+    field = np.random.default_rng(0).standard_normal((STEPS, 4, 70_000)).astype(dtype)
+    sim, rebuilt = Simulation({"x": field}, (2,), times=np.arange(STEPS) ** 1.5, order=order), []
+
+    def check(values, old, new, step, usual=packing.recipes_for):
+        recipes = usual(values, old, new, step)
+        sent = {name: blob for name, blob in new.items() if name[0] == step and name not in recipes}
+        assert sum(map(len, sent.values())) in (0, field[0].nbytes // 2)
+        for name, recipe in recipes.items():
+            memory = memoryview(bytearray(recipe.size_bytes))
+            packing.rebuild(recipe, map((old | sent).__getitem__, recipe.blobs), memory)
+            rebuilt.append(bytes(memory) == bytes(new[name]))
+        return recipes
+
+    monkeypatch.setattr(packing, "recipes_for", check)
+    assert {result.status for result in sim.run(time_average(sim["x"]).sum((1, 2)))} == {"ok"}
+    assert len(rebuilt) >= 5 and all(rebuilt)
+
+
 def test_a_state_that_outlives_its_run_has_the_plain_mean():
     sim = simulation()
     mean = time_average(sim["x"])

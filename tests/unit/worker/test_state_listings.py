@@ -7,6 +7,8 @@ import numpy as np
 from tailrace import offline, time_average
 from tailrace.executor import packing, runner
 from tailrace.protocol.control.jobs import COORDINATOR, Timestamp
+from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import states, tasks
 from tailrace.protocol.wire.states import Blob, Listed, PackedState
@@ -67,6 +69,42 @@ def test_a_standby_confirms_a_listing_at_once_and_asks_for_the_state_whose_blob_
         m.Got([first, last]),
         m.Want([lacking]),
     ]
+
+
+def rebuilding():
+    """A standby that has been sent a state with a recipe, that state's key, and the executor's answer."""
+    store = DrivenStore(stateful=True)
+    store.follow([0, 1], reached=2)
+    store.hear("b", Blob(2, (0, 0)), payload=b"older")
+    store.hear("b", m.StateCopies(1, 0, [Listed(2, 0, [(0, 0)])]))
+    store.take("b", m.Got)
+    store.hear("b", Blob(2, (1, 0), states.Recipe(5, b"", [(0, 0)])))
+    store.hear("b", copies := m.StateCopies(1, 1, [Listed(2, 0, [(1, 0)])]))
+    _, order = store.fed(tasks.Ingredient | tasks.Rebuild)
+    return store, copies.keys[0], order.answer
+
+
+def test_a_standby_confirms_a_state_only_once_its_executor_has_rebuilt_the_blob():
+    store, key, answer = rebuilding()
+    assert not store.take("b", m.Got | m.Want) and not store.holds(key)
+    store.hear(EXECUTOR, answer, payload=b"newer")
+    assert store.take("b", m.Got | m.Want) == [m.Got([key])]
+    assert store.holds(key)
+
+
+def test_it_asks_for_all_of_the_state_if_the_executor_is_late_and_then_ignores_its_answer():
+    store, key, answer = rebuilding()
+    store.tick(TIMEOUTS.uneasy)
+    assert store.take("b", m.Got | m.Want) == [m.Want([key])]
+    store.hear(EXECUTOR, answer, payload=b"wrong")
+    assert not store.take("b", m.Got) and not store.holds(key)
+
+
+def test_an_answer_from_before_a_new_epoch_makes_no_state():
+    store, key, answer = rebuilding()
+    store.next_epoch(resume=Watermark(1, 0))
+    store.hear(EXECUTOR, answer, payload=b"wrong")
+    assert not store.holds(key)
 
 
 def test_an_executor_that_goes_on_from_its_own_state_is_given_only_the_new_blobs():

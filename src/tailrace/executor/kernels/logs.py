@@ -3,12 +3,13 @@
 Such a state changes in every element on every step, and has more bytes than the step has. Sending it to the
 standby each time would cost more than computing it. So it is saved only every few steps. The saved value and
 the log's steps are all blobs (see `protocol.wire.states`), so only the newest step travels. The executor
-updates a value of its own in place, and one that takes over replays the log.
+updates a value of its own in place, and one that takes over replays the log. So does the standby's executor
+when the value is saved again, which then need not travel either.
 """
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 
@@ -43,19 +44,18 @@ class Logged(Cached):
     def extended(self, step: Array, note: Any) -> "Logged":
         return Logged(self.update, self.saved, (*self.steps, step), (*self.notes, note), self.length)
 
-    def replay(self) -> Array:
+    def replay(self, memory: memoryview | None = None) -> Array:
+        """A log without notes has nothing to compute, and takes no memory."""
         if not self.notes:
             return self.saved
-        out = np.empty(self.saved.shape, self.saved.dtype, "F" if self.steps[-1].flags.fnc else "C")
+        order: Literal["C", "F"] = "F" if self.steps[-1].flags.fnc else "C"
+        out: Array = np.ndarray(self.saved.shape, self.saved.dtype, memory, order=order)
         self.update(out, self.saved, self.steps, self.notes)
         return out
 
 
 def log_length(value_bytes: int, step_bytes: int) -> int:
-    """The longest with which a state and what a step adds to it take no more memory than two plain states.
-
-    Each step then sends the standby one and a half times its own bytes.
-    """
+    """The longest with which a state and what a step adds to it take no more memory than two plain states."""
     return max(1, min(LONGEST_LOG, 2 * value_bytes // max(1, step_bytes)))
 
 
@@ -88,7 +88,9 @@ def carried(
         return read_only(after)
     log = _log(update, value, previous, length - turn).extended(step, note)
     if len(log.notes) == log.length:  # A blob must not change, so it is no cache.
-        return Logged(update, read_only(after), (step,), (), length)
+        emptied = Logged(update, read_only(after), (step,), (), length)
+        emptied.origin = after, log
+        return emptied
     log.cache = after
     return log
 

@@ -4,7 +4,8 @@ import ctypes
 import mmap
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,7 +23,7 @@ _MAP_FIXED, _MADV_COLLAPSE = 0x10, 25
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
 _libc.mmap.restype = ctypes.c_long
-_libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+_libc.madvise.argtypes = _libc.mprotect.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 
 
 def map_file(fd: int, protection: int) -> NDArray[np.uint8]:
@@ -38,6 +39,16 @@ def map_file(fd: int, protection: int) -> NDArray[np.uint8]:
     contents = (ctypes.c_char * size_bytes).from_address(address)
     contents.reservation = reservation  # type: ignore[attr-defined]  # Its end unmaps the file too.
     return np.frombuffer(memoryview(contents), np.uint8)
+
+
+@contextmanager
+def writable(address: int, size_bytes: int) -> Iterator[memoryview]:
+    """Lets this process write to some whole pages of a read-only mapping, for a moment."""
+    _check(_libc.mprotect(address, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE))
+    try:
+        yield memoryview((ctypes.c_char * size_bytes).from_address(address)).cast("B")
+    finally:
+        _check(_libc.mprotect(address, size_bytes, mmap.PROT_READ))
 
 
 class Populator:

@@ -42,24 +42,40 @@ class Listed(Struct, frozen=True, array_like=True, gc=False):
     blobs: list[BlobId] = []
 
 
+class Recipe(Struct, frozen=True, array_like=True, gc=False):
+    """How an executor can compute a new blob again, to the bit, from other blobs of its partition."""
+
+    size_bytes: int
+    packed: bytes
+    blobs: list[BlobId]
+
+
+Recipes: TypeAlias = Mapping[int, Mapping[BlobId, Recipe]]
+"""By partition."""
+
+
 class Blob(Message):
     """Payload: one blob of a state that the next listing on this link has."""
 
     partition: int
     id: BlobId
+    recipe: Recipe | None = None
+    """From an executor it comes beside the payload, and from a peer in its place."""
 
 
 def messages(
     listing: Callable[[list[Listed]], Listing],
     states: Mapping[int, PackedState],
     first_saved: int | None = None,
+    recipes: Recipes | None = None,
 ) -> Iterator[tuple[Listing | Blob, Payload]]:
     """Returns the messages for these states: with all blobs, or with those that `first_saved` has added."""
     for batch in _batches(states):
         for partition, state in batch:
             for name, blob in state.blobs.items():
                 if first_saved in (None, name[0]):
-                    yield Blob(partition, name), blob
+                    recipe = recipes.get(partition, {}).get(name) if recipes else None
+                    yield Blob(partition, name, recipe), blob
         listed = [Listed(partition, len(packed), [*blobs]) for partition, (packed, blobs) in batch]
         parts = [state.packed for _, state in batch]
         yield listing(listed), parts[0] if len(parts) == 1 else b"".join(parts)
@@ -84,9 +100,13 @@ class Incoming:
 
     def __init__(self) -> None:
         self._blobs: dict[int, Blobs] = {}
+        self.recipes: dict[int, dict[BlobId, Recipe]] = {}
+        """Those of the blobs that have come since the last `claim`."""
 
     def add(self, message: Blob, payload: Payload) -> None:
         self._blobs.setdefault(message.partition, {})[message.id] = payload
+        if message.recipe:
+            self.recipes.setdefault(message.partition, {})[message.id] = message.recipe
 
     def claim(
         self, listing: list[Listed], payload: Payload, held: Callable[[int], Iterable[Blobs]]
@@ -95,7 +115,7 @@ class Incoming:
 
         That gives those of a partition's states that are here, oldest first. The oldest copy is kept.
         """
-        come, self._blobs = self._blobs, {}
+        come, self._blobs, self.recipes = self._blobs, {}, {}
         states, start = {}, 0
         for listed in listing:
             known = come.get(listed.partition, {})

@@ -14,7 +14,7 @@ from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import Message
-from tailrace.protocol.wire.states import Blob, Listed
+from tailrace.protocol.wire.states import Blob, Listed, Recipe
 
 ONLY_SEAT = 0
 """The seat of a pipeline that has its executor to itself. An engine's seats are numbered from 1."""
@@ -207,8 +207,30 @@ class Allocated(Message):
     """Where to write each payload. INLINE means that it has to go through the socket after all."""
 
 
+class Ingredient(Message):
+    """Payload: a blob for the next `Rebuild`, read-only."""
+
+
+class Rebuilt(Message):
+    """Payload: a blob of another worker's state, of which this worker keeps the second copy."""
+
+    order: int
+    pipeline: int
+    step: int
+    partition: int
+
+
+class Rebuild(Message):
+    """Compute a blob from the ingredients that have just come, and send it with this answer."""
+
+    recipe: Recipe
+    answer: Rebuilt
+
+
 Input: TypeAlias = Table | Load | Pins | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
 Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished
 AboutSeats: TypeAlias = Seat | Leave
+AboutRebuilding: TypeAlias = Ingredient | Rebuild | Rebuilt
+"""These belong to no seat, and do not reach a runner."""
 AboutMemory: TypeAlias = Borrow | Lent | Repaid | Allocate | Allocated
 """These pass between the two processes, and reach neither the runner nor the store's state machine."""

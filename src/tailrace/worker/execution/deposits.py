@@ -2,7 +2,8 @@
 
 Through a socket, a state would be copied twice, and once of those by the store's event loop. So an executor
 asks for buffers (`Allocate`), fills them, and sends only their offsets. It writes by a system call, and its
-mapping stays read-only, so a stray pointer in an analysis still cannot harm the store.
+mapping stays read-only, so a stray pointer in an analysis still cannot harm the store. Only a built-in kernel
+that rebuilds a blob may write to that one buffer directly.
 A piece that a state keeps needs none of that, and stays in the buffer that it came in.
 """
 

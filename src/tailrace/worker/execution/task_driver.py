@@ -531,11 +531,13 @@ class TaskDriver:
     def _save(self, carried: tasks.Carried, payload: Payload) -> None:
         """A state that builds on an obsolete one is left out. Its step has been settled without it."""
         pipeline, step = self._pipeline.id, carried.step
+        # An analyst's code may keep the standby's executor busy for long, and the commit would wait for that.
+        recipes = self._incoming.recipes if self.analysis.spec.program.is_built_in else {}
         made = self._incoming.claim(carried.states, payload, partial(self._replicas.blobs_of, pipeline))
         keyed = {m.Key(m.Kind.STATE, step, partition, pipeline): state for partition, state in made.items()}
         if step == self._carried:
             self._unchanged.update(key.partition for key in keyed if not self._replicas.get(key))
-        self._replicas.add_fresh_states(keyed)
+        self._replicas.add_fresh_states(keyed, recipes)
 
     def _end(
         self,

@@ -207,7 +207,7 @@ class Replicas:
         elif shared or (expected and expected.shared):
             self._adopt(key)
 
-    def add_fresh_states(self, made: dict[Key, PackedState]) -> None:
+    def add_fresh_states(self, made: dict[Key, PackedState], recipes: states.Recipes) -> None:
         """As `add`, for states that one step has just made here. They go to the standby together."""
         unsent: dict[Link, list[Item]] = {}
         for key, (packed, blobs) in made.items():
@@ -216,7 +216,7 @@ class Replicas:
             if item and not item.shared and (link := self._await_other_holder(item)) is not None:
                 unsent.setdefault(link, []).append(item)
         for link, items in unsent.items():
-            self._send_states(link, items, first_saved=items[0].copy.key.step)
+            self._send_states(link, items, items[0].copy.key.step, recipes)
 
     def share(self, key: Key, *, fresh: bool = False) -> None:
         """Has the standby hold the item too, as soon as that is allowed."""
@@ -313,14 +313,6 @@ class Replicas:
         if confirmed:
             self._machine.send(link, Got(confirmed))
 
-    def take_states(self, link: Link, message: StateCopies, payload: Payload, come: states.Incoming) -> None:
-        """One that builds on a state that is not here is asked for in full."""
-        whole = come.claim(message.states, payload, partial(self.blobs_of, message.pipeline))
-        keys = message.keys
-        self.take(link, [(Copy(key), *whole[key.partition]) for key in keys if key.partition in whole])
-        if lacking := [key for key in keys if key.partition not in whole]:
-            self._machine.send(link, Got(self.consider(link, Have(lacking), shared=True)))
-
     def closed(self, link: Link) -> None:
         self.ask_elsewhere(link, list(self._expected))
 
@@ -372,12 +364,19 @@ class Replicas:
             return self._peers.link_on(worker, Channel.TILES)
         return self._peers.link(worker, max(item.parts, key=len))
 
-    def _send_states(self, link: Link, items: list[Item], first_saved: int | None = None) -> None:
+    def _send_states(
+        self,
+        link: Link,
+        items: list[Item],
+        first_saved: int | None = None,
+        recipes: states.Recipes | None = None,
+    ) -> None:
         """They are of one pipeline and one step."""
         listing = partial(StateCopies, items[0].copy.key.pipeline, items[0].copy.key.step)
         packed = {item.copy.key.partition: PackedState(item.payload, item.blobs) for item in items}
-        for message, payload in states.messages(listing, packed, first_saved):
-            self._machine.send(link, message, payload)
+        for message, payload in states.messages(listing, packed, first_saved, recipes):
+            has_recipe = isinstance(message, states.Blob) and message.recipe
+            self._machine.send(link, message, b"" if has_recipe else payload)
 
     def _announce(self, items: list[Item]) -> None:
         keys: dict[tuple[Link, bool], list[Key]] = {}

@@ -36,4 +36,5 @@ Wire: TypeAlias = (
     | tasks.Output
     | tasks.AboutSeats
     | tasks.AboutMemory
+    | tasks.AboutRebuilding
 )
