@@ -25,6 +25,7 @@ from tailrace.net.locator import Locator
 from tailrace.net.pump import Pump, Turn
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
+from tailrace.net.system.proc_files import ProcFile
 from tailrace.net.threads import Pool
 from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control import memory
@@ -103,7 +104,7 @@ MAPPED_BYTES = 8 << 20
 _COMMONEST_SENDS = frozenset(
     [Got, Timestamp, ProgressReport, Routed, Records, tasks.Seat, tasks.Value, tasks.Retain]
 )
-_COMMONEST_ARRIVALS = frozenset([*_COMMONEST_SENDS, RankStatus, Poll, tasks.Outcome, tasks.Finished])
+_COMMONEST_ARRIVALS = frozenset([*_COMMONEST_SENDS, Blob, RankStatus, Poll, tasks.Outcome, tasks.Finished])
 """The shell only passes these on, so they skip the checks for all the other kinds."""
 _MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Ingredient | tasks.Table
 """An executor reads the payloads of these in the shared memory, if they lie there."""
@@ -185,11 +186,6 @@ async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
     return None
 
 
-def _private_bytes() -> int:
-    own = psutil.Process().memory_info()
-    return own.rss - own.shared
-
-
 class _StoreShell(Shell[Store]):
     longest_pause_s = 0.8  # A new scheduler waits only a few seconds for the workers that know the jobs.
 
@@ -199,7 +195,9 @@ class _StoreShell(Shell[Store]):
         self.cluster_ended = asyncio.Future[Dismissed | Stop]()
         """Done once the cluster is stopped, or the scheduler of another has dismissed this worker."""
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
-        self._started_bytes = self._private_bytes = _private_bytes()
+        self._page_counts, self._private_bytes = ProcFile("/proc/self/statm"), 0
+        self._measure_store()
+        self._started_bytes = self._private_bytes
         self.pump: Pump = Pump()
         self._intake = Intake(self.connections, working_s=self.pump.working_s)
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
@@ -659,8 +657,8 @@ class _StoreShell(Shell[Store]):
         return self._store_bytes() + sum(executor.own_bytes() for executor in self._executors.values())
 
     def _measure_store(self) -> None:
-        with suppress(OSError):  # Measuring takes a file.
-            self._private_bytes = _private_bytes()
+        _, resident, shared, *_ = self._page_counts.numbers()
+        self._private_bytes = (resident - shared) * mmap.PAGESIZE
 
     def _store_bytes(self) -> int:
         self._measure_store()

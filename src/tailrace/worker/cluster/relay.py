@@ -1,6 +1,7 @@
 """The relay tree: run states and timestamps go down it, and progress reports are merged on their way up."""
 
 from functools import reduce
+from operator import is_not
 
 from msgspec.structs import replace
 
@@ -35,6 +36,8 @@ class Relay:
         self._progress_reports: dict[int, ProgressReport] = {}
         self._sent: ProgressReport | None = None
         self._sent_at = 0
+        self._weighed: tuple[object, ...] = (None,)
+        """What `_is_news` has last gone by."""
 
     def pass_down(self, message: Message) -> None:
         for link in self._children.values():
@@ -55,11 +58,7 @@ class Relay:
         if link is None:
             return
         quiet_ticks = self._machine.ticks - self._sent_at
-        if (
-            self.merged
-            and self.merged != self._sent
-            and (quiet_ticks >= TIMEOUTS.beat or self._sent is None or self._is_news(self.merged, self._sent))
-        ):
+        if self.merged and self.merged != self._sent and self._is_due(self.merged, quiet_ticks):
             known = self._parent is None and self._sent and self._sent.timings == self.merged.timings
             self._sent, self._sent_at = self.merged, self._machine.ticks
             if yes := self.merged.votes.yes:
@@ -69,6 +68,12 @@ class Relay:
             # Other workers watch the root too, so the scheduler can do with fewer heartbeats than they.
             self._sent_at = self._machine.ticks
             self._machine.send(link, Beat())
+
+    def _is_due(self, progress: ProgressReport, quiet_ticks: int) -> bool:
+        if quiet_ticks >= TIMEOUTS.beat or self._sent is None:
+            return True
+        before, self._weighed = self._weighed, (progress, self._view.run_state, self._view.placement)
+        return any(map(is_not, before, self._weighed)) and self._is_news(progress, self._sent)
 
     def _is_news(self, progress: ProgressReport, sent: ProgressReport) -> bool:
         """Whether to send the report now. The root delays commits that nobody awaits until a heartbeat."""
