@@ -242,6 +242,11 @@ class Connection(asyncio.BufferedProtocol):
         self._held = held
         self._choose_reader()
 
+    def publish(self, word: memoryview, size_bytes: int) -> None:
+        """For `allocate` to call, with 8 aligned bytes. They then show the payload's `Progress`."""
+        assert self._segments
+        self._segments.publish(word, size_bytes)
+
     def count_pumped(self) -> None:
         """Brings `heard` and `traffic` up to date with what the pump has read, or has yet to."""
         if self._pumped_bytes is not None and self.pump and self._segments:
@@ -347,8 +352,9 @@ class Connection(asyncio.BufferedProtocol):
         checker = self._segments
         is_large = may_pump and checker and checker.unfilled and len(checker.unfilled) >= pump.LEAST_BYTES
         if self.pump and checker and is_large and self._pumped_bytes is None and not self._held:
-            landed_bytes = checker.landed_bytes
-            if self.pump.fill(checker.stream, self._fd, checker.room(), self.turn, self._pumped):
+            landed_bytes, progress = checker.landed_bytes, checker.progress
+            counter = (progress.word, checker.taken_bytes - progress.start) if progress else (None, 0)
+            if self.pump.fill(checker.stream, self._fd, checker.room(), self.turn, self._pumped, *counter):
                 self._pumped_bytes = landed_bytes
         if self._is_paused != (is_paused := self._held or self._pumped_bytes is not None):
             self._is_paused = is_paused
@@ -503,6 +509,8 @@ class Connection(asyncio.BufferedProtocol):
         self._cancel_timer()
         self._stop_pump()
         self._pumped_bytes = None
+        if self._segments:
+            self._segments.void_progress()
         for reader in filter(None, (self._reader, *self._inner_readers)):
             reader.stopped = True
         if self._transport:

@@ -248,9 +248,9 @@ static PyObject *parse(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyBuffer_Release(&ready);
     Header *latest = &incoming->latest;
     unsigned int coming_bytes = incoming->is_in_body || incoming->is_oversized ? latest->size_bytes : 0;
-    return Py_BuildValue("nNIKKIIKIK", used_bytes, PyBytes_FromStringAndSize((char *)checked, checked_bytes),
+    return Py_BuildValue("nNIKKIIKI", used_bytes, PyBytes_FromStringAndSize((char *)checked, checked_bytes),
                          coming_bytes, incoming->received, incoming->received_bytes, incoming->damaged,
-                         incoming->failed_tries, latest->received, latest->damaged, latest->granted);
+                         incoming->failed_tries, latest->received, latest->damaged);
 }
 
 static PyObject *add(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -436,7 +436,7 @@ static PyMethodDef methods[] = {
     {"parse", parse, METH_VARARGS,
      "parse(stream, ready): checks segments. Returns the bytes used, the intact small bodies, the size of the body "
      "that is coming, the counts of received segments, of their bytes, of damaged segments and of failed tries, and "
-     "the peer's counts of received and damaged segments, and its grant."},
+     "the peer's counts of received and damaged segments."},
     {"add", add, METH_VARARGS, "add(stream, stretch): tags the next stretch of a large body."},
     {"landed", landed, METH_O, "landed(stream): how many bytes of the large body have come."},
     {"start", start, METH_NOARGS,

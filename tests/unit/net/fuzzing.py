@@ -29,7 +29,7 @@ def segment(serial, its_round, number, body, answer=(0, 0, 0), size_bytes=None):
 
 def model(wire):
     """Returns the intact bodies, the counts of received and damaged segments, and the peer's last answer."""
-    bodies, damaged, serial, answer, place, seeks_mark = [], 0, 0, (0, 0, segments.UNLIMITED), 0, False
+    bodies, damaged, serial, answer, place, seeks_mark = [], 0, 0, (0, 0), 0, False
     while (place := wire.find(MARK, place) if seeks_mark else place) >= 0 and place + BODY_START <= len(wire):
         header, tag = wire[place : place + HEADER_BYTES], wire[place + HEADER_BYTES : place + BODY_START]
         its_serial, its_round, number, size_bytes, *its_answer = FIELDS.unpack_from(header, MARK_BYTES)
@@ -37,7 +37,7 @@ def model(wire):
         if TAGGER.tag(header[SERIAL] + HEADER, header) != tag or its_serial <= serial:
             damaged += 1
             continue
-        serial, answer, end = its_serial, tuple(its_answer), place + size_bytes + TAG_BYTES
+        serial, answer, end = its_serial, tuple(its_answer[:2]), place + size_bytes + TAG_BYTES
         if its_round != damaged:
             continue
         if number != len(bodies):

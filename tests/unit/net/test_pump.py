@@ -21,6 +21,7 @@ from tailrace.net.connection import Connection
 from tailrace.net.pump import Pump, Turn
 from tailrace.net.stream import openssl
 from tailrace.net.stream.segments import BODY_START
+from tailrace.net.stream.tags import TAG_BYTES
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.wire.messages import Beat
 from tests.system import PATIENCE_S
@@ -129,6 +130,32 @@ def test_a_held_link_fills_no_buffer_until_it_is_let_go():
         await sending
 
     with_peer(story)
+
+
+@pytest.mark.parametrize("fate", ["whole", "damaged", "closed"])
+def test_a_payloads_progress_counts_the_bytes_in_its_buffer_until_they_are_void(fate):
+    word, buffer = memoryview(bytearray(8)), memoryview(bytearray(len(PAYLOAD)))
+
+    async def story(peer):
+        peer.receiver._inner_readers[0]._allocate = lambda _, size: (
+            peer.receiver.publish(word, size) or buffer
+        )
+        bodies = [frames.head(Beat(), len(PAYLOAD)), PAYLOAD[: 1 << 20], PAYLOAD[1 << 20 :]]
+        sent = b"".join(part for body in bodies for part in peer.segments.parts_for(body))
+        await peer.send(sent[: -(2 << 20) - TAG_BYTES])
+        while word.cast("q")[0] != 4 << 20:
+            await asyncio.sleep(0.001)
+        assert buffer[: 4 << 20] == PAYLOAD[: 4 << 20]
+        if fate == "closed":
+            peer.receiver.close()
+        else:
+            await peer.send(sent[-(2 << 20) - TAG_BYTES : -1] + bytes([sent[-1] ^ (fate == "damaged")]))
+            while peer.heard.empty() and not peer.receiver.damaged_frames:
+                await asyncio.sleep(0.001)
+        assert word.cast("q")[0] == (len(PAYLOAD) if fate == "whole" else -1)
+
+    with_peer(story)
+    assert (word.cast("q")[0] == -1) == (fate != "whole")
 
 
 def test_the_loop_reads_a_payload_itself_if_the_pump_has_no_file_to_spare():

@@ -17,6 +17,7 @@ The link stays open, so the state machines notice only a delay. `net/incoming.h`
 
 import struct
 from collections import deque
+from typing import NamedTuple
 
 from tailrace.errors import ClusterError
 from tailrace.net import _receiver
@@ -79,6 +80,16 @@ def body_nonce(header: Payload) -> bytes:
     return bytes(header[SERIAL]) + BODY
 
 
+class Progress(NamedTuple):
+    """Where another process can see how much of a payload has come, before any of it has been checked."""
+
+    word: memoryview
+    """An int64. The bytes that it counts do not change, unless it turns -1, which it then stays."""
+    start: int
+    end: int
+    """The payload's place among the bytes of all bodies."""
+
+
 class Segments(Reader):
     """Both directions of one link."""
 
@@ -96,6 +107,7 @@ class Segments(Reader):
         """How many bytes of bodies the peer may send in all, if it is a rank."""
         self.coming_bytes = 0
         """The size of the body that is coming, if its header has."""
+        self.progress: Progress | None = None
         self.tagger = Tagger(keys.sending)
         openssl.functions()
         self.stream = _receiver.open_stream(keys.receiving, keys.mark)
@@ -134,6 +146,15 @@ class Segments(Reader):
         """The same once the body that is coming is whole."""
         return self._received_bytes + self.coming_bytes
 
+    def publish(self, word: memoryview, size_bytes: int) -> None:
+        """Call it when the buffer of a large payload is chosen. The pump counts its bytes in the word."""
+        self.progress = Progress(word.cast("q"), self._received_bytes, self._received_bytes + size_bytes)
+        self.progress.word[0] = 0
+
+    def void_progress(self) -> None:
+        if self.progress:
+            self.progress.word[0], self.progress = -1, None
+
     def header_for(self, body: Payload) -> bytes:
         """Makes the body the next segment. The caller sends this header, the body and the body's tag."""
         number = self._confirmed + len(self.unconfirmed)
@@ -164,18 +185,30 @@ class Segments(Reader):
         self.feed(tail)
 
     def _parse(self, ready: memoryview) -> int:
-        used_bytes, checked, coming_bytes, received, received_bytes, damaged, tries, *answer, _ = (
-            _receiver.parse(self.stream, ready)
-        )
+        (
+            used_bytes,
+            checked,
+            coming_bytes,
+            received,
+            received_bytes,
+            damaged,
+            tries,
+            confirmed,
+            its_damaged,
+        ) = _receiver.parse(self.stream, ready)
         if not used_bytes:
             return 0
-        is_intact = damaged == self._damaged
+        if not (is_intact := damaged == self._damaged):
+            self._damaged, self.owes_header = damaged, True
+            self.void_progress()
+        elif self.progress and received_bytes >= self.progress.end:
+            self.progress = None
         self._bytes_to_confirm += OVERHEAD_BYTES * (received - self._received)
         self._bytes_to_confirm += received_bytes - self._received_bytes
-        self._received, self._received_bytes, self._damaged = received, received_bytes, damaged
-        self.owes_header |= not is_intact
+        self._received, self._received_bytes = received, received_bytes
         self.coming_bytes, self._failed_tries = coming_bytes, tries
-        self._note_answer(*answer)
+        if confirmed != self._confirmed or its_damaged != self._round:
+            self._note_answer(confirmed, its_damaged)
         if (body := self._large_body) is not None:  # Its tag is all that has been parsed.
             self._large_body = None
             if is_intact and self._is_in_place:
