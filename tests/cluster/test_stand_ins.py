@@ -15,9 +15,9 @@ PLANTED = """
 import os, sys, time
 
 if {"scheduler", "tailrace.scheduler"} & set(sys.orig_argv):
-    from tailrace.scheduler.jobs.recipes import Campaigns
+    from tailrace.scheduler.jobs.supervisor import Supervisor
 
-    def propose(campaigns, request, *rest, propose=Campaigns.propose):
+    def propose(campaigns, request, *rest, propose=Supervisor.propose):
         if request.name == "deadly at once":
             os._exit(9)
         busy_until = time.monotonic() + 3 * (request.name == "slow")
@@ -25,12 +25,12 @@ if {"scheduler", "tailrace.scheduler"} & set(sys.orig_argv):
             pass
         return propose(campaigns, request, *rest)
 
-    def serve(campaigns, placement, *rest, serve=Campaigns.serve):
-        if placement.run and any(job.is_active and job.name == "deadly later" for job in placement.campaigns):
+    def serve(campaigns, placement, *rest, serve=Supervisor.serve):
+        if placement.run and any(job.latest and job.name == "deadly later" for job in placement.records):
             os._exit(9)
         return serve(campaigns, placement, *rest)
 
-    Campaigns.propose, Campaigns.serve = propose, serve
+    Supervisor.propose, Supervisor.serve = propose, serve
 """
 
 

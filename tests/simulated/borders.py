@@ -8,7 +8,6 @@ no replacements, and skips the same steps.
 from functools import partial
 
 from tailrace.campaign import recipes
-from tailrace.protocol.control import chains
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Propose
 from tests.simulated.campaign import Asker, Edition, HeadReader, expected, recipe
@@ -47,7 +46,9 @@ class Borders(Redistributions):
         self.final = (
             self.placement
         )  # A stand-in that takes over while the results are read has none at first.
-        self.note(self.world.now, [(campaign.id, campaign.spans) for campaign in self.placement.campaigns])
+        self.note(
+            self.world.now, [(campaign.id, campaign.spans) for campaign in self.placement.job_versions()]
+        )
         assert [step for step, *_ in self.followed("alert", "peak")] == [*range(run.position)]
         statuses = {name: self._check_line(run, name) for name in STRIDES}
         return statuses["total"]
@@ -67,8 +68,8 @@ class Borders(Redistributions):
     def followed(self, job_name, name):
         """Each step that the jobs of that name owe, with its result and `since`. A gap has neither."""
         rows, placement = [], self.final
-        for campaign in (campaign for campaign in placement.campaigns if campaign.name == job_name):
-            for span in chains.of_campaign(campaign).spans:
+        for campaign in (campaign for campaign in placement.job_versions() if campaign.name == job_name):
+            for span in campaign.spans:
                 assert span.is_closed, span
                 if span.why_skipped:
                     asked = (step for step in range(span.first, span.end) if step % STRIDES.get(name, 1) == 0)

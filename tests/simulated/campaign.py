@@ -413,7 +413,7 @@ class Campaign:
             assert self.world.run(300, self.cluster.is_repaired), "the cluster was never repaired"
 
     def _check(self, run, first_step, counted, killed):
-        errors = [attempt.error for campaign in self.placement.campaigns for attempt in campaign.attempts]
+        errors = [span.refusal for campaign in self.placement.job_versions() for span in campaign.spans]
         assert not any(errors), errors
         jobs = [job for job in self.placement.jobs if job.run == self.placement.run]
         if counted is self.counted:
@@ -444,7 +444,7 @@ class Campaign:
                             got.step: run.weights[got.step]
                         }
                         states[got.step] = weights
-                        value = expected_across(gaps, lost, name, weights, self.editions[job.campaign])
+                        value = expected_across(gaps, lost, name, weights, self.editions[job.version])
                         assert got.value == value, (name, got, note)
                         assert reader.since[got.step] == min(weights), (name, got, note)
                         self._check_gaps(name, got, weights, unused, gaps)

@@ -82,12 +82,12 @@ class Redistributions(Campaign):
         assert all(verdict in ({"accepted"}, {"skipped"}) for verdict in verdicts.values()), verdicts
         accepted = [step for step, verdict in verdicts.items() if verdict == {"accepted"}]
         assert self.waited_for <= set(accepted)
-        (campaign,) = self.placement.campaigns
-        assert len({legs.whole_run(attempt.run) for attempt in campaign.attempts}) == 1
-        assert not any(attempt.error for attempt in campaign.attempts), campaign.attempts
+        (campaign,) = self.placement.job_versions()
+        assert len({legs.whole_run(span.run) for span in campaign.spans}) == 1
+        assert not any(span.refusal for span in campaign.spans), campaign.spans
         listed = {job.id: job for job in self.placement.jobs}
         for name in NAMES:
-            results = self.results(name, [listed[attempt.job] for attempt in campaign.attempts])
+            results = self.results(name, [listed[span.job] for span in campaign.spans])
             steps = [got.step for got in results]
             stride = 3 if name == "rare" else 1
             assert steps == [*range(0, last_step + 1, stride)], (name, steps)

@@ -105,8 +105,8 @@ def test_no_folder_is_crowded():
 
 
 READERS = ["client/recipes", "cli/watch", "cli/submit", "recording", "dashboard"]
-RECORDS = {"Campaign", "Attempt", "RunState", "Span", "Cursor", "chains"}
-WAYS_TO_RECORDS = {"campaigns", "listed", "attempts", "spans", "run_state", "cursors"}
+RECORDS = {"job_records", "RunState", "Cursor"}
+WAYS_TO_RECORDS = {"job_versions", "job_version", "record_with", "spans", "run_state", "cursors"}
 
 
 @pytest.mark.parametrize("reader", READERS)
@@ -119,7 +119,7 @@ def test_readers_know_a_job_only_through_its_feed(reader):
         for path in sources_of(reader)
         for node in ast.walk(ast.parse(path.read_text()))
         if isinstance(node, ast.Attribute)
-        if node.attr in WAYS_TO_RECORDS or ast.unparse(node).endswith("placement.campaign")
+        if node.attr in WAYS_TO_RECORDS or ast.unparse(node).endswith("placement.records")
     ]
     assert not reached
 

@@ -293,8 +293,7 @@ class Client:
             ) from None
 
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
-        entry = loops.call(submission.start(self._directory, request, spec))
-        return open_job(self._directory, Listing(self._directory.placement, entry))
+        return open_job(self._directory, loops.call(submission.start(self._directory, request, spec)))
 
     def _placement(self) -> Placement:
         return loops.call(self._directory.present_placement())

@@ -17,8 +17,9 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.job import Job
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
+from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import Campaign, Pipeline, Placement
+from tailrace.protocol.control.placement import Pipeline, Placement
 from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
@@ -62,11 +63,11 @@ class CompiledPeek:
     def plain(self) -> JobSpec:
         return self.like(None, has_history=False)[0]
 
-    def like(self, campaign: Campaign | None, *, has_history: bool) -> list[JobSpec]:
+    def like(self, version: JobVersion | None, *, has_history: bool) -> list[JobSpec]:
         """A job that began in an earlier leg has traced its functions on that leg's blocks."""
-        is_dict = campaign is None or campaign.is_dict
+        is_dict = version is None or version.is_dict
         kind = (not is_dict, is_dict) if has_history else (False, False)
-        first_leg = campaign.transcript.leg if campaign and campaign.transcript else ""
+        first_leg = version.transcript.leg if version and version.transcript else ""
         earlier = [first_leg] if legs.is_other_leg(first_leg, self._x.timeline.run) else []
         return [spec for leg in ["", *earlier] if (spec := self._compiled(leg, *kind))]
 
@@ -104,11 +105,11 @@ def with_state_of_job(
         if job.is_peek or name not in (None, job.name):
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
-        campaign = placement.campaign(job.campaign)
+        version = placement.job_version(job.version)
         pairs = (
             (pipeline, other, spec)
             for pipeline, other in zip(job.pipelines, analyses, strict=True)
-            for spec in compiled.like(campaign, has_history=bool(other.states.history))
+            for spec in compiled.like(version, has_history=bool(other.states.history))
         )
         for pipeline, other, spec in pairs:
             (own,) = spec.analyses

@@ -157,7 +157,7 @@ async def _try_to_save(
         directory, lock, own, [*elsewhere.snapshots, *present], misses, trusted, unread
     )
     pipelines = (
-        own for job in directory.placement.running() if job.campaign == campaign for own in job.pipelines
+        own for job in directory.placement.running() if job.version == campaign for own in job.pipelines
     )
     resumed = [own.past.origin for own in pipelines if own.past and own.past.origin]
     for analysis in {state.analysis for state in (*states, *resumed)} - {

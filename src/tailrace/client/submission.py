@@ -5,22 +5,20 @@ import time
 from functools import partial
 
 from tailrace.client.directory import Directory
+from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.fragments import split
 
 
-async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEntry | Campaign:
-    """Returns the job as the placement lists it, once it runs.
-
-    It is only a campaign if the ranks have redistributed before its first program started.
-    """
+async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> Listing:
+    """Returns the job as the placement lists it, once it runs."""
     spec, apart = await loops.in_daemon_thread(partial(split, spec))
     packed = await loops.in_daemon_thread(partial(documents.pack, spec))
     deadline = time.monotonic() + directory.timeout_s
@@ -29,7 +27,7 @@ async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEn
         if answer.refusal:
             raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
         placement, job_id = await directory.present_placement(), answer.job or request.job
-        if listed := placement.job(job_id) or placement.campaign(job_id):
+        if listed := listings.find(placement, job_id):
             return listed
         # Another scheduler has taken over from the one that answered. Submitting again does no harm.
         if time.monotonic() >= deadline:

@@ -6,6 +6,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Link, Message, Payload
 from tailrace.protocol.wire import messages as m
@@ -25,6 +26,7 @@ class AuditLog:
     def __init__(self, scheduler: Scheduler) -> None:
         self._scheduler = scheduler
         self._unanswered: dict[Link, tuple[_Command, Payload]] = {}
+        self._seen = Placement()
         self._refused: set[tuple[int, str]] = set()
         """Each recipe and run whose refusal is in the log."""
         self._steering: dict[str, Numbers] = {}
@@ -45,17 +47,23 @@ class AuditLog:
 
     def tick(self) -> None:
         """Logs what nobody has asked the scheduler for: a recipe's refusal, and an analysis' steering."""
-        campaigns, registry = self._scheduler.placement.campaigns, self._scheduler.registry
-        refused = {(c.id, a.run): (c.name, a.error) for c in campaigns for a in c.attempts if a.error}
-        for (campaign, run), (name, error) in refused.items():
-            if (campaign, run) not in self._refused:
-                logger.warning("refused job %r for run %s: %s", name, run, error)
-        self._refused = set(refused)
+        placement, registry = self._scheduler.placement, self._scheduler.registry
+        if placement is not self._seen:
+            self._seen = placement
+            self._log_refusals(placement)
         steering = registry.admission.run_state.schedule.steering
         for name, numbers in steering.items():
             if numbers != self._steering.get(name):
                 logger.info("the steering value %r is now %s", name, _show(numbers))
         self._steering = dict(steering)
+
+    def _log_refusals(self, placement: Placement) -> None:
+        spans = ((version, span) for version in placement.job_versions() for span in version.spans[-2:])
+        refused = {(own.id, span.run): (own.name, span.refusal) for own, span in spans if span.refusal}
+        for (version, run), (name, reason) in refused.items():
+            if (version, run) not in self._refused:
+                logger.warning("refused job %r for run %s: %s", name, run, reason)
+        self._refused = set(refused)
 
     def _describe(self, command: _Command, payload: Payload) -> str:
         match command:
@@ -65,7 +73,7 @@ class AuditLog:
             case Propose():
                 return f"start job {command.name!r}"
             case m.Cancel():
-                names = {job.id: job.name for job in self._scheduler.placement.listed()}
+                names = {job.id: job.name for job in self._scheduler.placement.job_versions()}
                 return f"cancel job {names.get(command.job, command.job)!r}"
             case m.Steer():
                 return f"steer {command.name!r} to {_show(command.numbers)}"

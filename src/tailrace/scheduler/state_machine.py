@@ -27,9 +27,9 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler import overview, redistribution
 from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.flow import skips
-from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
+from tailrace.scheduler.jobs.supervisor import Supervisor
 from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import may_be_cut_off
@@ -76,13 +76,13 @@ class Scheduler(Machine):
         """The latest run state that was sent under the present placement."""
         self._own_release: tuple[Link, m.Drained] | None = None
         """What is owed to the leaving worker that keeps this very scheduler."""
-        self._campaigns = Campaigns(self.registry)
+        self._supervisor = Supervisor(self.registry)
         self._rendezvous, self._request_handler = (
             Rendezvous(self),
-            RequestHandler(self, self.registry, self._campaigns),
+            RequestHandler(self, self.registry, self._supervisor),
         )
         self._broadcast = Broadcast(self)
-        self._takeover = Takeover(self, self.membership, self.registry, self._campaigns, self._broadcast)
+        self._takeover = Takeover(self, self.membership, self.registry, self._supervisor, self._broadcast)
         self.phase: Sealing | Appending | Running = Sealing(
             self, self.membership, self.absences, self.log, is_first=True
         )
@@ -184,7 +184,7 @@ class Scheduler(Machine):
             f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
         ):
             self._silent_ranks.begin_run(run)
-            self._campaigns.open(run if run.earlier_legs else replace(run, started=self.unix_time))
+            self._supervisor.open(run if run.earlier_legs else replace(run, started=self.unix_time))
             self.seal()
 
     def advance(self, now: float) -> None:
@@ -223,7 +223,7 @@ class Scheduler(Machine):
             self.log.check_soon()
 
     def _next_leg(self, joins: list[m.Join], verdict: Run | m.Wait) -> Run | m.Wait:
-        is_ready = isinstance(self.phase, Running) and not self._campaigns.holds_leg(self.ticks)
+        is_ready = isinstance(self.phase, Running) and not self._supervisor.holds_leg(self.ticks)
         return redistribution.next_leg(self.registry, joins, verdict, is_cluster_ready=is_ready)
 
     def _ask_all(self, phase: Sealing) -> None:
@@ -263,9 +263,9 @@ class Scheduler(Machine):
             case m.Pull() as pull, Running():
                 self._broadcast.answer(worker.link, pull)
             case campaign_messages.Compiled() as compiled, _:
-                self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
+                self._supervisor.note_compiled(compiled, payload, name, self.placement.epoch)
             case campaign_messages.Unreadable(pipeline, error), Running():
-                self._campaigns.origins.note_unreadable(pipeline, error)
+                self._supervisor.origins.note_unreadable(pipeline, error)
             case m.Broken(self._epoch, peers), Running():
                 self.membership.broken = {(name, peer) for peer in peers}
                 self.membership.news.append(
@@ -441,7 +441,7 @@ class Scheduler(Machine):
         known_jobs = set(registry.jobs)
         if self.log.latest.crashes < CRASHES_BEFORE_REQUESTS_WAIT:
             self._request_handler.serve(self.placement)
-        self._campaigns.serve(self.placement, self.ticks)
+        self._supervisor.serve(self.placement, self.ticks)
         phase.is_taking_on_jobs = not known_jobs.issuperset(registry.jobs)
         if phase.is_taking_on_jobs:
             self.ask_for_turn()

@@ -116,7 +116,7 @@ def test_a_recorder_that_is_killed_after_a_replacement_still_records_the_old_job
         first.process.kill()
         first.wait()
         steps = itertools.count(2)
-        while any(job.campaign == replaced and not job.is_over for job in placement(client).jobs):
+        while any(job.version == replaced and not job.is_over for job in placement(client).jobs):
             put(bridge, [next(steps)])
         last = next(steps)
         assert last > 2, "the old job has no backlog"

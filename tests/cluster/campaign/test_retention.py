@@ -3,7 +3,7 @@
 import pytest
 
 import tailrace
-from tailrace.scheduler.jobs.recipes import RETAINED_ATTEMPTS
+from tailrace.client.feed.listings import RECENT_RUNS
 from tailrace.scheduler.jobs.registry import RETAINED_JOBS
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 
@@ -38,7 +38,7 @@ def test_a_reader_is_told_of_the_runs_that_are_gone_and_reads_on(cluster, job):
         put(bridge, [0])
         assert next(behind := job.results("x", timeout=60)).step == 0
         put(bridge, [1])
-    for step in range(2, stop := max(RETAINED_ATTEMPTS, RETAINED_JOBS) + 5):
+    for step in range(2, stop := max(RECENT_RUNS, RETAINED_JOBS) + 5):
         simulate(cluster.address, [step])
     assert read(behind) == list(range(1, stop))
     assert read(job.results("x", timeout=60)) == list(range(stop))

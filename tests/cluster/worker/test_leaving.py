@@ -115,7 +115,9 @@ def test_stop_ends_watchers_and_recorders(cluster, tmp_path, is_mid_run):
         watcher.line("Waiting for results")
         waiter.line("Waiting for a job")
         eventually(
-            lambda: any(recipe.is_kept for recipe in cluster.client.job("kept").directory.placement.campaigns)
+            lambda: any(
+                recipe.is_kept for recipe in cluster.client.job("kept").directory.placement.job_versions()
+            )
         )
         with ExitStack() as stack:
             if is_mid_run:

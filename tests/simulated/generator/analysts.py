@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 
 from tailrace.client import saving
+from tailrace.client.feed import listings
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.errors import ClusterError, JobRefused, ResultsMissed
 from tailrace.protocol.state import legs
@@ -99,7 +100,7 @@ class Analysts:
             if job.kind == "dict" or job.name == "alert" or handle.id == last_recipe:
                 with suppress(ClusterError):  # The cluster keeps only its latest jobs.
                     job.ending = handle.ending
-            if job.kind == "recipe" and self.client.directory.placement.campaign(handle.id):
+            if job.kind == "recipe" and self.client.directory.placement.job_version(handle.id):
                 handle.cancel()
         self.programs.wait_until(lambda: all(program.is_done for program in self._lasting))
         for job, handle in self._handles.items():
@@ -126,9 +127,9 @@ class Analysts:
         submitting = self.programs.start(self._propose, job, job_id, function, resume)
         directory = self.client.directory
         # The call returns only once the recipe has started, which may be never.
-        self.programs.wait_until(lambda: directory.placement.campaign(job_id) or submitting.is_done)
-        if campaign := directory.placement.campaign(job_id):
-            self._follow(job, RecipeJob(directory, campaign), names)
+        self.programs.wait_until(lambda: directory.placement.job_version(job_id) or submitting.is_done)
+        if listing := listings.find(directory.placement, job_id):
+            self._follow(job, RecipeJob(directory, listing), names)
 
     def _propose(self, job, job_id, function, resume):
         self.day.job_ids.next_id = job_id
@@ -165,8 +166,8 @@ class Analysts:
 
     def _active_recipe(self):
         directory = self.client.directory
-        campaigns = self.programs.call(directory.present_placement()).campaigns
-        active = [campaign for campaign in campaigns if campaign.name == "edge" and campaign.is_active]
+        recipes = listings.recipes(self.programs.call(directory.present_placement()))
+        active = [recipe for recipe in recipes if recipe.name == "edge" and recipe.is_active]
         return RecipeJob(directory, active[-1])
 
     def _record(self, rng):

@@ -47,7 +47,7 @@ def test_a_recipe_that_is_replaced_before_it_has_started_in_a_leg_serves_until_t
     story.submit(sums, compile_s=6)
     put(story, 100, waits=False)
     assert set(story.finish(story.run)[40:]) == {"ok"}
-    assert story.placement.campaigns[-1].spans[-1].job
+    assert story.placement.job_versions()[-1].spans[-1].job
 
 
 @pytest.mark.parametrize("name", ["edge", "another"])
@@ -65,26 +65,26 @@ def test_a_replacement_takes_over_although_it_compiles_for_longer_than_a_leg_las
     for _ in range(4):
         open_next_leg(story)
         put(story, 3)
-    assert [job.campaign for job in story.placement.fed() if job.name == "edge"] == [new]
+    assert [job.version for job in story.placement.fed() if job.name == "edge"] == [new]
     assert story.finish(story.run) == ["ok"] * 15
 
 
 def test_a_recording_that_moves_to_a_new_directory_at_the_start_of_a_leg_keeps_its_states(story, tmp_path):
-    kept = Pin(story.placement.campaigns[-1].id, saved=str(tmp_path / "small"), keeps=True)
+    kept = Pin(story.placement.job_versions()[-1].id, saved=str(tmp_path / "small"), keeps=True)
     story.world.start("recorder", recorder := Asker(story.world, SCHEDULER, kept))
     assert story.world.run(30, lambda: recorder.done)
     open_next_leg(story)
     story.submit(sums, resume=str(tmp_path / "large"))
     put(story, 40)
     assert story.finish(story.run) == ["ok"] * 43
-    assert story.placement.campaigns[-1].spans[-1].first < 43
+    assert story.placement.job_versions()[-1].spans[-1].first < 43
 
 
 def test_a_saved_state_outlasts_a_leg_that_ends_before_its_job_has_started(story, tmp_path, monkeypatch):
     def is_starting():
         return [job.name for job in story.placement.fed()] == ["alert", "edge"]
 
-    edge, has_loaded = story.placement.campaigns[-1].id, Admission.has_loaded
+    edge, has_loaded = story.placement.job_versions()[-1].id, Admission.has_loaded
     story.world.run(2)
     asyncio.run(saving.save(SimulatedDirectory(story.cluster), edge, "edge", tmp_path, None))
     with monkeypatch.context() as patch:
@@ -122,7 +122,7 @@ def test_a_capture_stays_through_redistributions_until_a_later_one_needs_its_roo
         assert captures(story) == [(2, 31, ())]
         put(story, 40)
         assert captures(story) == [(52, 31, (2,))]
-        assert not any(span.why_skipped for span in story.placement.campaigns[0].spans)
+        assert not any(span.why_skipped for span in story.placement.job_versions()[0].spans)
 
 
 def test_the_captures_of_many_legs_are_held_or_listed_as_dropped_and_stay_few(monkeypatch):
@@ -151,10 +151,12 @@ def test_a_capture_is_kept_or_listed_as_dropped_after_a_very_uneven_redistributi
         story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 4, 8, LENGTH])
         put(story, 40)
         story.run.redistribute([0, LENGTH, LENGTH, LENGTH])
-        assert story.world.run(60, lambda: len(story.placement.campaigns[0].attempts) == 2)
+        assert story.world.run(
+            60, lambda: sum(span.is_compiled for span in story.placement.job_versions()[0].spans) == 2
+        )
         put(story, 2, waits=False)
         assert any(2 in (step, *dropped) for step, _, dropped in captures(story))
-        assert story.placement.campaigns[0].spans[-1].refusal
+        assert story.placement.job_versions()[0].spans[-1].refusal
         story.run.redistribute([0, 4, 8, LENGTH])
         put(story, 42)
         assert captures(story) == [(52, 31, (2,))]
@@ -169,7 +171,7 @@ def test_an_analysis_that_hangs_is_not_started_again_in_each_leg(is_alone):
     story.run = MovingRun(story.world, "run", 0, 0.4, edges=[0, 6, LENGTH])
     for _ in range(12):
         story.world.run(30, lambda: all(node.machine.is_ready for node in story.run.nodes))
-        story.world.hung.update(job.id for job in story.placement.jobs if job.campaign == hanging)
+        story.world.hung.update(job.id for job in story.placement.jobs if job.version == hanging)
         put(story, 2, waits=not is_alone)
         open_next_leg(story)
     story.world.run(5)
@@ -247,7 +249,7 @@ def test_a_replacement_from_before_the_first_step_owes_no_step_of_a_leg_that_its
     story.world.pipeline_load_s = SimpleNamespace(get=lambda _: 1)
     assert story.world.run(30, lambda: len(story.placement.jobs) == 2)
     story.submit(sums, compile_s=4)
-    assert not story.placement.campaigns[-1].joined
+    assert not story.placement.job_versions()[-1].joined
     put(story, 3, waits=False)
     story.world.run(2)
     put(story, 3, waits=False)
@@ -274,7 +276,7 @@ def test_a_partial_state_goes_on_in_a_replacement_that_was_compiled_before_its_f
     story.run.end(killed=False)
     assert story.world.run(30, lambda: not story._unfinished())
     story.final = story.placement
-    assert story.placement.campaigns[-1].spans[-1].job
+    assert story.placement.job_versions()[-1].spans[-1].job
     assert {since for step, _, since in story.followed("edge", "sliced") if step >= 2} == {2}
 
 
@@ -288,16 +290,16 @@ def test_analyses_go_on_after_a_redistribution_while_the_contact_files_disk_is_o
     assert story.finish(story.run) == ["ok"] * 7
 
 
-def plan_without_room(registry, request, spec, *others, plan=submission._plan):
+def plan_without_room(registry, request, spec, *others, plan=submission.plan):
     is_large = any(analysis.name == "lagged" and analysis.state_bytes for analysis in spec.analyses)
     return "there is no room" if is_large else plan(registry, request, spec, *others)
 
 
 def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(story, monkeypatch):
-    plan = submission._plan
+    plan = submission.plan
     put(story, 6)
     for leg_plan in plan_without_room, plan_without_room, plan:
-        monkeypatch.setattr(submission, "_plan", leg_plan)
+        monkeypatch.setattr(submission, "plan", leg_plan)
         open_next_leg(story)
         put(story, 3)
     assert story.finish(story.run) == ["ok"] * 18
@@ -309,7 +311,7 @@ def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(s
 def test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_missing(story, monkeypatch):
     story.world.kill(story.cluster.workers[-1])
     story.world.run(30)
-    monkeypatch.setattr(submission, "_plan", plan_without_room)
+    monkeypatch.setattr(submission, "plan", plan_without_room)
     open_next_leg(story)
     story.world.run(10)
     put(story, 3, waits=False)
@@ -326,7 +328,7 @@ def test_a_state_with_one_checkpoint_outlives_a_leg_without_a_program(story):
     open_next_leg(story)
     put(story, 1)
     story.finish(story.run)
-    spans = story.final.campaign(job).spans
+    spans = story.final.job_version(job).spans
     assert [bool(span.job) for span in spans] == [True, False, True]
     results = story.results("total", [story.final.job(span.job) for span in spans[::2]])
     weights = [story.run.weights[result.step] for result in results]
@@ -337,7 +339,7 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
     put(story, 6)
     story.run.end(killed=False)
     weights = [story.run.weights[step] for step in range(8)]
-    story.world.compile_s[story.placement.campaigns[-1].id] = 8
+    story.world.compile_s[story.placement.job_versions()[-1].id] = 8
     story.run = MovingRun(story.world, "restart", 8, 0.1, edges=[0, 6, LENGTH])
     assert story.world.run(30, story.run.is_admitted)
     put(story, 2, waits=False)
@@ -345,7 +347,7 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
     put(story, 1)
     story.run.end(killed=False)
     assert story.world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
-    *_, gap, served = story.placement.campaigns[-1].spans
+    *_, gap, served = story.placement.job_versions()[-1].spans
     (result,) = story.results("lagged", [story.placement.job(served.job)])
     assert gap.why_skipped
     assert (result.value, result.reason) == (

@@ -187,10 +187,8 @@ def test_a_recipe_serves_the_next_run_beside_joiners_that_cannot_load_it(seed):
     world.run(20)
     second.end(killed=False)
     world.run(10)
-    (recipe,) = campaign.placement.campaigns
-    assert [(attempt.error, attempt.compiler) for attempt in recipe.attempts] == [
-        ("", recipe.attempts[0].compiler)
-    ] * 2
+    (recipe,) = campaign.placement.job_versions()
+    assert [(span.refusal, span.compiler) for span in recipe.spans] == [("", recipe.spans[0].compiler)] * 2
     assert max(chunked_values(campaign)) >= second.position - 2
 
 
@@ -209,8 +207,8 @@ def test_a_recipe_that_only_one_worker_can_load_serves_the_run_after_the_module_
         world.run(10)
         run.end(killed=False)
         world.run(10)
-    (recipe,) = campaign.placement.campaigns
-    assert [attempt.error for attempt in recipe.attempts] == [""] * 3
+    (recipe,) = campaign.placement.job_versions()
+    assert [span.refusal for span in recipe.spans] == [""] * 3
     assert max(chunked_values(campaign)) >= run.position - 2
 
 
@@ -260,8 +258,8 @@ def test_states_are_resumed_in_turn_where_a_process_for_each_has_no_room(monkeyp
 @pytest.mark.parametrize("seed", range(2))
 def test_another_machine_compiles_a_recipe_that_hangs_on_its_own(seed):
     campaign = after_a_first_run(seed)
-    world, (recipe,) = campaign.world, campaign.placement.campaigns
-    world.hung_hosts.add(recipe.attempts[0].compiler)
+    world, (recipe,) = campaign.world, campaign.placement.job_versions()
+    world.hung_hosts.add(recipe.spans[0].compiler)
     for name, limit_s in [("second", 15), ("third", 5)]:
         run = Run(world, name, 4, 1.0)
         assert world.run(limit_s, run.is_admitted)
@@ -273,7 +271,7 @@ def test_a_recipe_that_no_worker_can_load_any_more_is_refused_for_the_run():
     campaign.world.unfit = Lacking(campaign.cluster.workers)
     Run(campaign.world, "second", 4, 1.0)
     campaign.world.run(15)
-    assert "'halden' is missing" in campaign.placement.campaigns[0].attempts[-1].error
+    assert "'halden' is missing" in campaign.placement.job_versions()[0].spans[-1].refusal
     assert not campaign.placement.benched
 
 
@@ -291,12 +289,12 @@ class LackingOnceItHasWork:
 
 def test_a_replacement_is_refused_if_the_workers_that_take_its_work_over_cannot_load_it_either():
     campaign = after_a_first_run(0)
-    world, (old,) = campaign.world, campaign.placement.campaigns
+    world, (old,) = campaign.world, campaign.placement.job_versions()
     assert world.run(30, Run(world, "second", 4, 1.0).is_admitted)
     world.unfit = LackingOnceItHasWork(campaign)
     campaign.propose()
     world.run(15)
-    assert [recipe.id for recipe in campaign.placement.campaigns if recipe.is_active] == [old.id]
+    assert [recipe.id for recipe in campaign.placement.job_versions() if not recipe.ending] == [old.id]
 
 
 def chunked_values(campaign):
@@ -457,7 +455,7 @@ def test_a_replacement_says_which_steps_its_origin_lacks_where_it_really_begins(
     assert world.run(60, lambda: run.position == run.stop)
     run.end(killed=False)
     assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
-    (job,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
+    (job,) = (job for job in campaign.placement.jobs if job.version == max(campaign.editions))
     world.start("reader", reader := HeadReader(world, job.pipelines[0].id, "chunked"))
     assert world.run(60, lambda: reader.done)
     got = reader.reading.results[0]

@@ -118,7 +118,7 @@ def test_a_border_before_or_after_a_step_that_goes_back_changes_nothing(border, 
     run.end(killed=False)
     assert story.world.run(300, lambda: not story._unfinished())
     story.final = story.placement
-    spans = [span for recipe in story.final.campaigns for span in recipe.spans]
+    spans = [span for recipe in story.final.job_versions() for span in recipe.spans]
     assert sum(span.first < span.end for span in spans) == 2
     for name in "alone", "beside a lag":
         for step, got, since in story.followed("edge", name)[2:]:

@@ -35,7 +35,7 @@ def next_leg(story):
 
 
 def holders(story):
-    job = story.placement.campaigns[0].transcript.job
+    job = story.placement.job_versions()[0].transcript.job
     return [
         node
         for node in story.cluster.live_workers()
@@ -51,7 +51,7 @@ def repair(story):
 def test_it_outlives_its_job_each_of_its_holders_and_the_scheduler(in_second_leg, monkeypatch):
     story = in_second_leg
     monkeypatch.setattr(registry, "RETAINED_JOBS", 1)
-    assert not story.placement.campaigns[0].transcript.document
+    assert not story.placement.job_versions()[0].transcript.document
     first_holders = holders(story)
     assert len(first_holders) == 2
     for node in [*first_holders, story.cluster.scheduler]:
@@ -63,10 +63,10 @@ def test_it_outlives_its_job_each_of_its_holders_and_the_scheduler(in_second_leg
         assert len(holders(story)) == 2
     story.run.end(killed=False)
     assert story.world.run(60, lambda: all(job.is_over for job in story.placement.jobs))
-    (last,) = story.results("total", [story.placement.job(story.placement.campaigns[0].attempts[-1].job)])
+    (last,) = story.results("total", [story.placement.job(story.placement.job_versions()[0].spans[-1].job)])
     assert last.value == expected("total", [*story.run.weights.values()], Edition())
     MovingRun(story.world, "next", 0, 0.1)
-    first_job = story.placement.campaigns[0].transcript.job
+    first_job = story.placement.job_versions()[0].transcript.job
     items = [node.machine._replicas.items for node in story.cluster.live_workers()]
     assert story.world.run(
         30,
@@ -82,8 +82,8 @@ def test_the_loss_of_both_copies_refuses_the_next_leg_and_says_why(in_second_leg
         story.world.kill(node)
     repair(story)
     story.run.redistribute()
-    assert story.world.run(60, lambda: story.placement.campaigns[0].attempts[-1].error)
-    assert "no copy is left of the job's transcript" in story.placement.campaigns[0].attempts[-1].error
+    assert story.world.run(60, lambda: story.placement.job_versions()[0].spans[-1].refusal)
+    assert "no copy is left of the job's transcript" in story.placement.job_versions()[0].spans[-1].refusal
 
 
 def test_a_dict_that_is_still_on_its_way_at_the_end_of_its_leg_is_refused(story, monkeypatch):

@@ -8,13 +8,12 @@ import pytest
 
 import tailrace
 from tailrace.campaign import recipes
-from tailrace.protocol.control import chains
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.scheduler.flow.newcomers import PREPARING_S
 from tailrace.scheduler.flow.rate import FIRST_AHEAD
-from tailrace.scheduler.jobs.recipes import COMPILE_WAIT_TICKS, Campaigns
+from tailrace.scheduler.jobs.supervisor import COMPILE_WAIT_TICKS, Supervisor
 from tests.simulated.campaign import LENGTH, PLACES, Campaign, Run, WorldWithHelpers
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.scenario import Cluster
@@ -48,7 +47,7 @@ class Late:
     def __init__(self, monkeypatch, slots, stride=1):
         self.world = world = WorldWithHelpers(random.Random(0), 0.0005, 0.001)
         self.cluster, self._held = Cluster(world, 2), []
-        self._note, self._monkeypatch = Campaigns.note_compiled, monkeypatch
+        self._note, self._monkeypatch = Supervisor.note_compiled, monkeypatch
         self._hold_compiled()
         for number in ALERT, TOTAL:
             proposer = world.start(f"proposer{number}", Proposer(world, number, stride)).machine
@@ -64,13 +63,13 @@ class Late:
             else:
                 self._held.append((campaigns, compiled, *rest))
 
-        self._monkeypatch.setattr(Campaigns, "note_compiled", hold)
+        self._monkeypatch.setattr(Supervisor, "note_compiled", hold)
 
     def restart(self, task_s=0.001):
         """Plays the run, in which the late recipe's tasks take so long. It is late again for the next."""
         self.compile()
         self.world.run(1)
-        (job,) = (job for job in self.cluster.scheduler.machine.placement.jobs if job.campaign == TOTAL)
+        (job,) = (job for job in self.cluster.scheduler.machine.placement.jobs if job.version == TOTAL)
         self.world.pipeline_task_s[job.id] = task_s
         self.run.stop = 2
         self.run.put()
@@ -86,7 +85,7 @@ class Late:
         return self.run.nodes[0].machine.is_ready
 
     def compile(self):
-        self._monkeypatch.setattr(Campaigns, "note_compiled", self._note)
+        self._monkeypatch.setattr(Supervisor, "note_compiled", self._note)
         for arguments in self._held[-1:]:
             self._note(*arguments)
 
@@ -96,7 +95,7 @@ class Late:
         self.run.end(killed=False)
         placement = self.cluster.scheduler.machine.placement
         jobs = sorted(
-            (job for job in placement.jobs if job.run == placement.run), key=lambda job: job.campaign
+            (job for job in placement.jobs if job.run == placement.run), key=lambda job: job.version
         )
         readers = [self.cluster.read(job.id, ("value",))[0] for job in jobs]
         assert self.world.run(60, lambda: all(reader.done for reader in readers))
@@ -202,18 +201,14 @@ def test_a_job_whose_compiler_went_silent_comes_again_under_another_id_which_rea
     earlier.end(killed=False)
     with mock.patch.object(fragments, "INLINE_BYTES", 0):
         run = Run(world, "run", 0, 1.0)
-        while len(campaign.placement.campaigns[0].attempts) < 2:
+        while [bool(span.job) for span in campaign.placement.job_versions()[0].spans] != [True, True]:
             world.run(0.0001)
-        withdrawn = campaign.placement.campaigns[0].attempts[-1]
-        opened = campaign.placement.campaigns[0].spans[-1]
+        first, withdrawn = campaign.placement.job_versions()[0].spans
         world.nodes[withdrawn.compiler].paused = True
         assert world.run(60, run.is_admitted)
-    recipe = campaign.placement.campaigns[0]
-    first, again = recipe.attempts
-    assert again.run == withdrawn.run and again.job != withdrawn.job
-    chain = chains.of_campaign(recipe)
-    assert [span.job for span in chain.spans] == [first.job, again.job]
-    assert opened.job == withdrawn.job and chain.from_number(opened.number).job == again.job
+    same, again = campaign.placement.job_versions()[0].spans
+    assert (same.job, again.run, again.number) == (first.job, withdrawn.run, withdrawn.number)
+    assert again.job not in (0, withdrawn.job)
 
 
 def test_it_is_tried_again_once_the_job_that_had_its_room_has_ended(monkeypatch):
@@ -224,9 +219,9 @@ def test_it_is_tried_again_once_the_job_that_had_its_room_has_ended(monkeypatch)
         late.compile()
         late.run.put()
         world.start("proposer", Proposer(world, 3000, 1))
-        assert world.run(5, lambda: 3000 in table.campaigns and table.campaigns[3000].attempts)
-        assert "would need a memory limit" in table.campaigns[3000].attempts[-1].error
+        assert world.run(5, lambda: 3000 in table.versions and table.versions[3000].spans[-1].is_compiled)
+        assert "would need a memory limit" in table.versions[3000].spans[-1].refusal
         late.cluster.cancel(TOTAL)
-        assert world.run(5, lambda: not table.campaigns[3000].attempts[-1].error)
+        assert world.run(5, lambda: table.versions[3000].spans[-1].job)
         last = late.finish()[-1][-1]
         assert (last.step, last.status) == (STEPS - 1, "ok")

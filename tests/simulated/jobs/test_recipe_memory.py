@@ -8,7 +8,7 @@ from tailrace.campaign import recipes
 from tailrace.graph import compile_job, source
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Propose
-from tailrace.scheduler.jobs.recipes import Campaigns
+from tailrace.scheduler.jobs.supervisor import Supervisor
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, STEPS_BESIDE_A_HANG
 from tests.simulated.campaign import LENGTH, Run, WorldWithHelpers
 from tests.simulated.jobs.test_jobs import STUCK_S, statuses
@@ -68,7 +68,7 @@ def test_no_job_takes_its_room_while_it_is_compiled_for_the_next_run(story, monk
         story.cluster.restart_scheduler()
     compiled = []
     with monkeypatch.context() as patch:
-        patch.setattr(Campaigns, "note_compiled", lambda *arguments: compiled.append(arguments))
+        patch.setattr(Supervisor, "note_compiled", lambda *arguments: compiled.append(arguments))
         second = story.open_run("second")
         assert story.world.run(30, lambda: compiled)
         run = story.cluster.scheduler.machine.registry.run
@@ -76,7 +76,7 @@ def test_no_job_takes_its_room_while_it_is_compiled_for_the_next_run(story, monk
         rival = story.world.start("rival", Submitter(story.world, 200, spec, 1)).machine
         assert story.world.run(5, lambda: rival.done)
     assert rival.refusal.endswith("Or cancel 'kept'.")
-    Campaigns.note_compiled(*compiled[-1])
+    Supervisor.note_compiled(*compiled[-1])
     assert story.play(second) == [{"ok"}, {"ok"}]
 
 
@@ -91,7 +91,7 @@ def test_its_other_analysis_gets_the_next_runs_steps_beside_one_that_hangs(story
 def test_its_replacement_needs_no_more_room(story):
     story.play(story.open_run("first"))
     story.propose(2000)
-    assert story.world.run(10, lambda: story.job.campaign == 2000)
+    assert story.world.run(10, lambda: story.job.version == 2000)
     (reader,) = story.cluster.read(story.job.id, ("sum",))
     story.world.run(10)
     assert statuses(reader) == {"ok"}

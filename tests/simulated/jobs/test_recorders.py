@@ -6,10 +6,11 @@ from statistics import mean
 import pytest
 
 from tailrace.client import saving
+from tailrace.client.feed import listings
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded
-from tailrace.scheduler.jobs import recipes, registry
+from tailrace.scheduler.jobs import registry
 from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.users import Operator
 
@@ -44,7 +45,7 @@ def await_suspension(monkeypatch, seed=0):
     run = Run(world, "first", 0, 0.2)
     assert world.run(20, run.is_admitted)
     (job,) = campaign.placement.jobs
-    tell(campaign, Operator(world, Follow(job.campaign, [job.campaign])))
+    tell(campaign, Operator(world, Follow(job.version, [job.version])))
     confirm(campaign, [pipeline for pipeline in job.pipelines if pipeline.name != "chunked"])
     admission = campaign.cluster.scheduler.machine.registry.admission
     run.put()
@@ -71,7 +72,7 @@ def test_an_analysis_waits_for_its_recorder_and_then_costs_the_others_no_step(mo
     if ending == "returns":
         confirm(campaign, [waiting])
     else:
-        tell(campaign, Operator(world, Follow(job.campaign, [])))
+        tell(campaign, Operator(world, Follow(job.version, [])))
     resumed = run.position
     assert world.run(30, lambda: admission.run_state.cursors[waiting.id].watermark.state_version > resumed)
 
@@ -92,7 +93,7 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
             assert world.run(20, run.is_admitted)
             run.put()
         world.run(2)
-        (new,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
+        (new,) = (job for job in campaign.placement.jobs if job.version == max(campaign.editions))
         confirm(campaign, [pipeline for pipeline in new.pipelines if pipeline.name != "chunked"])
         reader = HeadReader(world, new.by_name()["chunked"].id, "chunked")
         readers.append(world.start(f"reader{new.id}", reader).machine)
@@ -124,7 +125,7 @@ def test_a_replacement_that_waits_for_the_recorder_does_not_hold_up_the_next_run
     world, admission = campaign.world, campaign.cluster.scheduler.machine.registry.admission
     campaign.propose(Edition())
     assert world.run(20, lambda: len(campaign.placement.fed()) == 2)
-    (new,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
+    (new,) = (job for job in campaign.placement.jobs if job.version == max(campaign.editions))
     confirm(campaign, [pipeline for pipeline in new.pipelines if pipeline.name != "chunked"])
     waiting = new.by_name()["chunked"].id
     assert world.run(
@@ -137,7 +138,7 @@ def test_a_replacement_that_waits_for_the_recorder_does_not_hold_up_the_next_run
 
 def test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs(monkeypatch):
     monkeypatch.setattr(registry, "RETAINED_JOBS", 2)
-    monkeypatch.setattr(recipes, "RETAINED_ATTEMPTS", 2)
+    monkeypatch.setattr(listings, "RECENT_RUNS", 2)
     campaign = Campaign(0)
     world, campaign.world.task_s, jobs = campaign.world, 0.001, set()
     campaign.propose(Edition())
@@ -152,7 +153,9 @@ def test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs(monkey
         world.run(2)
         run.end(killed=False)
     assert {job.id for job in campaign.placement.jobs} == jobs
-    assert {attempt.job for attempt in campaign.placement.campaigns[0].attempts} == jobs
+    assert [*listings.find(campaign.placement, recipe).compiled_runs] == [
+        job.run for job in campaign.placement.jobs
+    ]
     tell(campaign, Operator(world, Follow(recipe, [recipe], written=sorted(jobs))))
     assert world.run(10, lambda: len(campaign.placement.jobs) < len(jobs))
 
@@ -168,7 +171,7 @@ def test_saves_in_quick_succession_let_go_of_the_earlier_ones_states():
     held = []
     for _ in range(8):
         world.run(1)
-        tell(campaign, Operator(world, Pin(job.campaign)))
+        tell(campaign, Operator(world, Pin(job.version)))
         held.append(set(admission.run_state.cursors[job.by_name()["chunked"].id].held))
     assert set() < held[0] < held[1]
     assert held[0].isdisjoint(held[-1])
@@ -186,7 +189,7 @@ def test_frequent_saves_do_not_pile_up_states():
     for _ in range(8):
         world.run(0.5)
         before = admission.run_state.cursors[pipeline].watermark.state_versions
-        tell(campaign, Operator(world, Pin(job.campaign)))
+        tell(campaign, Operator(world, Pin(job.version)))
         named.insert(0, {*before, *admission.run_state.cursors[pipeline].watermark.state_versions})
     world.run(0.2)
     assert set(admission.run_state.cursors[pipeline].held) <= set().union(*named[:2])
@@ -199,7 +202,7 @@ def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_
     run = Run(world, "first", 0, 0.2, edges=[0, LENGTH], slots=64)
     assert world.run(20, run.is_admitted)
     (job,), admission = campaign.placement.jobs, campaign.cluster.scheduler.machine.registry.admission
-    tell(campaign, Operator(world, Follow(job.campaign, [job.campaign])))
+    tell(campaign, Operator(world, Follow(job.version, [job.version])))
     slow = job.by_name()["total"].id
     world.hung.add(slow)
     run.put()
@@ -213,7 +216,7 @@ def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_
         world.run(8, stay_far_behind)
         campaign.save()
     assert len(campaign.saved) >= 2
-    tell(campaign, Operator(world, Follow(job.campaign, [])))
+    tell(campaign, Operator(world, Follow(job.version, [])))
     world.run(8, stay_far_behind)
     assert not admission.run_state.cursors[slow].held
 

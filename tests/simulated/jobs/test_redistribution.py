@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 
 from tailrace.protocol.state import lineage
-from tailrace.scheduler.jobs import recipes
 from tests.simulated import campaign
 from tests.simulated.campaign import LENGTH, Edition, expected
 from tests.simulated.redistribution import MovingRun, Redistributions
@@ -154,7 +153,8 @@ def test_jobs_of_one_priority_skip_the_same_steps_though_one_is_slow_to_load(sto
 def test_a_checkpoint_at_the_end_of_a_leg_serves_a_restart_after_any_number_of_legs(story, monkeypatch):
     """The analysis of every third step hears of the checkpoint only two legs later."""
     monkeypatch.setattr(lineage, "RECENT_SEGMENTS", 3)
-    monkeypatch.setattr(recipes, "RETAINED_ATTEMPTS", 2)
+    monkeypatch.setattr("tailrace.scheduler.jobs.borders.spans.EXACT_SPANS", 1)
+    monkeypatch.setattr("tailrace.scheduler.jobs.registry.RETAINED_JOBS", 1)
     monkeypatch.setattr(campaign, "CHECKPOINT_EVERY", 5)
     for _ in range(6):
         story.run.redistribute()

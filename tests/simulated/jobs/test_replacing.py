@@ -36,8 +36,8 @@ def test_cancelling_a_recipe_also_ends_the_hung_job_that_it_replaced_in_an_earli
     world.run(40)
     first.end(killed=False)
     assert world.run(300, Run(world, "second", 12, 1.0).is_admitted)
-    assert len({job.campaign for job in campaign.placement.running()}) == 2
-    campaign.cluster.scheduler.machine._campaigns.cancel(max(campaign.editions))
+    assert len({job.version for job in campaign.placement.running()}) == 2
+    campaign.cluster.scheduler.machine._supervisor.cancel(max(campaign.editions))
     assert world.run(20, lambda: not campaign.placement.running())
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tailrace.campaign import files
+from tailrace.client.feed import listings
 from tailrace.protocol.wire.messages import GiveUp
 from tests.simulated.campaign import Campaign, Run, expected
 from tests.simulated.jobs.test_campaigns import chunked_values, put_and_end
@@ -62,10 +63,10 @@ def test_ranks_that_were_given_up_go_on_only_if_the_simulation_was_not_restarted
     for node in first.nodes:
         node.paused = False
     world.heal(())
-    assert world.run(60, lambda: campaign.placement.campaigns[0].attempts[-1].run != before)
+    assert world.run(60, lambda: listings.recipes(campaign.placement)[0].latest_run != before)
     campaign.save()
-    attempt, runs = campaign.placement.campaigns[0].attempts[-1], files.read_history(tmp_path).segments
-    assert ("has been restarted" in attempt.error, runs[-1].run != attempt.run) == (bool(restart),) * 2
+    span, runs = campaign.placement.job_versions()[0].spans[-1], files.read_history(tmp_path).segments
+    assert ("has been restarted" in span.refusal, runs[-1].run != span.run) == (bool(restart),) * 2
     first.end(killed=False)
     if restart:
         weights += put_and_end(campaign, "last", range(12, 14), 0, follows="0-second")

@@ -123,10 +123,10 @@ def test_it_waits_for_a_taker_that_is_cut_off_with_the_scheduler():
 
 def test_it_leaves_once_the_states_are_saved_and_the_results_recorded():
     story = BetweenRuns()
-    (recipe,), (job,) = story.placement.campaigns, story.placement.jobs
+    (recipe,), (job,) = story.placement.job_versions(), story.placement.jobs
     story.ask(Follow(recipe.id, [recipe.id]))
     have_left = retire(story, story.old)
-    story.ask(Pin(recipe.id, "/states", states=[state.id for state in recipe.history.snapshots]))
+    story.ask(Pin(recipe.id, "/states", states=[state.id for state in story.placement.snapshots()]))
     assert not story.world.run(10, have_left)
     story.ask(Follow(recipe.id, [recipe.id], written=[job.id]))
     assert story.world.run(1, have_left)

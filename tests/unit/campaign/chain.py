@@ -11,8 +11,8 @@ from tailrace.campaign import files, recipes, stored_values
 from tailrace.campaign.file_formats import Parts, encode_history
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.executor import packing
+from tailrace.protocol.control.job_records import recipe_document
 from tailrace.protocol.control.jobs import JobSpec, Steps
-from tailrace.protocol.control.placement import recipe_document
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run

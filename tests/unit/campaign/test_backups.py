@@ -5,7 +5,7 @@ import pytest
 from tailrace.campaign import files
 from tailrace.cli.plan.runs import imagined_run
 from tailrace.client import saving
-from tailrace.protocol.control.placement import Campaign
+from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.state.snapshots import Clock, History, Segment
 from tailrace.recording import manifest
 from tailrace.recording.manifest import RecordedRun
@@ -32,8 +32,8 @@ RETRY, ROLLBACK = Segment("r", 20, 40, "a", Clock((30, 40))), Segment("r", 10, 4
     ],
 )
 def test_a_copy_without_the_last_run_undoes_that_if_it_went_back_behind_a_checkpoint(segments, undoes):
-    campaign = Campaign(1, "x", 0, None, "kept", history=History(segments), saved_run="r")
-    assert campaign.is_older_copy([segment.run for segment in segments[:-1]]) == undoes
+    version = JobVersion(1, "x", saved="kept", saved_run="r")
+    assert version.is_older_copy(History(segments), [segment.run for segment in segments[:-1]]) == undoes
 
 
 @pytest.mark.parametrize(

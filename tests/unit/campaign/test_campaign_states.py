@@ -18,8 +18,8 @@ from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.executor import packing
 from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.control.job_records import recipe_document
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import recipe_document
 from tailrace.protocol.restarts.changes import why_unfit
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot

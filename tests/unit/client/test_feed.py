@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from tailrace.client.feed import events
 from tailrace.client.feed.state_machine import JobFeed
+from tailrace.protocol.control.job_records import JobRecord, JobVersion, KeptTranscript, Span
 from tailrace.protocol.control.jobs import FOREVER, Steps
-from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement, Span, Watermark
+from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement, Watermark
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.protocol.wire import messages as m
 
@@ -17,16 +18,23 @@ OLD, NEW = 1, 2
 
 def program(number, run, job=OLD, analyses="x", steps=None, **options):
     pipelines = [Pipeline(number + n, name, steps or Steps(), 1) for n, name in enumerate(analyses)]
-    return JobEntry(number, "edge", run, "running", 0, 0, pipelines, campaign=job, **options)
+    return JobEntry(number, "edge", run, "running", 0, 0, pipelines, version=job, **options)
 
 
-def recipe(*spans, job=OLD, state="active", segments=()):
-    return Campaign(job, "edge", 0, None, "", OLD, state=state, spans=[*spans], history=History([*segments]))
+def recipe(*spans, job=OLD, ending=None, segments=(), **options):
+    """A record with one version. `placed` joins those."""
+    version = JobVersion(job, "edge", line=OLD, ending=ending, spans=[*spans], **options)
+    return JobRecord("edge", [version], {OLD: History([*segments])})
 
 
-def placed(campaigns, *programs, epoch=1):
+def placed(recipes, *programs, epoch=1):
     """A span's program is listed unless it is forgotten."""
-    return Placement(epoch, run=programs[-1].run if programs else "", campaigns=campaigns, jobs=[*programs])
+    versions = [version for record in recipes for version in record.versions]
+    records = [replace(record, versions=versions) for record in recipes[-1:]]
+    return Placement(epoch, run=programs[-1].run if programs else "", records=records, jobs=[*programs])
+
+
+DICT = recipe(Span(0, "a", 0, job=10), job=10, is_dict=True)
 
 
 class Reader:
@@ -77,18 +85,19 @@ def described(event):
 
 
 def test_a_dict_gives_its_results_and_ends_with_the_reason_that_its_coordinator_knows():
-    reader, only = Reader(job=10), program(10, "a", job=0)
-    assert reader.see([], only) == ["10 began a with x"]
+    reader, only = Reader(job=10), program(10, "a", job=10)
+    assert reader.see([DICT], only) == ["10 began a with x"]
     assert reader.hear(10, [0, 1], ended=True, aborted="it blew up") == ["a:0 ok", "a:1 ok"]
     assert reader.feed.wants_placement and not reader.feed.has_ended
-    assert reader.see([], only) == ["10 ended it blew up"] and reader.feed.has_ended
+    assert reader.see([DICT], only) == ["10 ended it blew up"] and reader.feed.has_ended
 
 
 def test_the_end_of_a_leg_is_not_taken_for_the_end_of_a_dict():
     reader = Reader(job=10)
-    reader.see([], program(10, "a", job=0))
+    reader.see([DICT], program(10, "a", job=10))
     assert reader.hear(10, [0], ended=True, has_next_leg=True, epoch=2) == [] and reader.feed.wants_placement
-    transcript = replace(recipe(Span(0, "a", 0, 1, 10), Span(1, "a+1", 1, job=20), job=10), is_dict=True)
+    spans, kept = [Span(0, "a", 0, 1, 10), Span(1, "a+1", 1, job=20)], KeptTranscript("a", 10, (), 0)
+    transcript = recipe(*spans, job=10, is_dict=True, transcript=kept)
     assert reader.see([transcript], program(10, "a", 10), program(20, "a+1", 10), epoch=2) == [
         "10 began a+1 with x"
     ]
@@ -98,7 +107,10 @@ def test_the_end_of_a_leg_is_not_taken_for_the_end_of_a_dict():
 
 def test_a_dicts_analysis_ends_with_its_last_step_although_the_job_goes_on():
     reader = Reader("x")
-    placement = [replace(recipe(Span(0, "a", 0, job=10)), is_dict=True)], program(10, "a", steps=Steps(0, 2))
+    placement = (
+        [recipe(Span(0, "a", 0, job=10), is_dict=True, transcript=KeptTranscript("a", 10, (), 0))],
+        program(10, "a", steps=Steps(0, 2)),
+    )
     reader.see(*placement)
     reader.hear(10, [0, 1], ended=True)
     assert reader.see(*placement) == ["1 ended"]
@@ -177,9 +189,9 @@ def test_each_analysis_advances_by_itself_and_a_later_run_may_add_one():
 @pytest.mark.parametrize(("joins_jobs", "polled"), [(False, [10, 20]), (True, [10])])
 def test_a_name_is_followed_to_its_replacement(joins_jobs, polled):
     reader = Reader(follows_name=True, joins_jobs=joins_jobs)
-    stopped = recipe(job=7, state="cancelled")
+    stopped = recipe(job=7, ending="cancelled")
     reader.see([stopped, recipe(Span(0, "a", 0, job=10))], program(10, "a"))
-    jobs = [stopped, recipe(Span(0, "a", 0, 1, 10, ending=""), state="replaced")]
+    jobs = [stopped, recipe(Span(0, "a", 0, 1, 10, ending=""), ending="replaced")]
     placement = [*jobs, recipe(Span(0, "a", 1, job=20), job=NEW)], program(10, "a"), program(20, "a", NEW)
     assert reader.see(*placement) == ["1 replaced by 2", "2 began a with x"] and reader.polled == polled
     reader.hear(10, [0], ended=True)
@@ -234,7 +246,7 @@ def test_a_job_that_another_cluster_does_not_list_is_forgotten_but_not_by_a_sche
 def test_a_job_that_is_refused_for_its_last_leg_ends_with_that_reason():
     reader = Reader()
     spans = [Span(0, "a", 0, 1, 10), Span(1, "a+1", 1, 2, refusal="no room", ending="")]
-    placement = [recipe(*spans, state="finished")], program(10, "a")
+    placement = [recipe(*spans, ending="finished")], program(10, "a")
     reader.see(*placement)
     *results, ended = reader.hear(10, [0], ended=True)
     assert results == ["a:0 ok", "a+1:1 skipped"]

@@ -16,8 +16,9 @@ from tailrace.protocol.control.jobs import Reads
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import submission, validation
+from tailrace.scheduler.jobs import validation
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.jobs.supervisor import Supervisor
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tests.unit.harness import Simulation
 from tests.unit.machines import member
@@ -156,7 +157,7 @@ def test_the_lists_of_all_jobs_together_must_fit_in_a_ranks_contract(monkeypatch
 
     def submit(number, cells):
         job = compile_job(f"job {number}", {"y": ranks.x[..., cells]}, None)
-        return submission.submit(registry, Submit(number), documents.pack(job), placement)
+        return Supervisor(registry).submit(Submit(number), documents.pack(job), placement)
 
     assert submit(1, CELLS) == submit(2, CELLS) == ""
     assert "pick 21 indices of one rank" in submit(3, CELLS[1:])

@@ -118,15 +118,15 @@ def test_a_job_whose_results_have_an_impossible_size_is_refused(size_bytes):
     document = opened(of_every_kind, cluster)
     document["analyses"][0]["result_bytes"] = size_bytes
     send(cluster, document, as_recipe=True)
-    (attempt,) = cluster.placement.campaigns[0].attempts
-    assert "does not fit the run's arrays" in attempt.error
+    (span,) = cluster.placement.job_versions()[-1].spans
+    assert "does not fit the run's arrays" in span.refusal
 
 
 def test_a_recipe_whose_job_cannot_be_read_is_refused_for_the_run():
     cluster = running_cluster()
     send(cluster, opened(of_every_kind, cluster) | {"read_bytes": 1e3}, as_recipe=True)
-    (attempt,) = cluster.placement.campaigns[0].attempts
-    assert "cannot be read" in attempt.error
+    (span,) = cluster.placement.job_versions()[-1].spans
+    assert "cannot be read" in span.refusal
 
 
 def with_a_float_size(arrays):
@@ -154,7 +154,7 @@ def test_recipes_that_together_outgrow_their_room_on_the_workers_are_refused():
     cluster.hear("second", Propose(8, "second"), payload=large)
     (answer,) = cluster.take("second", m.Answer)
     assert "load a large constant inside" in answer.refusal
-    assert [campaign.name for campaign in cluster.placement.campaigns] == ["first"]
+    assert [campaign.name for campaign in cluster.placement.job_versions()] == ["job1", "first"]
     assert "8" not in cluster.machine.registry.documents
 
 

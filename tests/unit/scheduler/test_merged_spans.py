@@ -4,8 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tailrace.protocol.control import chains
-from tailrace.protocol.control.placement import Span
+from tailrace.protocol.control.job_records import Span, over_gaps
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.scheduler.jobs.borders import spans
 
@@ -24,9 +23,9 @@ def merged(*legs):
 
 @pytest.mark.parametrize("later", [[LEFT_OUT], [NO_PROGRAM, LEFT_OUT], [LEFT_OUT, NO_PROGRAM]])
 def test_a_checkpoint_is_not_carried_over_steps_that_its_analysis_has_taken_in(later):
-    assert chains.over_gaps([CHECKPOINT], merged(SERVED, *later)) == [CHECKPOINT]
+    assert over_gaps([CHECKPOINT], merged(SERVED, *later)) == [CHECKPOINT]
 
 
 @pytest.mark.parametrize("legs", [(LEFT_OUT, LEFT_OUT), (NO_PROGRAM, LEFT_OUT), (LEFT_OUT, NO_PROGRAM)])
 def test_it_is_carried_over_legs_that_it_has_all_sat_out(legs):
-    assert [state.step for state in chains.over_gaps([CHECKPOINT], merged(*legs))] == [5, 20]
+    assert [state.step for state in over_gaps([CHECKPOINT], merged(*legs))] == [5, 20]

@@ -22,7 +22,7 @@ from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compile, Compiled, Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.flow.ledger import Ledger
-from tailrace.scheduler.jobs.recipes import Campaigns
+from tailrace.scheduler.jobs.supervisor import Supervisor
 from tailrace.scheduler.placement import assignment, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tailrace.scheduler.placement.loads import NOW
@@ -168,7 +168,7 @@ def test_a_recipe_keeps_as_many_checkpoints_as_fit_in_its_first_run_and_its_next
     placement = registry.place(registry.amend(placement), 2, (cluster.members(), []), {}, set())
     registry.open(run := replace(run, id="next"))
     placement = registry.place(placement, 3, (cluster.members(), []), {}, set())
-    campaigns, offer = Campaigns(registry), compiled(run, cluster)
+    campaigns, offer = Supervisor(registry), compiled(run, cluster)
     campaigns.note_compiled(offer.compiled, offer.job, placement.members[0].id, placement.epoch)
     campaigns.serve(placement, ticks=0)
     assert kept_checkpoints(registry) == checkpoints

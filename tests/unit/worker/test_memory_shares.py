@@ -5,8 +5,9 @@ from unittest import mock
 
 import pytest
 
+from tailrace.protocol.control.job_records import JobRecord, JobVersion
 from tailrace.protocol.control.memory import BASE_BYTES
-from tailrace.protocol.control.placement import Campaign, Placement
+from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import campaign_messages as cm
 from tailrace.protocol.wire import messages as m
@@ -31,7 +32,9 @@ def test_each_priority_has_the_room_that_the_higher_ones_leave(usages, killed):
 
 
 def test_a_helper_process_has_the_priority_of_its_recipe():
-    placement = Placement(jobs=[job(1, priority=3)], campaigns=[Campaign(2, "recipe", 5, None, "")])
+    placement = Placement(
+        jobs=[job(1, priority=3)], records=[JobRecord("recipe", [JobVersion(2, "recipe", 5)])]
+    )
     assert priority_of(mock.Mock(cm.Compile, campaign=2), placement) == 5
     assert priority_of(mock.Mock(cm.Resume, job=1), placement) == 3
     assert priority_of(mock.Mock(cm.Dump, snapshots=[mock.Mock(job=9), mock.Mock(job=1)]), placement) == 3

@@ -10,14 +10,15 @@ from typing import NamedTuple, cast
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.identity.digests import RECURSION_LIMIT
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.placement import Member, Placement, recipe_document
+from tailrace.protocol.control.job_records import recipe_document
+from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compile, Compiled, Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Fetch, Fetched
-from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.jobs.supervisor import Supervisor
 from tailrace.worker.execution import executors, starting
 
 AMPLE_BYTES = 10**15
@@ -133,14 +134,14 @@ def _peak_bytes() -> int:
 def rehearse(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster) -> Rehearsal:
     """Submits the recipes in turn to a new cluster, on which the run has just formed."""
     registry = JobRegistry()
-    campaigns = Campaigns(registry)
+    supervisor = Supervisor(registry)
     registry.open(run)
     placement = registry.place(Placement(), 1, (cluster.members(), []), {}, set())
     for request, recipe, compiled, job, _ in recipes:
-        if not (reason := campaigns.propose(request, recipe, placement)):
-            campaigns.note_compiled(compiled, job, placement.members[0].id, placement.epoch)
-            campaigns.serve(placement, ticks=0)
-            reason = registry.table.campaigns[request.campaign].attempts[-1].error
+        if not (reason := supervisor.propose(request, recipe, placement)):
+            supervisor.note_compiled(compiled, job, placement.members[0].id, placement.epoch)
+            supervisor.serve(placement, ticks=0)
+            reason = registry.table.versions[request.campaign].spans[-1].refusal
         if reason:
             return Rehearsal(registry, placement, f"job {request.name!r} would be refused: {reason}")
     return Rehearsal(registry, placement, "")

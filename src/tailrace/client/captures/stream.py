@@ -25,8 +25,9 @@ from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
+from tailrace.protocol.control.job_records import NO_PROGRAM
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
-from tailrace.protocol.control.placement import NO_PROGRAM, JobEntry
+from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
 from tailrace.protocol.wire import messages as m

@@ -19,13 +19,15 @@ from msgspec.structs import replace
 from tailrace.client import deadlines, submission
 from tailrace.client.captures.handle import require_memory
 from tailrace.client.directory import Directory
+from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing
 from tailrace.client.peeks import renew_hold
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting
-from tailrace.protocol.control import chains, endings
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import Campaign, JobEntry
+from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Recorded
@@ -90,7 +92,7 @@ class Subscription:
         self._has_moved = asyncio.Event()
         self._missing = ""
         """Names the readers that the scheduler waits for, if it does."""
-        self._job: asyncio.Task[JobEntry | Campaign]
+        self._job: asyncio.Task[Listing]
         self._attending: asyncio.Task[None]
 
     async def join(self) -> None:
@@ -106,23 +108,21 @@ class Subscription:
     async def when_refused(self, react: Callable[[], None]) -> None:
         """Has the event loop call `react` if the first job is refused."""
 
-        def look(job: asyncio.Task[JobEntry | Campaign]) -> None:
+        def look(job: asyncio.Task[Listing]) -> None:
             if not job.cancelled() and isinstance(job.exception(), JobRefused):
                 react()
 
         self._job.add_done_callback(look)
 
     async def next_part(self) -> JobEntry | Gap | None:
-        """Waits for what comes next in the stream's chain. Returns None at its end."""
+        """Waits for what comes next in the stream. Returns None at its end."""
         job_id, waiting = (await self._first_job()).id, Waiting()
         while True:
-            placement, campaign = self.directory.placement, self._campaign()
-            if (chain := chains.chain(placement, job_id)) is None or (
-                campaign and campaign.state == "cancelled"
-            ):
+            if (listing := self._listing()) is None or (listing.was_stopped and not listing.is_replaced):
                 raise self._cancelled()
-            span = chain.from_number(self._next_number)
-            if span and (job := placement.job(span.job)):
+            # Old spans are merged, and then have the number of their last part.
+            span = next((span for span in listing.spans if span.number >= self._next_number), None)
+            if span and (job := listing.programs.get(span.job)):
                 if job.id != job_id and not await self._turn_to(job):
                     continue
                 self._next_number = span.number
@@ -133,13 +133,13 @@ class Subscription:
                 self._next_number = span.number + 1
                 first, self._gaps_end = max(span.first, self._first_unread, self._gaps_end), span.end
                 return Gap(span.run, self._spec.analyses[0].steps.between(first, span.end))
-            if not chain.may_grow:
+            if not listing.may_grow:
                 break
             waiting.note(awaited := f"stream {self.name!r} to go on after a redistribution")
             deadlines.raise_if_late(awaited)
             await asyncio.sleep(TICK_S)
             await self.directory.present_placement()
-        if campaign and campaign.state != "finished":
+        if listing.was_stopped:
             raise self._cancelled()
         if self.finished and self.finished.aborted == endings.LEFT_BEHIND:
             raise JobRefused(
@@ -171,14 +171,13 @@ class Subscription:
 
     def listed(self, job_id: int) -> JobEntry | None:
         """One of its jobs as last described, or None if the cluster has withdrawn that before it started."""
-        job = self.directory.placement.job(job_id)
-        if (entry := job or self._campaign()) is None or entry.state not in ("running", "active", "finished"):
+        job, listing = self.directory.placement.job(job_id), self._listing()
+        if job.state not in ("running", "finished") if job else listing is None or listing.was_stopped:
             raise self._cancelled()
         return job
 
-    def _campaign(self) -> Campaign | None:
-        """The stream's entry as a recipe, which it has from its first redistribution on."""
-        return self.directory.placement.campaign(self._job.result().id)
+    def _listing(self) -> Listing | None:
+        return listings.find(self.directory.placement, self._job.result().id)
 
     def _cancelled(self) -> ClusterError:
         """It is an error, so that no program takes the loss of a reader for the run's end."""
@@ -187,7 +186,7 @@ class Subscription:
             "one of its readers has left or was silent for too long, or its job was cancelled"
         )
 
-    async def _first_job(self) -> JobEntry | Campaign:
+    async def _first_job(self) -> Listing:
         """Waits for the other readers."""
         waiting = Waiting()
         while not (await asyncio.wait([self._job], timeout=TICK_S))[0]:
@@ -214,7 +213,7 @@ class Subscription:
         self.leave()
         await asyncio.wait([self._attending])
 
-    async def _start(self) -> JobEntry | Campaign:
+    async def _start(self) -> Listing:
         """A request that fails is made again if it has spent some of its time waiting for other readers."""
         while True:
             starting = asyncio.create_task(submission.start(self.directory, self._request, self._spec))
@@ -251,10 +250,9 @@ class Subscription:
 
     def _latest_read_out(self) -> int:
         """The last job that has no step left for it. The program may be awaiting another shard meanwhile."""
-        placement = self.directory.placement
-        chain = chains.chain(placement, self._job.result().id)
-        for job in (placement.job(span.job) for span in reversed(chain.spans if chain else ())):
-            if job and job.state == "finished" and (ended := job.pipelines[0].ended):
+        listing = self._listing()
+        for job in reversed(listing.programs.values()) if listing else ():
+            if job.state == "finished" and (ended := job.pipelines[0].ended):
                 unread = job.pipelines[0].steps.between(max(self._first_unread, ended.first), ended.end)
                 if not unread or (self.finished and self.finished.id == job.id):
                     return job.id

@@ -10,10 +10,14 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from tailrace.errors import JobRefused
-from tailrace.protocol.control import chains, endings
+from tailrace.protocol.control import endings
+from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement, Span
+from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Pipeline, Placement
 from tailrace.protocol.state import legs, snapshots
+
+RECENT_RUNS = 32
+"""How many of a recipe's runs and legs a recorder takes up, unless more are waiting for it."""
 
 
 class RunRefusal(NamedTuple):
@@ -31,31 +35,22 @@ class RunRefusal(NamedTuple):
 class Listing:
     """One job in one placement. Its *programs* are what the cluster has compiled for its runs and legs."""
 
-    def __init__(self, placement: Placement, entry: Campaign | JobEntry) -> None:
-        self._placement, self.id, self.name, self.priority = placement, entry.id, entry.name, entry.priority
-        if isinstance(entry, Campaign):
-            self._campaign, self._chain = entry, chains.of_campaign(entry)
-        else:
-            self._campaign = Campaign(entry.id, entry.name, entry.priority, None, "", entry.id)
-            self._chain = chains.of_one_program(entry.run, entry.id)
-        self._only_program = entry if isinstance(entry, JobEntry) else None
-        self.is_one_program = self._only_program is not None
+    def __init__(self, placement: Placement, record: JobRecord, version: JobVersion) -> None:
+        self._placement, self._record, self._version = placement, record, version
+        self.id, self.name, self.priority = version.id, version.name, version.priority
+        self.spans, self.may_grow, self.is_dict = version.spans, version.may_grow, version.is_dict
+        self.saved, self.adopt, self.line = version.saved, version.adopt, version.line
+        self.recorder, self.recorded = version.recorder, version.recorded
+        """All these are as in `JobVersion`."""
+        self.is_one_program = version.is_one_program
         """Whether it is a dict whose ranks have not redistributed. Its readers need no scheduler."""
-        self.spans, self.may_grow, self.is_dict = self._chain
-        self.line = self._campaign.cluster
-        """Recipes that have replaced one another, and so share their history, have this in common."""
-        self.history = self._campaign.history
+        self.history = record.history(version)
         """The runs of its line, and the states that the workers hold of its earlier programs."""
-        self.saved, self.adopt = self._campaign.saved, self._campaign.adopt
-        self.recorder, self.recorded = self._campaign.recorder, self._campaign.recorded
-        """These four are as in `Campaign`."""
 
     @cached_property
     def programs(self) -> dict[int, JobEntry]:
         """By id, oldest first: those that the cluster retains."""
-        listed = {
-            job.id: job for job in ([self._only_program] if self._only_program else self._placement.jobs)
-        }
+        listed = {job.id: job for job in self._placement.jobs if job.version == self.id}
         return {span.job: listed[span.job] for span in self.spans if span.job in listed}
 
     @cached_property
@@ -89,13 +84,17 @@ class Listing:
     @property
     def is_active(self) -> bool:
         """Whether it is to serve further runs or legs."""
-        return not self.is_one_program and self._campaign.is_active
+        return self.may_grow and self._record.is_latest(self._version)
 
     @property
     def is_replaced(self) -> bool:
         """Whether another job has been submitted in its place. That one may still be refused."""
-        is_named = any(job.replaces == self.id for job in self._placement.jobs)
-        return is_named or self._campaign.state == "replaced"
+        return self._record.is_replaced(self._version)
+
+    @property
+    def was_stopped(self) -> bool:
+        """Whether it was cancelled or replaced. A job that is one program says so itself."""
+        return self._version.ending in ("cancelled", "replaced") and not self.is_one_program
 
     @property
     def has_had_run(self) -> bool:
@@ -108,7 +107,7 @@ class Listing:
     @property
     def latest_run(self) -> str:
         """The latest run or leg for which it has had a program or a refusal, if any."""
-        return next((span.run for span in reversed(self.spans) if span.job or span.refusal), "")
+        return next((span.run for span in reversed(self.spans) if span.is_compiled), "")
 
     @property
     def compiling_for(self) -> str:
@@ -128,7 +127,7 @@ class Listing:
     @property
     def refusal(self) -> RunRefusal | None:
         """Why it has no program for the latest run or leg in which it was compiled, if it was refused."""
-        last = next((span for span in reversed(self.spans) if span.job or span.refusal), None)
+        last = next((span for span in reversed(self.spans) if span.is_compiled), None)
         return RunRefusal(last.run, last.refusal) if last and last.refusal else None
 
     @property
@@ -139,7 +138,7 @@ class Listing:
     def is_between_legs(self) -> bool:
         """Whether it has served the present run, and its program for the next leg is on its way."""
         last = self.spans[-1] if self.spans else None
-        is_due = last and (last.is_closed or last.is_awaited) and self._chain.goes_on_in(last.run)
+        is_due = last and (last.is_closed or last.is_awaited) and self._version.may_get_more_of(last.run)
         return bool(last and is_due and self.programs_in(last.run))
 
     @property
@@ -162,7 +161,8 @@ class Listing:
     def _last_served(self) -> Span | None:
         """The last span of the latest run in which the job has had a program."""
         served = next((span for span in reversed(self.spans) if span.job), None)
-        return self._chain.of_run(served.run)[-1] if served else None
+        own = [span for span in self.spans if served and legs.is_same_run(span.run, served.run)]
+        return own[-1] if own else None
 
     @property
     def compiled_runs(self) -> dict[str, RunRefusal | None]:
@@ -170,29 +170,37 @@ class Listing:
 
         Older ones stay as long as a recorder has yet to write them.
         """
+        spans, latest = [span for span in self.spans if span.is_compiled], self._record.latest
+        programs = self.programs.values() if latest and self.id in latest.recorded else ()
+        unrecorded = {program.id for program in programs if program.has_served and not program.is_recorded}
         return {
-            own.run: RunRefusal(own.run, own.error, own.refused_at_bytes, own.is_due) if own.error else None
-            for own in self._campaign.attempts
+            span.run: RunRefusal(span.run, span.refusal, span.refused_at_bytes, span.is_due)
+            if span.refusal
+            else None
+            for span in [
+                *(old for old in spans[:-RECENT_RUNS] if old.job in unrecorded),
+                *spans[-RECENT_RUNS:],
+            ]
         }
 
     @property
     def last_compiled(self) -> JobEntry | None:
-        """The program of the last of `compiled_runs`, even if it was cancelled before it started."""
-        attempts = self._campaign.attempts
-        return self._placement.job(attempts[-1].job) if attempts else self._only_program
+        """The program of the last of `compiled_runs`, unless it was refused there."""
+        return self.programs.get(next((span.job for span in reversed(self.spans) if span.is_compiled), 0))
 
     @property
     def awaits_present_run(self) -> bool:
         """Whether it has yet to be compiled for the placement's run or leg, or is to be compiled again."""
-        return bool(self._placement.run) and self._campaign.awaits(self._placement.run)
+        return bool(self._placement.run) and self._record.awaits(self._version, self._placement.run)
 
     def may_succeed(self, earlier: "Listing") -> bool:
-        """Whether it is of that recipe's line, and has not been retired before it."""
-        return self.line == earlier.line and self._campaign.revision >= earlier._campaign.revision
+        """Whether it is of that recipe's line, and did not end while that one was the latest."""
+        since = earlier._version.revision if earlier._version.ending else earlier._placement.revision + 1
+        return self.line == earlier.line and (self.is_active or self._version.revision >= since)
 
     def is_older_copy(self, runs: Sequence[str]) -> bool:
-        """As `Campaign.is_older_copy`."""
-        return self._campaign.is_older_copy(runs)
+        """As `JobVersion.is_older_copy`."""
+        return self._version.is_older_copy(self.history, runs)
 
     def surviving(self, run: str) -> dict[str, int]:
         """While that run is the latest: by whole run, the step from which a later run supersedes it."""
@@ -205,20 +213,20 @@ class Listing:
 
 def find(placement: Placement, job_id: int) -> Listing | None:
     """Returns None if the cluster does not list the job."""
-    entry = placement.campaign(job_id) or placement.job(job_id)
-    return Listing(placement, entry) if entry else None
+    found = placement.record_with(job_id)
+    return Listing(placement, *found) if found else None
 
 
 def recipes(placement: Placement) -> list[Listing]:
-    """In the order in which they were submitted. A dict is one too, once its ranks have redistributed."""
-    return [Listing(placement, campaign) for campaign in placement.campaigns]
+    """Those of one name come in the order of their submits. A dict is one too, after a redistribution."""
+    return [listing for listing in _all(placement) if not listing.is_one_program]
 
 
 def submitted(placement: Placement, with_peeks: bool = False) -> list[Listing]:
-    """What analysts have submitted. The last of a name counts."""
-    listed = placement.listed()
-    return [
-        Listing(placement, job)
-        for job in listed
-        if with_peeks or isinstance(job, Campaign) or not job.is_peek
-    ]
+    """What analysts have submitted. Those that have ended come first, so that the last of a name counts."""
+    listed = (listing for listing in _all(placement) if with_peeks or listing.priority != PEEK_PRIORITY)
+    return sorted(listed, key=lambda listing: (not listing._version.ending, listing._version.revision))
+
+
+def _all(placement: Placement) -> list[Listing]:
+    return [Listing(placement, record, own) for record in placement.records for own in record.versions]

@@ -64,7 +64,7 @@ class Section:
 
     @classmethod
     def of_program(cls, program: JobEntry, pipeline: Pipeline, step: int) -> Self:
-        job = program.campaign or program.id
+        job = program.version
         return cls(job, pipeline.name, program.run, pipeline.steps, program, pipeline, step)
 
     @property

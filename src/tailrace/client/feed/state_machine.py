@@ -3,7 +3,7 @@
 Its driver gives it placements (`see`), polls the coordinators of the sections that it names (`to_poll`),
 hands it their answers (`hear`), and takes its events (`next_event`). It has no clock.
 
-A job's spans (`protocol/control/chains.py`) say which steps the job owes in each run and leg. The feed makes
+A job's spans (`protocol/control/job_records.py`) say which steps it owes in each run and leg. The feed makes
 a `Section` of each analysis in each span, once it is known what gives those results. The sections of an
 analysis form a *track*, and are read in order. A section that has become idle no longer holds back the later
 programs of its track, so a hung one hides nothing.
@@ -20,8 +20,9 @@ from tailrace.client.feed.events import FeedEvent
 from tailrace.client.feed.listings import Listing, RunRefusal
 from tailrace.client.feed.sections import Section, ValueOf, lacks_next_leg
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.job_records import Span
 from tailrace.protocol.control.jobs import FOREVER, Steps
-from tailrace.protocol.control.placement import Placement, Span
+from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m

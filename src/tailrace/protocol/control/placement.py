@@ -1,17 +1,18 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Set
 from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, Steps, Timestamp
+from tailrace.protocol.control.job_records import JobRecord, JobVersion, KeptTranscript
+from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.fresh_copies import Copies
-from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving, surviving_in
+from tailrace.protocol.state.snapshots import RestoreSource, Snapshot, Times
 
 
 class Member(Struct, frozen=True):
@@ -148,13 +149,6 @@ class Backlog(NamedTuple):
     """The size of one copy of its states and static arrays."""
 
 
-class Reserved(NamedTuple):
-    """One copy of what a job has reserved on all workers together. A recipe keeps it until its next job."""
-
-    step_bytes: int = 0
-    state_bytes: int = 0
-
-
 class Draining(Struct, frozen=True, tag=True, array_like=True):
     """What a pipeline still needs to know of its run, once another run has taken that one's place."""
 
@@ -243,7 +237,7 @@ class Pipeline(Struct, frozen=True):
 
 
 class JobEntry(Struct, frozen=True):
-    """A job as the placement lists it. Its programs and reads are in its document, a `JobSpec`."""
+    """A job's program for one leg, as the placement lists it. Its tasks and reads are in a `JobSpec`."""
 
     id: int
     name: str
@@ -261,15 +255,14 @@ class JobEntry(Struct, frozen=True):
     """Why its run was aborted, once the job is over."""
     order: list[str] = []
     """As in `JobSpec`."""
-    campaign: int = 0
-    """The recipe that it was compiled from, if any."""
+    version: int = 0
+    """The id of the `JobVersion` that it was compiled from."""
     state_holders: tuple[int, ...] = ()
-    """Its pipelines whose states outlive it, and have yet to pass into the campaign's history."""
+    """Its pipelines whose states outlive it, and have yet to pass into the job's history."""
     is_recorded: bool = False
     """Whether it is over, and a recorder has written all of its results and captures."""
     due_from: int | None = None
     """For a recipe that came before its run's first put: that step. Those that it misses are `skipped`."""
-    reserved: Reserved = Reserved()
     has_outline: bool = False
     """Whether its document is large, and so is kept only until the job is over. See `documents.outline`."""
 
@@ -283,6 +276,11 @@ class JobEntry(Struct, frozen=True):
     def asks_from(self, step: int) -> bool:
         """Whether any of its analyses asks for this step or a later one."""
         return any(pipeline.steps.between(step) for pipeline in self.pipelines)
+
+    @property
+    def is_from_analyst(self) -> bool:
+        """Whether it is the first program of a dict, a stream or a peek. Workers compile all others."""
+        return self.version == self.id
 
     @property
     def is_over(self) -> bool:
@@ -321,178 +319,6 @@ class JobEntry(Struct, frozen=True):
         return -self.id
 
 
-class Attempt(Struct, frozen=True):
-    """What came of a recipe in one run."""
-
-    run: str
-    job: int
-    error: str = ""
-    """Why there is no such job."""
-    compiler: str = ""
-    """The worker that compiled it, and so has its large programs until their coordinators do."""
-    refused_at_bytes: int = 0
-    """If there was no room for the job: the memory that all workers had together."""
-    is_due: bool = False
-    """The workers have more by now, so it is to be made again."""
-
-
-NO_PROGRAM = "late offer: these blocks came and went before the job was ready for them"
-
-
-class Span(Struct, frozen=True, array_like=True):
-    """The steps that a submitted job owes its readers in one leg of one run. See `chains`."""
-
-    number: int
-    """Counts the job's spans."""
-    run: str
-    first: int
-    end: int = FOREVER
-    """These two are exact only once it is closed."""
-    job: int = 0
-    """The program that gives the results. Without one the steps are `skipped`."""
-    refusal: str = ""
-    """Why it has no program, if the job was refused."""
-    ending: str | None = None
-    """If the run or the job has ended with it: the reason, as in `endings`."""
-    left_out: tuple[str, ...] = ()
-    """The analyses whose states wait for a later leg, since they did not fit or could not be built."""
-    ran_from: tuple[tuple[str, int], ...] = ()
-    """Once it is closed: those of them that ran without their states, if only to fail, and from what step."""
-
-    @property
-    def is_closed(self) -> bool:
-        return self.end != FOREVER
-
-    @property
-    def is_awaited(self) -> bool:
-        """Whether the job is still being compiled for it."""
-        return not (self.is_closed or self.job or self.refusal)
-
-    @property
-    def why_skipped(self) -> str:
-        """Why no program gives its results. Empty if one does, or did and is forgotten."""
-        return self.refusal or ("" if self.job else NO_PROGRAM)
-
-
-def recipe_document(campaign_id: int) -> str:
-    return f"{campaign_id}-recipe"
-
-
-class KeptTranscript(Struct, frozen=True):
-    """Where the cluster has the transcript from which a job's later legs are compiled."""
-
-    leg: str
-    """The leg in which the analyst's code was traced."""
-    job: int
-    """The job of that leg."""
-    fragments: tuple[int, ...]
-    """As `JobSpec.transcript_fragments`. Without any, it is a document."""
-    size_bytes: int
-    """Of those fragments, as `AnalysisSpec.transcript_bytes`."""
-
-    @property
-    def document(self) -> str:
-        return "" if self.fragments else f"{self.job}-transcript"
-
-
-class Campaign(Struct, frozen=True):
-    """A submitted recipe, which gives a job for each run."""
-
-    id: int
-    name: str
-    priority: int
-    deadline_s: float | None
-    saved: str
-    """The directory that its states were last saved in, or resumed from."""
-    cluster: int = 0
-    """The id of the first recipe in its line of replacements, which no recipe on another cluster has."""
-    joined: str = ""
-    """The run that had already begun when it was submitted."""
-    state: Literal["active", "replaced", "cancelled", "finished"] = "active"
-    revision: int = 0
-    attempts: list[Attempt] = []
-    """The scheduler's and the compilers' own record. Whoever follows the job reads `spans`."""
-    spans: list[Span] = []
-    history: History = History()
-    """Its earlier runs and their states. The states of running jobs are not included."""
-    is_kept: bool = False
-    """Whether `saved` is a recorder's directory."""
-    first_run: str = ""
-    """The run of its first attempt, which may no longer be listed."""
-    may_return: bool = False
-    """Its replacement has yet to start. If that is refused, this recipe is active again."""
-    incumbent_in: str = ""
-    """The run that it goes on serving until then, if any."""
-    recorded: list[int] = []
-    """The recipes whose results wait for its recorder: itself, and those that it has replaced."""
-    recorder: str = ""
-    """Names that recorder's process."""
-    saved_run: str = ""
-    """The latest run that has been saved in `saved`."""
-    resumed_run: str = ""
-    """The newest run in the directory that it resumes from, as that was when it was submitted."""
-    adopt: dict[str, str] = {}
-    """By analysis: the name or the path of a state that it is to go on from, whatever made that."""
-    saved_states: list[tuple[int, int]] = []
-    """The ids of the states in its history that are in that directory too."""
-    is_dict: bool = False
-    """Whether it is the transcript of the job with the same id, and so finishes with that job's run."""
-    transcript: KeptTranscript | None = None
-    """That of its latest run."""
-
-    @property
-    def document(self) -> str:
-        """That of its recipe. A dict has none."""
-        return "" if self.is_dict else recipe_document(self.id)
-
-    @property
-    def is_active(self) -> bool:
-        """Whether it still serves new runs."""
-        return self.state == "active"
-
-    @property
-    def is_living(self) -> bool:
-        """Whether it may yet get another program."""
-        return self.is_active or self.may_return
-
-    def runs_in_use(self) -> set[str]:
-        """Those of which the cluster has a job or a state."""
-        return {attempt.run for attempt in self.attempts} | {state.run for state in self.history.snapshots}
-
-    def is_older_copy(self, runs: Sequence[str]) -> bool:
-        """Whether its directory, which now lists these runs, has been exchanged to undo a rollback.
-
-        That is so if later runs have gone back behind the copy's last checkpoint. Any other copy may be a
-        backup, so the cluster fills it in.
-        """
-        if not (self.saved_run and runs) or self.saved_run in runs:
-            return False
-        segments = self.history.segments
-        if all(segment.run != runs[-1] for segment in segments):
-            return True
-        now, in_copy = surviving(segments), surviving_in(segments, runs[-1])
-        return any(
-            now.get(segment.run, 0) < step <= in_copy.get(segment.run, 0)
-            for segment in segments
-            for step in segment.clock.checkpoints
-        )
-
-    def earlier_legs(self, leg: str) -> list[Span]:
-        """Its spans in the same run before that leg, which must be the present one."""
-        return [span for span in self.spans if legs.is_other_leg(span.run, leg)]
-
-    def goes_on_in(self, leg: str) -> bool:
-        """Whether it has had a program earlier in the same run. The leg is then no restart to it."""
-        return any(span.job for span in self.earlier_legs(leg))
-
-    def awaits(self, run: str) -> bool:
-        """Whether it has yet to be compiled for the run."""
-        if self.is_dict and not legs.is_same_run(self.first_run, run):
-            return False
-        is_serving = self.is_active or (self.may_return and legs.is_same_run(self.incumbent_in, run))
-        return is_serving and all(attempt.run != run or attempt.is_due for attempt in self.attempts)
-
-
 class Placement(Struct, frozen=True):
     epoch: int = 0
     members: list[Member] = []
@@ -519,7 +345,7 @@ class Placement(Struct, frozen=True):
 
     Those among its own `pairs` are left out, so that only a few are listed after a failover.
     """
-    campaigns: list[Campaign] = []
+    records: list[JobRecord] = []
     departed: list[str] = []
     """As in `Status`, the earliest first."""
     cluster: str = ""
@@ -557,22 +383,16 @@ class Placement(Struct, frozen=True):
         """The running jobs that get this run's steps. The others are draining jobs of earlier runs."""
         return [job for job in self.running() if job.run == self.run]
 
-    def listed(self) -> list[JobEntry | Campaign]:
-        """What analysts have submitted. The last of a name counts.
+    def job_versions(self) -> list[JobVersion]:
+        return [version for record in self.records for version in record.versions]
 
-        So those that have stopped come first, and before them those that another has taken over from.
-        """
-        jobs = [job for job in self.jobs if not job.campaign]
-        stopped: list[JobEntry | Campaign] = [job for job in jobs if job.is_over]
-        stopped += [campaign for campaign in self.campaigns if not campaign.is_active]
-        active = [campaign for campaign in self.campaigns if campaign.is_active]
-        listed = [
-            *sorted(stopped, key=lambda job: job.revision),
-            *(job for job in jobs if not job.is_over),
-            *active,
-        ]
-        replaced = {job.replaces for job in self.jobs if job.has_served}
-        return sorted(listed, key=lambda job: job.id not in replaced)
+    def record_with(self, version_id: int) -> tuple[JobRecord, JobVersion] | None:
+        """A version of a job, and the record that has it."""
+        pairs = ((record, version) for record in self.records for version in record.versions)
+        return next((pair for pair in pairs if pair[1].id == version_id), None)
+
+    def job_version(self, version_id: int) -> JobVersion | None:
+        return found[1] if (found := self.record_with(version_id)) else None
 
     def job(self, job_id: int) -> JobEntry | None:
         return next((job for job in self.jobs if job.id == job_id), None)
@@ -584,37 +404,33 @@ class Placement(Struct, frozen=True):
         """Whether it serves this run, be that in an earlier leg."""
         return not pipeline.draining or legs.is_same_run(self.job_with(pipeline).run, self.run)
 
-    def campaign(self, campaign_id: int) -> Campaign | None:
-        return next((campaign for campaign in self.campaigns if campaign.id == campaign_id), None)
-
     def pipelines(self) -> dict[int, Pipeline]:
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}
 
     def recorded_pipelines(self, ended: Set[str]) -> dict[int, int]:
         """The priority of each pipeline whose results wait for a recorder that is not among the `ended`."""
-        followed = (
-            campaign for campaign in self.campaigns if campaign.is_active and campaign.recorder not in ended
-        )
-        recipes = {recipe for campaign in followed for recipe in campaign.recorded}
-        return {n.id: job.priority for job in self.jobs if job.campaign in recipes for n in job.pipelines}
+        latest = filter(None, (record.latest for record in self.records))
+        recorded = {own for version in latest if version.recorder not in ended for own in version.recorded}
+        return {n.id: job.priority for job in self.jobs if job.version in recorded for n in job.pipelines}
 
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
-        named.update(campaign.document for campaign in self.campaigns if campaign.is_living)
+        named.update(version.document for record in self.records for version in record.living)
         named.update(name for kept in self.transcripts() for name in (kept.leg, kept.document))
         return named - {""}
 
     def transcripts(self) -> list[KeptTranscript]:
         """Those that a later leg of the present run may be compiled from."""
-        living = (campaign.transcript for campaign in self.campaigns if campaign.is_living)
+        living = (version.transcript for record in self.records for version in record.living)
         return [kept for kept in living if kept and legs.is_same_run(kept.leg, self.run)]
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""
         pipelines = [pipeline for job in self.jobs if not job.is_over for pipeline in job.pipelines]
         origins = [pipeline.past.origin for pipeline in pipelines if pipeline.past and pipeline.past.origin]
-        kept = [state for campaign in self.campaigns for state in campaign.history.snapshots]
+        histories = (history for record in self.records for history in record.histories.values())
+        kept = [state for history in histories for state in history.snapshots]
         return [state for state in (*origins, *kept) if state.held]
 
     def holders(self, partition: int, pipeline: Pipeline | None = None) -> list[int]:

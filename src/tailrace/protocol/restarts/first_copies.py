@@ -15,8 +15,8 @@ def judged(placement: Placement, pipeline: Pipeline, first_step: int, fresh: Cop
     if pipeline.forfeited > first_step:  # Lost coordinators may have known of earlier ones.
         return fresh_copies.in_doubt(fresh)
     job = placement.job_with(pipeline)
-    campaign = placement.campaign(job.campaign)
-    segments = campaign.history.segments if campaign else []
+    found = placement.record_with(job.version)
+    segments = found[0].history(found[1]).segments if found else []
     return in_history(segments, job.run, pipeline, first_step, fresh, job.replaces is not None)
 
 

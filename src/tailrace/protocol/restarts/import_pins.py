@@ -9,7 +9,8 @@ from collections.abc import Iterable
 from functools import lru_cache, reduce
 from itertools import takewhile
 
-from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.job_records import JobVersion
+from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import Subject
@@ -40,9 +41,9 @@ def refusal(pins: bytes, imports: bytes) -> str:
     )
 
 
-def in_earlier_legs(jobs: Iterable[JobEntry], campaign: Campaign, leg: str, own: Pipeline) -> list[Pipeline]:
+def in_earlier_legs(jobs: Iterable[JobEntry], version: JobVersion, leg: str, own: Pipeline) -> list[Pipeline]:
     """The pipelines that have had its analyses before that leg, where they may have shared others."""
-    spans = takewhile(lambda span: span.run != leg, campaign.spans)
+    spans = takewhile(lambda span: span.run != leg, version.spans)
     served, names = {span.job for span in spans if legs.is_same_run(span.run, leg)}, own.sharers or [own.name]
     pipelines = (old for job in jobs if job.id in served for old in job.pipelines)
     return [old for old in pipelines if {*names} & {*(old.sharers or [old.name])}]
@@ -63,8 +64,8 @@ def to_judge_by(
     if _covers(pins, imports):
         return pins
     job = placement.job_with(own)
-    campaign = placement.campaign(job.campaign)
-    earlier = in_earlier_legs(placement.jobs, campaign, job.run, own) if campaign else []
+    version = placement.job_version(job.version)
+    earlier = in_earlier_legs(placement.jobs, version, job.run, own) if version else []
     pins = of_pipelines(run_state, earlier, pins)
     is_settled = all(
         old.ended or run_state.watermark_of(old).step >= run_state.end_of(old) for old in earlier

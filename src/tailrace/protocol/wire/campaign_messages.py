@@ -8,7 +8,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
-from tailrace.protocol.control.placement import KeptTranscript
+from tailrace.protocol.control.job_records import KeptTranscript
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.state_machine import Message
 
@@ -30,7 +30,7 @@ class Propose(Message):
     resumed_runs: list[str] = []
     """The runs that are noted in that directory, oldest first."""
     adopt: dict[str, str] = {}
-    """As in `Campaign`."""
+    """As in `JobVersion`."""
 
 
 class Pin(Message):
@@ -125,16 +125,16 @@ class Compile(Message):
     room_bytes: int
     """What all workers together have for the job's checkpoint states."""
     cluster: int
-    """As in `Campaign`."""
+    """As in `JobVersion`."""
     earlier: list[Snapshot] = []
     """The campaign's states in the workers' memory, oldest first."""
     adopt: dict[str, str] = {}
     is_dict: bool = False
-    """These two are as in `Campaign`."""
+    """These two are as in `JobVersion`."""
     runs: list[Segment] = []
     """The campaign's runs, of which `earlier` has the states."""
     goes_on: bool = False
-    """As `Campaign.goes_on_in`."""
+    """As `JobVersion.goes_on_in`."""
     transcript: KeptTranscript | None = None
     """What it is compiled from in a later leg. Without one, the recipe is traced."""
 

@@ -28,11 +28,9 @@ def successors(jobs: Sequence[JobEntry], hanging: Set[int]) -> set[int]:
     """
 
     def analysis(job: JobEntry, pipeline: Pipeline) -> tuple[int, str, str]:
-        return job.campaign, legs.whole_run(job.run), pipeline.name
+        return job.version, legs.whole_run(job.run), pipeline.name
 
-    own = [
-        (job, pipeline) for job in jobs if job.campaign for pipeline in job.pipelines if not pipeline.left_out
-    ]
+    own = [(job, pipeline) for job in jobs for pipeline in job.pipelines if not pipeline.left_out]
     hung = {analysis(job, pipeline) for job, pipeline in own if pipeline.draining and pipeline.id in hanging}
     present = ((job, pipeline) for job, pipeline in own if isinstance(pipeline.phase, Live))
     return {pipeline.id for job, pipeline in present if analysis(job, pipeline) in hung and not pipeline.past}

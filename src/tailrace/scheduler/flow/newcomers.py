@@ -19,7 +19,7 @@ from tailrace.scheduler.flow import leases
 PREPARING_S = 2.0
 """How long `wait_for_analysis` waits for a recipe that may never be ready, once a higher priority is.
 
-One that waits only for the cluster has no such limit. See `Campaigns._is_on_its_way`.
+One that waits only for the cluster has no such limit. See `verdicts.is_on_its_way`.
 """
 
 

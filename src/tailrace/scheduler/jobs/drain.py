@@ -26,7 +26,7 @@ def start_draining(
         cursor = run_state.cursors[pipeline.id]
         # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
-        versions = 2 if not is_finished else 0 if job.campaign else 1
+        versions = 2 if not is_finished else 0 if job.state_holders else 1
         state_bytes = versions * states[pipeline.id]
         if not is_finished:  # The job's static arrays count once.
             state_bytes, static_bytes = state_bytes + static_bytes, 0

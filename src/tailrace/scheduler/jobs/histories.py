@@ -1,22 +1,19 @@
-"""Each campaign's history: the runs that it has seen, and the states that its jobs have made.
+"""Each job's history: the runs that it has seen, and the states that its programs have made.
 
-The placement lists the states of the jobs that are over. Those of running jobs are read from the run state.
+The placement lists the states of the programs that are over. The run state has those of running ones.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control import chains, endings
+from tailrace.protocol.control import endings, job_records
+from tailrace.protocol.control.job_records import JobVersion, Span
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import (
-    RESUMED,
-    Campaign,
-    JobEntry,
-    Pipeline,
-    Watermark,
-)
+from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
+from tailrace.protocol.restarts import repeats
 from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import fresh_copies, lineage, side_states
 from tailrace.protocol.state.fresh_copies import Watched
@@ -25,8 +22,14 @@ from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 
-def _saved(campaign: Campaign) -> set[tuple[int, int]]:
-    return set(campaign.saved_states)
+class Entrance(NamedTuple):
+    """How the present run enters a job's history, once a worker has read the job's directory."""
+
+    history: History
+    """With the run, with the saved states, and with those of running programs."""
+    first_step: int
+    is_outdated: bool
+    """Whether the simulation has been restarted since these ranks began. Their run is then left out."""
 
 
 class Histories:
@@ -47,61 +50,86 @@ class Histories:
             else None
         )
 
-    def note_run(self) -> None:
-        """Enters the run in the history of each recipe that it concerns, without waiting for a job.
+    def entrance(self, version: JobVersion, saved: History) -> Entrance:
+        run, first_step = self._registry.run, self.first_step()
+        assert run
+        assert first_step is not None
+        known = restore_sources.with_saved(self.with_live_states(version, 0), saved)
+        # A simulation may outlive a cluster on which nobody noted that it had rolled back.
+        is_unnoted = lineage.lacks_restart(known.segments, run.launch, run.first_step)
+        began = run.first_step if is_unnoted else first_step
+        if run.may_repeat:
+            began = first_step = repeats.first_new_step(run, known)
+        segment = new_segment(run, began)
+        is_outdated = run.is_sequel and lineage.was_restarted(known, segment, run.first_step)
+        return Entrance(known if is_outdated else lineage.with_run(known, segment), first_step, is_outdated)
+
+    def note_run(self, version: JobVersion) -> None:
+        """Enters the run in the history of a version that awaits it, without waiting for a program.
 
         Whether a sequel belongs there is known only once the saved runs have been read.
         """
-        run, first_step = self._registry.run, self.first_step()
-        if run is None or first_step is None or run.is_sequel:
+        run, table = self._registry.run, self._registry.table
+        if run is None or run.is_sequel or not self._must_note(version, run.id):
             return
-        for campaign in [c for c in self._registry.table.campaigns.values() if self._must_note(c, run.id)]:
-            if all(segment.run != run.id for segment in campaign.history.segments):
-                segment = new_segment(run, first_step)
-                history = lineage.with_run(self.with_live_states(campaign, 0), segment)
-                history = History(
-                    lineage.recent(history.segments, campaign.runs_in_use()), campaign.history.snapshots
-                )
-                self._registry.table.put_campaign(replace(campaign, history=history))
+        if all(segment.run != run.id for segment in table.history(version).segments):
+            history = lineage.with_run(self.with_live_states(version, 0), new_segment(run, run.first_step))
+            segments = lineage.recent(history.segments, table.record(version.name).runs_in_use(version))
+            table.put_history(version, History(segments, table.history(version).snapshots))
 
-    def _must_note(self, campaign: Campaign, run: str) -> bool:
+    def _must_note(self, version: JobVersion, run: str) -> bool:
         """A run that is over before its recipe comes may have been a rollback, which must not be forgotten.
 
         It is left out if the job has served it before, or if the directory has no run or a newer one.
         The ids of runs rise with the time at which their schedulers started.
         """
-        if not campaign.awaits(run):
-            return False
         if self._registry.open_run:
-            return campaign.joined != run
-        campaigns = self._registry.table.campaigns.values()
-        namesakes = (
-            other for other in campaigns if campaign.name == other.name or campaign.saved == other.saved
+            return version.joined != run
+        return "" < version.resumed_run < run and all(
+            run not in record.runs_in_use(other)
+            for record in self._registry.table.records.values()
+            for other in record.versions
+            if version.name == other.name or version.saved == other.saved
         )
-        return "" < campaign.resumed_run < run and all(run not in other.runs_in_use() for other in namesakes)
 
-    def settle_predecessor(self, campaign: Campaign) -> None:
+    def settle_predecessor(self, version: JobVersion) -> None:
         """Confirms the latest run's parent or rules it out, once its first time is known or will never be."""
-        registry, admission, latest = self._registry, self._registry.admission, campaign.history.segments[-1]
-        if not latest.awaits_time:
+        registry, admission = self._registry, self._registry.admission
+        history = registry.table.history(version)
+        if not (history.segments and history.segments[-1].awaits_time):
             return
-        is_present = registry.run is not None and registry.run.id == latest.run
+        is_present = registry.run is not None and registry.run.id == history.segments[-1].run
         clock = admission.progress.clock if is_present and admission.progress else None
         first = clock.times[0] if clock and clock.times else None
         if first or (clock and clock.is_blank) or registry.ended or not is_present:
-            self._registry.table.put_campaign(
-                replace(campaign, history=lineage.decided(campaign.history, first))
-            )
+            registry.table.put_history(version, lineage.decided(history, first))
 
-    def is_inherited(self, job: JobEntry, campaign: Campaign) -> bool:
-        """Whether the job's states belong to the recipe: its own, or one that has carried on from that."""
-        own = self._registry.table.campaigns.get(job.campaign)
-        return own is not None and own.cluster == campaign.cluster
+    def programs_of_line(self, version: JobVersion) -> list[JobEntry]:
+        """Those whose states belong to the version: its own, and those of the versions that it carries on."""
+        table = self._registry.table
+        return [n for n in table.programs(version.name) if table.versions[n.version].line == version.line]
 
-    def live_pipelines(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Pipeline]]:
-        for job in self._registry.unfinished():
-            if self.is_inherited(job, campaign):
+    def live_pipelines(self, version: JobVersion) -> Iterator[tuple[JobEntry, Pipeline]]:
+        for job in self.programs_of_line(version):
+            if not job.is_over:
                 yield from ((job, pipeline) for pipeline in job.pipelines if pipeline.past)
+
+    def is_catching_up(self, version: JobVersion) -> bool:
+        """Whether its program of an earlier run is still making a state that its next one may need.
+
+        Any analysis counts that has been at work through a whole leg, or each leg would add to its backlog.
+        """
+        registry, run = self._registry, self._registry.run
+        served = [span.job for span in version.earlier_legs(run.id) if span.job] if run else []
+        older = (
+            n for job in filter(None, map(registry.table.unfinished.get, served[:-1])) for n in job.pipelines
+        )
+        return any(
+            pipeline.draining
+            and self.watermark(pipeline).step < pipeline.draining.end
+            and pipeline.id not in registry.admission.hung
+            for pipeline in [*older, *(pipeline for _, pipeline in self.live_pipelines(version))]
+        )
 
     def watermark(self, pipeline: Pipeline) -> Watermark:
         return self._registry.admission.run_state.watermark_of(pipeline)
@@ -112,38 +140,35 @@ class Histories:
         is_bounded = (run and run.id == job.run) or watermark.state_version == RESUMED
         end = self.end_of_run(job) if is_bounded else FOREVER
         states = restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
-        campaign = self._registry.table.campaigns.get(job.campaign)
-        return iter(self._over_gaps(states, campaign)) if campaign else states
+        return iter(self._over_gaps(states, self._registry.table.versions[job.version]))
 
-    def _over_gaps(self, states: Iterable[Snapshot], campaign: Campaign) -> list[Snapshot]:
-        """As `chains.over_gaps`, for all the recipes that have carried on from one another."""
-        line = (
-            other for other in self._registry.table.campaigns.values() if other.cluster == campaign.cluster
-        )
-        return chains.over_gaps(states, [span for recipe in line for span in recipe.spans])
+    def _over_gaps(self, states: Iterable[Snapshot], version: JobVersion) -> list[Snapshot]:
+        """As `job_records.over_gaps`, for all the versions that have carried on from one another."""
+        line = (own for own in self._registry.table.record(version.name).versions if own.line == version.line)
+        return job_records.over_gaps(states, [span for own in line for span in own.spans])
 
     def end_of_run(self, job: JobEntry) -> int:
         """The step at which the job's run has ended, as far as that is known."""
         if (run := self._registry.run) and run.id == job.run:
             return self._registry.admission.run_state.end
-        campaign = self._registry.table.active_campaign(job.name)
-        segments = campaign.history.segments if campaign else []
+        record = self._registry.table.record(job.name)
+        segments = record.history(record.latest).segments if record.latest else []
         return next((segment.end for segment in segments if segment.run == job.run), FOREVER)
 
-    def with_live_states(self, campaign: Campaign, reached: int) -> History:
-        """The campaign's history with its running pipelines' states, as if the run were at step `reached`.
+    def with_live_states(self, version: JobVersion, reached: int) -> History:
+        """The version's history with its running pipelines' states, as if the run were at step `reached`.
 
         A job that has yet to start may be withdrawn. So it has no states, and none gives way to its origins.
         """
-        run, history = self._registry.run, campaign.history
-        pipelines = self.live_pipelines(campaign)
+        run, history = self._registry.run, self._registry.table.history(version)
+        pipelines = self.live_pipelines(version)
         live = [
             state
             for job, pipeline in pipelines
             if self._registry.has_started(job)
             for state in self.states_of(job, pipeline, self.watermark(pipeline))
         ]
-        states = [*self._over_gaps(history.snapshots, campaign), *live]
+        states = [*self._over_gaps(history.snapshots, version), *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
         marked = [state for state in (states if reached else history.snapshots) if state.is_checkpoint]
         progress, run_state = self._registry.admission.progress, self._registry.admission.run_state
@@ -169,7 +194,7 @@ class Histories:
         return History(segments, states)
 
     def with_watched_copies(
-        self, campaign: Campaign, segments: Iterable[Segment], is_for_save: bool = False
+        self, version: JobVersion, segments: Iterable[Segment], is_for_save: bool = False
     ) -> list[Segment]:
         """The runs, with what their jobs have seen of the variables of the analyst's functions.
 
@@ -177,7 +202,7 @@ class Histories:
         or once it has finished.
         """
         run_state, seen = self._registry.admission.run_state, defaultdict[str, list[Watched]](list)
-        for job in (job for job in self._registry.jobs.values() if self.is_inherited(job, campaign)):
+        for job in self.programs_of_line(version):
             for pipeline in job.pipelines:
                 watermark = self.watermark(pipeline)
                 if (copies := watermark.copies) is None:
@@ -201,67 +226,69 @@ class Histories:
             progress is None or progress.ranks.putting or endings.may_go_on(run_state.schedule.aborted)
         )
 
-    def pruned(self, campaign: Campaign) -> History:
-        run_state = self._registry.admission.run_state
-        whole = self.with_live_states(campaign, run_state.end if run_state.has_ended else 0)
+    def prune(self, version: JobVersion) -> None:
+        """Drops the states that no restart can want any more."""
+        registry, run_state = self._registry, self._registry.admission.run_state
+        whole = self.with_live_states(version, run_state.end if run_state.has_ended else 0)
         whole = lineage.without_forgotten(whole)
-        jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
-        latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
-        kept = self._over_gaps(campaign.history.snapshots, campaign)
+        begun = (
+            pair for pair in self._own_programs(version) if pair[1].is_over or registry.has_started(pair[1])
+        )
+        kept = self._over_gaps(registry.table.history(version).snapshots, version)
         marked = side_states.unheard_marks(History(whole.segments, kept))
         kept, whole = [*kept, *marked], History(whole.segments, [*marked, *whole.snapshots])
         # If the latest run's parent is ruled out, that run has superseded none of the states.
-        for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
-            pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
-            idle = {name for span in campaign.spans if span.job == job.id for name in span.left_out}
+        is_settled = not (whole.segments and whole.segments[-1].awaits_time)
+        for span, job in [*begun][-1:] if kept and is_settled else ():
+            saved, names = set(version.saved_states), {state.analysis for state in kept}
             worthy = [
                 state
-                for name, past in pasts.items()
-                for state in side_states.worth_keeping(whole, name, past.checkpoints, _saved(campaign))
+                for n in job.pipelines
+                if n.past and n.name in names
+                for state in side_states.worth_keeping(whole, n.name, n.past.checkpoints, saved)
             ]
-            kept = [state for state in dict.fromkeys(kept) if state in worthy or state.analysis in idle]
-        return lineage.without_forgotten(History(self.with_watched_copies(campaign, whole.segments), kept))
+            kept = [
+                state for state in dict.fromkeys(kept) if state in worthy or state.analysis in span.left_out
+            ]
+        history = History(self.with_watched_copies(version, whole.segments), kept)
+        registry.table.put_history(version, lineage.without_forgotten(history))
 
-    def grant_places(self) -> None:
-        """Tells the present run's pipelines at how many checkpoints they may keep their states."""
-        table = self._registry.table
-        for job in self._registry.own_jobs():
-            if (campaign := table.campaigns.get(job.campaign)) is None:
-                continue
-            history, saved, pipelines = campaign.history, _saved(campaign), list(job.pipelines)
-            for index, pipeline in enumerate(pipelines):
-                if past := pipeline.past:
-                    places = side_states.checkpoint_places(history, pipeline.name, past.checkpoints, saved)
-                    pipelines[index] = replace(pipeline, checkpoint_places=places)
-            table.put_pipelines(job.id, pipelines)
+    def grant_places(self, job: JobEntry) -> None:
+        """Tells a program of the present run at how many checkpoints its pipelines may keep their states."""
+        version = self._registry.table.versions[job.version]
+        pipelines = [replace(n, checkpoint_places=self._places(version, n)) for n in job.pipelines]
+        self._registry.table.put_pipelines(job.id, pipelines)
 
-    def would_lack_place(self, campaign: Campaign) -> bool:
-        """Whether a scan of the recipe's last job would have no place in the campaign's latest run."""
-        jobs = [*filter(None, (self._registry.jobs.get(attempt.job) for attempt in campaign.attempts))]
+    def lacks_place(self, version: JobVersion) -> bool:
+        """Whether a scan of the version's last program would have no place in the latest run."""
         return any(
-            not side_states.checkpoint_places(campaign.history, n.name, n.past.checkpoints, _saved(campaign))
-            for job in jobs[-1:]
-            for n in job.pipelines
-            if n.past and n.past.signature.shapes
+            not self._places(version, pipeline)
+            for _, job in self._own_programs(version)[-1:]
+            for pipeline in job.pipelines
+            if pipeline.past and pipeline.past.signature.shapes
         )
 
-    def take_final_states(self) -> None:
-        """Moves the states of the jobs that have ended into their campaigns' histories.
+    def take_final_states(self, job: JobEntry) -> None:
+        """Moves the states of a program that has ended into its job's history.
 
         A pipeline that took no step may end while it still awaits its state, from one that hangs or that it
-        replaces. The job's other states must not wait with it, since the next job goes on from them.
+        replaces. The program's other states must not wait with it, since the next one goes on from them.
         """
-        for job in [job for job in self._registry.jobs.values() if job.state_holders and job.is_over]:
-            holders = [pipeline for pipeline in job.pipelines if pipeline.id in job.state_holders]
-            waiting = tuple(pipeline.id for pipeline in holders if pipeline.past and pipeline.past.awaits)
-            self._registry.table.put(replace(job, state_holders=waiting))
-            ended = [pipeline for pipeline in holders if pipeline.id not in waiting]
-            states = (state for pipeline in ended for state in self.states_of(job, pipeline, pipeline.resume))
-            self.bequeath(job, states)
-
-    def bequeath(self, job: JobEntry, states: Iterable[Snapshot]) -> None:
-        """Gives the states to the living recipes that inherit the job's, if there are any."""
         table = self._registry.table
-        heirs = (campaign for campaign in table.campaigns.values() if campaign.is_living)
-        if heir := next((heir for heir in heirs if self.is_inherited(job, heir)), None):
-            table.keep_states(heir, states)
+        holders = [pipeline for pipeline in job.pipelines if pipeline.id in job.state_holders]
+        waiting = tuple(pipeline.id for pipeline in holders if pipeline.past and pipeline.past.awaits)
+        table.put(replace(job, state_holders=waiting))
+        ended = [pipeline for pipeline in holders if pipeline.id not in waiting]
+        states = [state for pipeline in ended for state in self.states_of(job, pipeline, pipeline.resume)]
+        table.keep_states(table.versions[job.version], states)
+
+    def _places(self, version: JobVersion, pipeline: Pipeline) -> int:
+        if pipeline.past is None:
+            return 0
+        history, saved = self._registry.table.history(version), set(version.saved_states)
+        return side_states.checkpoint_places(history, pipeline.name, pipeline.past.checkpoints, saved)
+
+    def _own_programs(self, version: JobVersion) -> list[tuple[Span, JobEntry]]:
+        """Those that the cluster retains, oldest first."""
+        jobs = self._registry.jobs
+        return [(span, jobs[span.job]) for span in version.spans if span.job in jobs]

@@ -33,15 +33,11 @@ class Holds:
             readers[hold.reader] = self._machine.ticks if hold.keep else -inf
             self._finished[hold.job][hold.reader] = hold.finished
         elif not hold.keep:  # A stream has no program if its ranks have redistributed before it started.
-            self._cancel_campaign(hold.job)
+            self._cancel_version(hold.job)
 
-    def _cancel_campaign(self, first: int) -> None:
-        if (
-            (campaign := self._registry.table.campaigns.get(first))
-            and campaign.is_dict
-            and campaign.is_active
-        ):
-            self._registry.table.retire_campaign(campaign.name, "cancelled")
+    def _cancel_version(self, first: int) -> None:
+        if (version := self._registry.table.versions.get(first)) and version.is_dict and not version.ending:
+            self._registry.table.end_version(first, "cancelled")
 
     def renew(self, job_id: int) -> None:
         """An open `Submit` holds its job for each reader that has not let go."""
@@ -49,10 +45,11 @@ class Holds:
             self.hold(m.Hold(job_id, heard_at > -inf, reader))
 
     def sweep(self) -> None:
-        held: dict[int, list[JobEntry]] = defaultdict(list)
-        for job in self._registry.jobs.values():
-            if job.is_peek or job.is_stream:
-                held[job.campaign or job.id].append(job)
+        table, held = self._registry.table, defaultdict[int, list[JobEntry]](list)
+        for version in (version for version in table.versions.values() if version.is_dict):
+            for job in table.programs(version.name):
+                if job.version == version.id and (job.is_peek or job.is_stream):
+                    held[version.id].append(job)
         self._heard_at = {
             first: self._heard_at.get(first)
             or dict.fromkeys(range(jobs[0].pipelines[0].readers or 1), self._machine.ticks)
@@ -85,19 +82,19 @@ class Holds:
         is_present = [heard_at >= since for heard_at in self._heard_at[first].values()]
         if all(is_present):
             return
-        self._cancel_campaign(first)
+        self._cancel_version(first)
         for job in jobs:
             registry.cancel(job.id)
         have_ended = progress and all(job.is_over and progress.revision >= job.revision for job in jobs)
         if have_ended and not any(is_present):
             for job in jobs:
                 registry.discard(job.id)
-            if first in registry.table.campaigns:
-                registry.table.remove_campaign(first)
+            if first in registry.table.versions:
+                registry.table.remove_version(first)
 
     def has_ended(self, first: int) -> bool:
         """Whether its jobs are forgotten, or are over and only kept for readers that have yet to let go."""
-        jobs = [job for job in self._registry.jobs.values() if first in (job.id, job.campaign)]
+        jobs = [job for job in self._registry.jobs.values() if job.version == first]
         if not jobs or (readers := self._heard_at.get(first)) is None:
             return True
         return all(job.is_over for job in jobs) and max(readers.values()) > -inf

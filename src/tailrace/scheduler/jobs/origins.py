@@ -8,15 +8,10 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control import chains
+from tailrace.protocol.control import job_records
+from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import (
-    RESUMED,
-    Campaign,
-    JobEntry,
-    Pipeline,
-    Watermark,
-)
+from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import legs, lineage, snapshots
 from tailrace.protocol.state.snapshots import FIRST_STEP, FIRST_TIME, History, RestoreSource, Snapshot
 from tailrace.protocol.wire import documents
@@ -43,13 +38,13 @@ class Origins:
         self._registry, self._histories = registry, histories
 
     def possible_sources(
-        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
+        self, version: JobVersion, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
     ) -> list[RestoreSource | None]:
         """As `_restore_sources`. While the run's parent may be ruled out, each has both outcomes."""
-        confirmed = self._restore_sources(campaign, job_id, spec, history, adopted)
+        confirmed = self._restore_sources(version, job_id, spec, history, adopted)
         if not history.segments[-1].awaits_time:
             return confirmed
-        orphaned = self._restore_sources(campaign, job_id, spec, lineage.as_orphan(history), adopted)
+        orphaned = self._restore_sources(version, job_id, spec, lineage.as_orphan(history), adopted)
         return [*map(restore_sources.awaiting_first_time, confirmed, orphaned)]
 
     def settle_origin(self, job_id: int, pipeline: Pipeline) -> None:
@@ -78,7 +73,7 @@ class Origins:
                 return None
             analysis = self._analysis(job, pipeline)
             return restore_sources.beginning_at(replace(past, awaits=0), pipeline.id, analysis, first_step)
-        for earlier in self._registry.jobs.values():
+        for earlier in self._registry.table.programs(job.name):
             for old in earlier.pipelines:
                 if old.id == past.awaits:
                     go_on = self._taken_over if earlier.run == job.run else self._after_wait
@@ -101,18 +96,20 @@ class Origins:
                     self._registry.table.put(replace(job, pipelines=pipelines), is_new=True)
 
     def _restore_sources(
-        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
+        self, version: JobVersion, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
     ) -> list[RestoreSource | None]:
-        """Where each pipeline of the campaign's new job takes its state from."""
+        """Where each pipeline of the version's new program takes its state from."""
         admission, segment = self._registry.admission, history.segments[-1]
-        if (gaps := campaign.earlier_legs(segment.run)) and not campaign.goes_on_in(segment.run):
+        if (gaps := version.earlier_legs(segment.run)) and not version.goes_on_in(segment.run):
             usable = (state for own in spec.analyses for state in snapshots.usable(history, own.name))
-            carried = [chains.after_restart(state, gaps) for state in usable if state.step == gaps[0].first]
+            carried = [
+                job_records.after_restart(state, gaps) for state in usable if state.step == gaps[0].first
+            ]
             history = History(history.segments, [*history.snapshots, *carried])
-            adopted = {name: chains.after_restart(state, gaps) for name, state in adopted.items()}
+            adopted = {name: job_records.after_restart(state, gaps) for name, state in adopted.items()}
         replaced = {  # A pipeline that is stuck is not waited for, so its present state has to do.
             pipeline.name: restore_sources.with_reads(pipeline, self._histories.watermark(pipeline))
-            for job, pipeline in self._histories.live_pipelines(campaign)
+            for job, pipeline in self._histories.live_pipelines(version)
             if job.state == "running"
             and self._registry.has_started(job)
             and not pipeline.draining
@@ -122,18 +119,18 @@ class Origins:
             admission.run_state.schedule,
             self._histories.first_step() or segment.first_step,
         )
-        if is_replacement := any(map(self._registry.has_started, self._registry.running(campaign.name))):
+        if is_replacement := any(map(self._registry.has_started, self._registry.running(version.name))):
             first_step = admission.replaceable_from
-        elif campaign.joined == segment.run:
+        elif version.joined == segment.run:
             first_step = schedule.reached
         # A replacement does not wait for what hangs, since it may be the analyst's way out of the hang.
         stops = lineage.back_to_served(history.segments)
         late = {
             pipeline.name: pipeline
-            for job in self._registry.jobs.values()
-            if job.state_holders and self._histories.is_inherited(job, campaign) and job.run in stops
+            for job in self._histories.programs_of_line(version)
+            if job.state_holders and job.run in stops
             for pipeline in job.pipelines
-            if job.campaign == campaign.id or pipeline.id in admission.held_up
+            if job.version == version.id or pipeline.id in admission.held_up
             if self._owes_state(job, pipeline, min(first_step, stops[job.run]))
         }
         pasts = [
@@ -145,7 +142,7 @@ class Origins:
                 _begins_at(pipeline, analysis, first_step),
                 is_in_replacement=is_replacement,
                 adopted=adopted.get(analysis.name),
-                is_joining=is_replacement or campaign.joined == segment.run,
+                is_joining=is_replacement or version.joined == segment.run,
             )
             for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]
@@ -182,15 +179,15 @@ class Origins:
         self, job: JobEntry, pipeline: Pipeline, past: RestoreSource
     ) -> RestoreSource | None:
         """The restore source of a pipeline that awaits its run's first time, or None until that has told."""
-        campaign = self._registry.table.campaigns.get(job.campaign)
-        segments = campaign.history.segments if campaign else []
+        version = self._registry.table.versions[job.version]
+        segments = self._registry.table.history(version).segments
         confirmed, orphaned = past.outcomes
         if (own := next((segment for segment in segments if segment.run == job.run), None)) is None:
             return confirmed
         if own.awaits_time and own is segments[-1]:
             return None
         chosen = orphaned if own.is_orphan else confirmed
-        self._histories.bequeath(job, restart_points([chosen], job.run, own.first_step))
+        self._registry.table.keep_states(version, restart_points([chosen], job.run, own.first_step))
         return chosen
 
     def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:
@@ -215,17 +212,18 @@ class Origins:
         is_behind = not earlier.is_over and watermark.step < admission.run_state.end_of(old)
         if self._owes_state(earlier, old, due) or (is_behind and old.id not in admission.hung):
             return None
-        campaign = self._registry.table.campaigns.get(job.campaign)
-        runs = [segment.run for segment in campaign.history.segments] if campaign else []
+        version = self._registry.table.versions[job.version]
+        segments = self._registry.table.history(version).segments
+        runs = [segment.run for segment in segments]
         analysis = self._analysis(job, pipeline)
-        if campaign is None or job.run not in runs:
+        if job.run not in runs:
             return restore_sources.without_state(pipeline.id, analysis, "its campaign's history is gone")
         states = [*filter(None, [past.origin]), *self._histories.states_of(earlier, old, watermark)]
-        history = History(campaign.history.segments[: runs.index(job.run) + 1], states)
+        history = History(segments[: runs.index(job.run) + 1], states)
         first_step = _begins_at(pipeline, analysis, due)
         resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, first_step)
-        if campaign.is_active and job.due_from is not None:
-            self._registry.table.keep_states(campaign, restart_points([resumed], job.run, job.due_from))
+        if self._registry.table.latest_version(version.id) and job.due_from is not None:
+            self._registry.table.keep_states(version, restart_points([resumed], job.run, job.due_from))
         return resumed
 
     def _analysis(self, job: JobEntry, pipeline: Pipeline) -> AnalysisSpec:

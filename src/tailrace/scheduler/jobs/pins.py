@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Campaign
+from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -49,23 +49,23 @@ class Pins:
         self._saves: dict[int, deque[_Save]] = {}
         """Both are by recipe."""
 
-    def pin_present(self, campaign: Campaign, ticks: int) -> None:
-        """Keeps the present states of the campaign's pipelines for a short time."""
-        self._held_until |= dict.fromkeys(self._present(campaign), ticks + PIN_TICKS)
+    def pin_present(self, version: JobVersion, ticks: int) -> None:
+        """Keeps the present states of the job's pipelines for a short time."""
+        self._held_until |= dict.fromkeys(self._present(version), ticks + PIN_TICKS)
         self._tell_workers()
 
-    def begin_save(self, campaign: Campaign, ticks: int) -> list[Snapshot]:
+    def begin_save(self, version: JobVersion, ticks: int) -> list[Snapshot]:
         """Pins what a save is to write. Returns the states that were kept for it, beside the present ones."""
-        goal = self._goals.pop(campaign.id, None)
+        goal = self._goals.pop(version.id, None)
         kept = goal.states if goal else []
-        save = _Save(ticks + PIN_TICKS, self._present(campaign) | {state.id for state in kept})
-        self._saves.setdefault(campaign.id, deque(maxlen=OPEN_SAVES)).append(save)
+        save = _Save(ticks + PIN_TICKS, self._present(version) | {state.id for state in kept})
+        self._saves.setdefault(version.id, deque(maxlen=OPEN_SAVES)).append(save)
         if goal and goal.behind:
-            self._goals[campaign.id] = _Goal(goal.run, goal.step, goal.behind)
-        elif campaign.recorded and self._registry.run:
-            self._goals[campaign.id] = self._next_goal(campaign, self._registry.run.id)
+            self._goals[version.id] = _Goal(goal.run, goal.step, goal.behind)
+        elif version.recorded and self._registry.run:
+            self._goals[version.id] = self._next_goal(version, self._registry.run.id)
         self._tell_workers()
-        live = {pipeline.id for _, pipeline in self._histories.live_pipelines(campaign)}
+        live = {pipeline.id for _, pipeline in self._histories.live_pipelines(version)}
         return [state for state in kept if state.pipeline in live]  # A job's end frees all that it held.
 
     def advance(self, ticks: int) -> None:
@@ -77,24 +77,24 @@ class Pins:
             if not saves:
                 del self._saves[recipe]
         for recipe, goal in list(self._goals.items()):
-            campaign = self._registry.table.campaigns.get(recipe)
-            if not (campaign and campaign.is_active and campaign.recorded):
+            version = self._registry.table.latest_version(recipe)
+            if not (version and version.recorded):
                 del self._goals[recipe]
             elif goal.behind:
-                self._follow(campaign, goal)
+                self._follow(version, goal)
         self._tell_workers()
 
-    def _present(self, campaign: Campaign) -> set[tuple[int, int]]:
+    def _present(self, version: JobVersion) -> set[tuple[int, int]]:
         return {
-            (pipeline.id, version)
-            for _, pipeline in self._histories.live_pipelines(campaign)
-            for version in self._histories.watermark(pipeline).state_versions
+            (pipeline.id, held)
+            for _, pipeline in self._histories.live_pipelines(version)
+            for held in self._histories.watermark(pipeline).state_versions
         }
 
-    def _next_goal(self, campaign: Campaign, run: str) -> _Goal:
+    def _next_goal(self, version: JobVersion, run: str) -> _Goal:
         watermarks = {
             pipeline.id: self._histories.watermark(pipeline)
-            for job, pipeline in self._histories.live_pipelines(campaign)
+            for job, pipeline in self._histories.live_pipelines(version)
             if job.run == run
         }
         marks = [mark.step for watermark in watermarks.values() for mark in watermark.checkpoints]
@@ -102,9 +102,9 @@ class Pins:
         behind = {pipeline for pipeline, watermark in watermarks.items() if watermark.step < step}
         return _Goal(run, step, behind)
 
-    def _follow(self, campaign: Campaign, goal: _Goal) -> None:
+    def _follow(self, version: JobVersion, goal: _Goal) -> None:
         behind, goal.behind = goal.behind, set()
-        for job, pipeline in self._histories.live_pipelines(campaign):
+        for job, pipeline in self._histories.live_pipelines(version):
             if pipeline.id not in behind:
                 continue
             if (watermark := self._histories.watermark(pipeline)).step < goal.step:

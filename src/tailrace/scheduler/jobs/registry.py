@@ -7,11 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol.control import steering
+from tailrace.protocol.control.job_records import JobRecord, KeptTranscript
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
     Ended,
     JobEntry,
-    KeptTranscript,
     Member,
     Placement,
     Watermark,
@@ -29,6 +29,8 @@ from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
 from tailrace.scheduler.placement.loads import NOW
 
 RETAINED_JOBS = 32
+RETAINED_VERSIONS = 32
+"""So many versions that have ended stay listed, beside those whose programs do."""
 WORTHWHILE_BYTES = 4 << 20
 WORTHWHILE_SHARE = 0.2
 """A new job moves ranks only if that takes both this many bytes and this share off the busiest worker.
@@ -54,6 +56,7 @@ class JobRegistry:
         self._safer: memory_plan.Reservations | None = None
         """Those of a placement without the retiring workers, or with copies further apart, if one fits."""
         self._quotas = quotas.Quotas()
+        self._copies_all: dict[str, bool] = {}
         self._result_bytes: Mapping[int, int] = {}
         """The workers' latest `PipelineSummary.result_bytes`."""
 
@@ -71,15 +74,22 @@ class JobRegistry:
         return self.admission.run_state.has_ended
 
     def unfinished(self) -> list[JobEntry]:
-        return [job for job in self.jobs.values() if not job.is_over]
+        return list(self.table.unfinished.values())
 
     def has_started(self, job: JobEntry) -> bool:
         return self.admission.run_state.has_started(job)
 
-    def has_predecessor(self, job_id: int, campaign: int) -> bool:
-        """Whether the job's recipe, if it has one, has had another job that was not refused."""
-        attempts = self.table.campaigns[campaign].attempts if campaign else ()
-        return any(attempt.job != job_id and not attempt.error for attempt in attempts)
+    def has_predecessor(self, job_id: int, version_id: int) -> bool:
+        """Whether the program's version has had another program."""
+        version = self.table.versions.get(version_id)
+        return version is not None and any(span.job not in (0, job_id) for span in version.spans)
+
+    def has_time_to_copy_all(self) -> bool:
+        """As in `memory_plan`, which takes a pass over all ranks."""
+        assert self.run
+        if self.run.id not in self._copies_all:
+            self._copies_all = {self.run.id: memory_plan.has_time_to_copy_all(self.run)}
+        return self._copies_all[self.run.id]
 
     def awaits_upload(self, job_id: int) -> bool:
         spec = self.specs.get(job_id)
@@ -174,8 +184,6 @@ class JobRegistry:
             if not self.has_started(old):  # The new job takes its place in line.
                 replaces = old.replaces
                 self.cancel(old.id)
-        if not job.campaign:
-            self.table.retire_campaign(spec.name, "replaced")
         self.specs[job.id], self.documents[job.document] = spec, packed
         if job.has_outline:
             self.documents[job.outline] = documents.pack(documents.outline(spec))
@@ -183,7 +191,11 @@ class JobRegistry:
 
     def running(self, name: str) -> list[JobEntry]:
         """The present run's running jobs of that name. While one replaces another, the newer comes last."""
-        return [job for job in self.own_jobs() if job.state == "running" and job.name == name]
+        return [n for n in self.table.programs(name) if n.state == "running" and not n.pipelines[0].draining]
+
+    def is_taken(self, name: str) -> bool:
+        """Whether a new job of that name would replace one."""
+        return bool(self.running(name)) or any(own.may_grow for own in self.table.record(name).versions)
 
     def why_not_steer(self, names: Sequence[str]) -> str:
         """Why the run cannot take these steering names too. Empty if it can."""
@@ -202,7 +214,7 @@ class JobRegistry:
         self.specs.pop(job_id, None)
 
     def keep_transcript(self, job_id: int) -> KeptTranscript | None:
-        """Keeps the transcript of a job of the present leg, if it has one, once a campaign names it."""
+        """Keeps the transcript of a job of the present leg, if it has one, once its version names it."""
         spec = self.specs[job_id]
         if not (spec.transcript or spec.transcript_fragments):
             return None
@@ -235,7 +247,7 @@ class JobRegistry:
                     self._end(
                         job, "cancelled", [run_state.watermark_of(pipeline) for pipeline in job.pipelines]
                     )
-            elif self.ended and job.id in self.admission.ledger.waiting and not job.campaign:
+            elif self.ended and job.id in self.admission.ledger.waiting and job.is_from_analyst:
                 self._end(job, "finished", watermarks)  # No step is left for it, so it needs no memory.
             elif all(cursors) and all(
                 watermark.step >= run_state.end_of(pipeline)
@@ -297,7 +309,7 @@ class JobRegistry:
         better, then = self.preview(placement)
         if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
             return then if better.weights == placement.weights else self._plan(placement)
-        is_restart = all(self.has_predecessor(job.id, job.campaign) for job in new)
+        is_restart = all(self.has_predecessor(job.id, job.version) for job in new)
         if not (is_busy or is_restart):
             return None
         if (now := self._plan(placement)).shortfall or 2 * now.credits < then.credits:
@@ -387,7 +399,7 @@ class JobRegistry:
             job.id
             for job in placement.fed()
             if not (
-                self.has_started(job) or self.has_predecessor(job.id, job.campaign) or demand.is_light(job.id)
+                self.has_started(job) or self.has_predecessor(job.id, job.version) or demand.is_light(job.id)
             )
         }
         self.admission.ledger.adopt(
@@ -414,13 +426,18 @@ class JobRegistry:
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 
     def _forget_old_jobs(self) -> None:
-        run, campaigns = self.run.id if self.run else "", [*self.table.campaigns.values()]
-        listed = Placement(run=run, jobs=self.unfinished(), campaigns=campaigns)
+        records = [*self.table.records.values()]
+        listed = Placement(run=self.run.id if self.run else "", jobs=self.unfinished(), records=records)
         with_states = {snapshot.job for snapshot in listed.snapshots()}
         with_transcripts = {kept.job for kept in listed.transcripts() if kept.fragments}
         for job_id in self.table.surplus_jobs(RETAINED_JOBS) - with_states - with_transcripts:
             if not self.jobs[job_id].state_holders:
                 self.table.remove(job_id)
+        ended = [version for version in self.table.versions.values() if version.ending]
+        ended = sorted((own for own in ended if not own.is_one_program), key=lambda own: own.revision)
+        for version in ended[:-RETAINED_VERSIONS]:
+            if all(job.version != version.id for job in self.table.programs(version.name)):
+                self.table.remove_version(version.id)
 
     def _with_jobs(
         self, placement: Placement, moved: Sequence[int | None], budget: memory_plan.Budget
@@ -451,8 +468,8 @@ class JobRegistry:
             self.table.put_pipelines(job.id, placed)
         # Jobs that are over come first, so that the last of a name is the latest.
         jobs = sorted(self.jobs.values(), key=lambda job: not job.is_over)
-        campaigns = [*self.table.campaigns.values()]
-        placement = replace(placement, revision=self.table.revision, jobs=jobs, campaigns=campaigns)
+        records = [*self.table.records.values()]
+        placement = replace(placement, revision=self.table.revision, jobs=jobs, records=records)
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement
 
@@ -460,12 +477,12 @@ class JobRegistry:
         assert self.run
         return self._quotas.held_by(tenants, self.jobs.values(), self.run)
 
-    def idle_recipes(self) -> list[JobEntry]:
-        """The latest job of each active recipe that has none running. It may be a replaced recipe's."""
-        running = {self.jobs[job_id].name for job_id in self.specs}
-        by_age = sorted(self.jobs.values(), key=lambda job: job.revision)
-        latest = {job.name: job for job in by_age if job.campaign and job.name not in running}
-        return [job for name, job in latest.items() if self.table.active_campaign(name)]
+    def idle_records(self) -> list[JobRecord]:
+        """The jobs that go on, and have no running program to claim their reservation."""
+        running = {spec.name for spec in self.specs.values()}
+        idle = (record for record in self.table.records.values() if record.name not in running)
+        reserving = (record for record in idle if record.reserved.total_bytes)
+        return [record for record in reserving if any(version.may_grow for version in record.living)]
 
     def demand(self, more: Sequence[Claim] = (), jobs: Iterable[JobEntry] | None = None) -> Demand:
         """Returns the memory demand of the running pipelines and of `more`, beside the captures of `jobs`.
@@ -481,11 +498,11 @@ class JobRegistry:
             self.run, self.jobs.values() if jobs is None else jobs, self.documents
         )
         by_recipes = {}
-        for job in self.idle_recipes():
-            if all(claim.job_name != job.name for claim in more):
-                ranks = job.pipelines[0].ranks or self.run.size
-                by_recipes[job.name] = np.full(ranks, job.reserved.step_bytes / ranks)
-                by_jobs.append((job.id, np.full(ranks, job.reserved.state_bytes / ranks)))
+        for record in self.idle_records():
+            if record.serving and all(claim.job_name != record.name for claim in more):
+                step_bytes, state_bytes, ranks = record.reserved
+                by_recipes[record.name] = np.full(ranks, step_bytes / ranks)
+                by_jobs.append((record.serving.id, np.full(ranks, state_bytes / ranks)))
         return latest.keeping(by_jobs, by_recipes).with_sent(self.sent_bytes)
 
 

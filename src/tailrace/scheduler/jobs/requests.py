@@ -13,9 +13,8 @@ from tailrace.protocol.wire.campaign_messages import Follow, Forget, Forgotten, 
 from tailrace.scheduler.flow import steering
 from tailrace.scheduler.jobs.gatherings import Gatherings
 from tailrace.scheduler.jobs.holds import Holds
-from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
-from tailrace.scheduler.jobs.submission import submit
+from tailrace.scheduler.jobs.supervisor import Supervisor
 
 REMEMBERED_REFUSALS = 64
 
@@ -24,8 +23,8 @@ _Answer: TypeAlias = m.Answer | Pinned | Forgotten
 
 
 class RequestHandler:
-    def __init__(self, machine: Machine, registry: JobRegistry, campaigns: Campaigns) -> None:
-        self._machine, self._registry, self._campaigns = machine, registry, campaigns
+    def __init__(self, machine: Machine, registry: JobRegistry, supervisor: Supervisor) -> None:
+        self._machine, self._registry, self._supervisor = machine, registry, supervisor
         self._holds = Holds(machine, registry)
         self.gatherings = Gatherings()
         self._requests: dict[Link, tuple[Request, Payload]] = {}
@@ -62,7 +61,7 @@ class RequestHandler:
             and request.job not in asked
             and self._registry.awaits_upload(request.job)
         ):
-            self._discard(self._registry.jobs[request.job], "its analyst has gone")
+            self._supervisor.fail(self._registry.jobs[request.job], "its analyst has gone")
 
     def is_pending(self, job_id: int) -> bool:
         """Whether an analyst can still be told that the job is refused, as a recipe's always can."""
@@ -70,15 +69,11 @@ class RequestHandler:
         asked = any(
             isinstance(request, m.Submit) and request.job == job_id for request, _ in self._requests.values()
         )
-        return (asked or bool(job.campaign)) and job.state == "running"
+        return (asked or not job.is_from_analyst) and job.state == "running"
 
     def refuse(self, job: JobEntry, reason: str) -> None:
-        self._discard(job, reason)
+        self._supervisor.fail(job, reason)
         self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
-
-    def _discard(self, job: JobEntry, reason: str) -> None:
-        self._registry.discard(job.id)
-        self._campaigns.fail(job, reason)
 
     def _unloadable_jobs(self) -> list[tuple[JobEntry, str]]:
         """The jobs that have yet to start and that some worker cannot load, each with the error."""
@@ -107,16 +102,16 @@ class RequestHandler:
                 case Propose():
                     answer = self._propose(request, packed, placement)
                 case Pin():
-                    answer = self._campaigns.pin(request, self._machine.ticks)
+                    answer = self._supervisor.pin(request, self._machine.ticks)
                     # Whoever has saved the states may stop the workers next, so they must know of it.
                     if request.saved and self.revision < self._registry.table.revision:
                         answer = None
                 case Forget():
-                    answer = self._campaigns.forget(request)
+                    answer = self._supervisor.forget(request)
                     if answer.is_known and self.revision < self._registry.table.revision:
                         answer = None
                 case Follow():
-                    answer = m.Answer() if self.revision >= self._campaigns.follow(request) else None
+                    answer = m.Answer() if self.revision >= self._supervisor.follow(request) else None
                 case m.Cancel():
                     answer = self._cancel(request)
                 case m.Hold(job, keep):
@@ -149,16 +144,17 @@ class RequestHandler:
         if request.job in self._refusals:
             return m.Answer(self._refusals.pop(request.job))
         job = registry.jobs.get(request.job)
-        if job is None and (campaign := registry.table.campaigns.get(request.job)):
+        if job is None and (version := registry.table.versions.get(request.job)):
             # The ranks have redistributed before it started, so the cluster compiles it for the new blocks.
-            span = campaign.spans[-1]
+            span = version.spans[-1]
             if refusal := span.refusal:
-                self._campaigns.cancel(campaign.id)
+                self._supervisor.cancel(version.id)
                 return m.Answer(refusal)
             if (job := registry.jobs.get(span.job)) is None:
-                return m.Answer() if not campaign.is_active or self._has_waited_long(link) else None
+                is_latest = registry.table.record(version.name).is_latest(version)
+                return m.Answer() if not is_latest or self._has_waited_long(link) else None
         if job is None:
-            refusal = submit(registry, request, packed, placement)
+            refusal = self._supervisor.submit(request, packed, placement)
             return m.Answer(refusal) if refusal else None
         if job.is_over and job.aborted == endings.LEFT_BEHIND:
             registry.discard(job.id)  # The client builds it for the new blocks, and submits that.
@@ -179,16 +175,15 @@ class RequestHandler:
         return ticks - self._loaded_at.setdefault(link, ticks) >= TIMEOUTS.silent_rank
 
     def _propose(self, request: Propose, recipe: Payload, placement: Placement) -> m.Answer | None:
-        if (campaign := self._registry.table.campaigns.get(request.campaign)) is None:
-            refusal = self._campaigns.propose(request, recipe, placement)
+        if (version := self._registry.table.versions.get(request.campaign)) is None:
+            refusal = self._supervisor.propose(request, recipe, placement)
             return m.Answer(refusal) if refusal else None
-        return m.Answer() if self.revision >= campaign.revision else None
+        return m.Answer() if self.revision >= version.revision else None
 
     def _cancel(self, request: m.Cancel) -> m.Answer | None:
         registry = self._registry
-        job_id = self._campaigns.cancel(request.job)
-        registry.cancel(job_id)
-        if (campaign := registry.table.campaigns.get(request.job)) and self.revision < campaign.revision:
+        job_id = self._supervisor.cancel(request.job)
+        if (version := registry.table.versions.get(request.job)) and self.revision < version.revision:
             return None
         job, run = registry.jobs.get(job_id), registry.run
         progress = self._progress_since(job) if job else None
@@ -199,10 +194,15 @@ class RequestHandler:
         last_step = self._last_step_for(job, progress) if job and progress and job.run == run.id else -1
         if last_step >= run.first_step:
             return m.Answer(last_step=last_step)
-        if job and not campaign and legs.is_other_leg(job.run, run.id) and run.first_step:
-            # It was cancelled in its first leg, so it has no spans.
+        if (
+            job
+            and (not version or version.is_one_program)
+            and legs.is_other_leg(job.run, run.id)
+            and run.first_step
+        ):
+            # That program has had steps of no later leg.
             return m.Answer(last_step=run.first_step - 1)
-        own = campaign.spans if campaign else []
+        own = version.spans if version else []
         ends = [
             span.end
             for span in own

@@ -1,18 +1,13 @@
-"""Whether a new job is taken on, and if not, the words in which it is refused."""
+"""Finding room for a program and entering it, or the words in which it is refused. See `verdicts`."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control.job_records import JobVersion, Reserved, Span
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import (
-    PEEK_PRIORITY,
-    JobEntry,
-    Pipeline,
-    Placement,
-    Reserved,
-)
+from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Pipeline, Placement
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Room
 from tailrace.protocol.state_machine import Payload
@@ -29,52 +24,34 @@ RETAINED_PROGRAM_BYTES = 128 << 10
 """A job that is over keeps programs of up to this size, which saves sending a second document."""
 
 
-class _Plan(NamedTuple):
-    """What taking a job on would come to."""
+class Plan(NamedTuple):
+    """What taking a program on would come to."""
 
+    spec: JobSpec
     first_step: int
     """The first step that it has a result for."""
     rooms: dict[int, Room]
     """By pipeline: the room for its captures."""
     emptied: list[JobEntry]
-    """Jobs that are over, as they will be once their captures have made way."""
+    """Programs that are over, as they will be once their captures have made way."""
     reserved: Reserved
+    packed: Payload = b""
+    left_out: Mapping[str, str] = {}
+    """By pipeline: as `Pipeline.left_out`."""
 
 
-def submit(registry: JobRegistry, request: Submit, packed: Payload, placement: Placement) -> str:
-    """Takes on the job in an analyst's document, or returns why not."""
-    spec = validation.open_job(packed, registry.open_run)
-    return spec if isinstance(spec, str) else take_on(registry, request, spec, packed, placement)
-
-
-def take_on(
-    registry: JobRegistry,
-    request: Submit,
-    spec: JobSpec,
-    packed: Payload,
-    placement: Placement,
-    campaign: int = 0,
-) -> str:
-    """Like `submit`, once the document has been checked. `campaign` is the recipe that it was compiled from.
-
-    A job that has no room for the states of its earlier checkpoints keeps only the latest.
-    """
-    if refusal := _why_not_beside_others(registry, request, spec):
-        return refusal
-    if isinstance(plan := _plan(registry, request, spec, placement, campaign), str):
-        if all(analysis.snapshots <= 1 for analysis in spec.analyses):
-            return plan
-        analyses = [replace(analysis, snapshots=min(1, analysis.snapshots)) for analysis in spec.analyses]
-        smaller = replace(spec, analyses=analyses)
-        # The first refusal is the one to give, since the limit that it names keeps all checkpoints.
-        return (
-            plan if take_on(registry, request, smaller, documents.pack(smaller), placement, campaign) else ""
-        )
-    job = _entry(registry, request, spec, plan, placement.epoch, campaign)
+def take_on(registry: JobRegistry, request: Submit, plan: Plan, epoch: int, version_id: int) -> None:
+    """Enters the program in the table. An analyst's program has the id of its version, which is new."""
+    run, table, spec = registry.run, registry.table, plan.spec
+    assert run
+    if version_id == request.job:
+        asked = JobVersion(version_id, spec.name, request.priority, spec.deadline_s, is_dict=True)
+        spans = [Span(0, run.id, run.first_step, job=request.job)]
+        table.add_version(replace(asked, line=version_id, joined=run.id, spans=spans))
+    table.put_version(replace(table.versions[version_id], reserved=plan.reserved))
     for emptied in plan.emptied:
-        registry.table.put(emptied)
-    registry.add(job, spec, packed)
-    return ""
+        table.put(emptied)
+    registry.add(_entry(registry, request, plan, epoch, version_id), spec, plan.packed)
 
 
 def _why_not_beside_others(registry: JobRegistry, request: Submit, spec: JobSpec) -> str:
@@ -83,27 +60,33 @@ def _why_not_beside_others(registry: JobRegistry, request: Submit, spec: JobSpec
     pipelines = (pipeline for job in registry.jobs.values() for pipeline in job.pipelines)
     if str(request.job) in registry.documents or any(pipeline.id in ids for pipeline in pipelines):
         return NUMBER_TAKEN
-    if (registry.running(spec.name) or registry.table.active_campaign(spec.name)) and not request.replace:
+    if registry.is_taken(spec.name) and not request.replace:
         return NAME_TAKEN
     steers = [analysis.steers for analysis in spec.analyses]
     return registry.why_not_steer(steers) or validation.why_too_many_listed([*registry.specs.values(), spec])
 
 
-def _plan(
-    registry: JobRegistry, request: Submit, spec: JobSpec, placement: Placement, campaign: int
-) -> _Plan | str:
-    """Finds room and a first step for a job, or returns why there is none. It changes no job."""
+def plan(
+    registry: JobRegistry, request: Submit, spec: JobSpec, placement: Placement, version: JobVersion | None
+) -> Plan | str:
+    """Finds room and a first step for a program, or returns why there is none. It changes no job.
+
+    `version` is the one that a worker has compiled it from, if any.
+    """
     assert registry.run
+    if refusal := _why_not_beside_others(registry, request, spec):
+        return refusal
+    version_id = version.id if version else 0
     claims = [
         Claim(pipeline, request.priority, analysis, request.job, spec.name)
         for pipeline, analysis in enumerate(spec.analyses, request.job)
     ]
-    rooms, plan, emptied = _make_room(registry, claims, placement, campaign)
+    rooms, budget, emptied = _make_room(registry, claims, placement, version_id)
     demand = registry.demand(claims)
     is_light = demand.is_light(request.job)
-    if plan.shortfall and not (plan.runs and _may_overdraw(registry, claims, placement, campaign)):
-        return _with_others(registry, plan.shortfall, request.priority, spec.name)
-    if not is_light and (refusal := _why_unfair(registry, request.priority, plan)):
+    if budget.shortfall and not (budget.runs and _may_overdraw(registry, claims, placement, version_id)):
+        return _with_others(registry, budget.shortfall, request.priority, spec.name)
+    if not is_light and (refusal := _why_unfair(registry, request.priority, budget)):
         return refusal
     run_state = registry.admission.run_state
     first = run_state.schedule.reached
@@ -111,15 +94,15 @@ def _plan(
         earlier = (job.pipelines[0] for job in registry.own_jobs() if job.priority >= request.priority)
         first = max([first, *(run_state.first_of(pipeline) or 0 for pipeline in earlier)])
     past = [analysis.name for analysis in spec.analyses if not analysis.steps.between(first)]
-    if past and not campaign:
+    if past and not version:
         return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-    if campaign:  # A recipe that came before the run's first put has a result for each step.
+    if version:  # A recipe that came before the run's first put has a result for each step.
         first = registry.run.first_step
-    return _Plan(first, rooms, emptied, _reserved_by(claims, demand))
+    return Plan(spec, first, rooms, emptied, _reserved_by(claims, demand))
 
 
 def _may_overdraw(
-    registry: JobRegistry, claims: Sequence[Claim], placement: Placement, campaign: int
+    registry: JobRegistry, claims: Sequence[Claim], placement: Placement, version_id: int
 ) -> bool:
     """Whether a job is taken on although the reservations would then not fit after a loss.
 
@@ -128,7 +111,7 @@ def _may_overdraw(
     """
     assert registry.run
     job, demand = claims[0].job, registry.demand(claims)
-    if registry.has_predecessor(job, campaign) and not _keeps_more_checkpoints(registry, claims):
+    if registry.has_predecessor(job, version_id) and not _keeps_more_checkpoints(registry, claims):
         return True
     if not registry.admission.budget.is_covered:
         return demand.is_light(job)
@@ -143,15 +126,14 @@ def _may_overdraw(
 
 def _keeps_more_checkpoints(registry: JobRegistry, claims: Sequence[Claim]) -> bool:
     """Whether the job asks for several checkpoints, where the last one of its name had room for one."""
-    namesakes = (job for job in registry.jobs.values() if job.name == claims[0].job_name)
-    latest = max(namesakes, key=lambda job: job.revision, default=None)
+    latest = max(registry.table.programs(claims[0].job_name), key=lambda job: job.revision, default=None)
     pasts = [pipeline.past for pipeline in latest.pipelines if pipeline.past] if latest else []
     had_one = any(past.checkpoints == 1 for past in pasts)
     return had_one and any(claim.spec.snapshots > 1 for claim in claims)
 
 
 def _make_room(
-    registry: JobRegistry, claims: Sequence[Claim], placement: Placement, campaign: int
+    registry: JobRegistry, claims: Sequence[Claim], placement: Placement, version_id: int
 ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
     """The new pipelines' room for captures, the budget, and the jobs whose captures have to go.
 
@@ -179,21 +161,22 @@ def _make_room(
             lodged[pipeline] = both, registry.held_by(both)
         return grant(registry.jobs.values())
 
-    unrecorded = registry.table.unrecorded_jobs()
-    dispensable = [job for job in registry.jobs.values() if job.id not in unrecorded]
-    own = [job for job in dispensable if job.is_over and job.campaign == campaign > 0]
+    dispensable = [job for job in registry.jobs.values() if not registry.table.awaits_recorder(job)]
+    own = [job for job in dispensable if job.is_over and job.version == version_id]
     own = [job for job in own if legs.is_same_run(job.run, run.id)]
     granted, emptied = grant_with(tenants.surplus(claims, own)), {}
     if own and granted[1].shortfall:
         granted = grant_with(tenants.chosen(claims, own))
     # A job that goes on in this run is not over to its analyst, so only its saved captures go, and last.
-    living = {c.id for c in registry.table.campaigns.values() if c.is_living}
-    going_on = {job.id for job in dispensable if job.campaign in living and legs.is_same_run(job.run, run.id)}
+    living = {version.id for version in registry.table.versions.values() if version.may_grow}
+    going_on = {job.id for job in dispensable if job.version in living and legs.is_same_run(job.run, run.id)}
     dispensable = [job for job in dispensable if job.is_recorded or job.id not in going_on]
     dispensable.sort(key=lambda job: job.id in going_on)
     for job in [] if is_peek else quotas.emptied(dispensable):
         # They give way only to a job that has run before, and could otherwise not run at all.
-        if job.id in going_on and (granted[1].runs or not registry.has_predecessor(claims[0].job, campaign)):
+        if job.id in going_on and (
+            granted[1].runs or not registry.has_predecessor(claims[0].job, version_id)
+        ):
             break
         if granted[1].shortfall and not grant(registry.unfinished())[1].shortfall:
             emptied[job.id] = job
@@ -210,26 +193,26 @@ def _why_unfair(registry: JobRegistry, priority: int, plan: memory_plan.Budget) 
             return (
                 f"a rank's buffer_bytes would hold only {plan.slots} of the {documents.LEAST_SLOTS} "
                 "steps that keep a job of a higher priority from skipping. Raise that, or read less."
-            ) + _or_cancel(other for other in registry.own_jobs() if other.priority < job.priority)
+            ) + _or_cancel(other for other in _at_work(registry) if other.priority < job.priority)
     return ""
 
 
 def _with_others(registry: JobRegistry, shortfall: str, priority: int, name: str) -> str:
     """Adds to a shortfall which jobs to cancel: those below this priority, or else any that hold room."""
-    others = [job for job in (*registry.own_jobs(), *registry.idle_recipes()) if job.name != name]
+    idle = filter(None, (record.serving for record in registry.idle_records()))
+    others = [job for job in (*_at_work(registry), *idle) if job.name != name]
     if not others:
         return shortfall
-    holding = [job for job in others if any(job.reserved)] or others
+    holding = [job for job in others if job.reserved.total_bytes] or others
     lower = [job for job in holding if job.priority < priority]
     is_lower = any(job.priority > priority for job in others)
     among = "which include a job of a higher priority, " if is_lower else ""
     return f"together with the running jobs, {among}{shortfall}{_or_cancel(lower or holding)}"
 
 
-def _entry(
-    registry: JobRegistry, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int
-) -> JobEntry:
+def _entry(registry: JobRegistry, request: Submit, plan: Plan, epoch: int, version_id: int) -> JobEntry:
     assert registry.run
+    spec = plan.spec
     pipelines = [
         Pipeline(
             pipeline,
@@ -244,6 +227,7 @@ def _entry(
             readers=len(analysis.shards.spans) if analysis.shards else 0,
             lender=analysis.loan.pipeline if analysis.loan else None,
             ranks=registry.run.size,
+            left_out=plan.left_out.get(analysis.name, ""),
             first_asked=analysis.steps.start,
         )
         for pipeline, analysis in enumerate(spec.analyses, request.job)
@@ -259,8 +243,7 @@ def _entry(
         pipelines,
         request.priority,
         order=spec.order,
-        campaign=campaign,
-        reserved=plan.reserved,
+        version=version_id,
         has_outline=sum(map(documents.inline_bytes, spec.analyses)) > RETAINED_PROGRAM_BYTES,
     )
 
@@ -269,10 +252,16 @@ def _reserved_by(claims: Sequence[Claim], demand: Demand) -> Reserved:
     """Each analysis has its present state, the next one, and those that it retains for later runs."""
     states = sum((2 + claim.spec.snapshots) * claim.spec.state_bytes.total for claim in claims)
     static_bytes = demand.static[claims[0].job].sum()
-    return Reserved(int(demand.total_bytes(demand.needs(claims))), int(states + static_bytes))
+    return Reserved(
+        int(demand.total_bytes(demand.needs(claims))), int(states + static_bytes), demand.run.size
+    )
 
 
-def _or_cancel(jobs: Iterable[JobEntry]) -> str:
+def _at_work(registry: JobRegistry) -> list[JobVersion]:
+    return [registry.table.versions[job.version] for job in registry.own_jobs()]
+
+
+def _or_cancel(jobs: Iterable[JobVersion]) -> str:
     """Names these jobs, the largest first, as a further way out of a refusal."""
-    names = dict.fromkeys(repr(job.name) for job in sorted(jobs, key=lambda job: -sum(job.reserved)))
+    names = dict.fromkeys(repr(job.name) for job in sorted(jobs, key=lambda job: -job.reserved.total_bytes))
     return f" Or cancel {', '.join(names)}." if names else ""

@@ -1,12 +1,12 @@
-"""The jobs and the recipes that the placement lists."""
+"""The jobs' records and their programs, as the next placement will list them."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from typing import Literal
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.job_records import JobRecord, JobVersion, VersionEnding
+from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History, Snapshot
 
@@ -19,116 +19,167 @@ class JobTable:
     """Every change goes through this class, which counts it. So none can stay unknown to the workers."""
 
     def __init__(self, placement: Placement) -> None:
-        self._jobs = {job.id: job for job in placement.jobs}
-        self._campaigns = {campaign.id: campaign for campaign in placement.campaigns}
         self._revision = placement.revision
-
-    @property
-    def jobs(self) -> Mapping[int, JobEntry]:
-        """A job moves to the end when it stops, so that the longest stopped is forgotten first."""
-        return self._jobs
-
-    @property
-    def campaigns(self) -> Mapping[int, Campaign]:
-        return self._campaigns
+        self._jobs = {job.id: job for job in placement.jobs}
+        self._records = {record.name: record for record in placement.records}
+        self._versions = {version.id: version for version in placement.job_versions()}
+        self._unfinished = {job.id: job for job in placement.jobs if not job.is_over}
+        self._by_name: dict[str, dict[int, JobEntry]] = {}
+        """These three only index the two before them."""
+        for job in placement.jobs:
+            self._by_name.setdefault(job.name, {})[job.id] = job
+        self._changed = dict.fromkeys(self._records)
 
     @property
     def revision(self) -> int:
         return self._revision
 
-    def active_campaign(self, name: str) -> Campaign | None:
-        return next((c for c in self._campaigns.values() if c.name == name and c.is_active), None)
+    @property
+    def jobs(self) -> Mapping[int, JobEntry]:
+        """The programs. One moves to the end when it stops, so the longest stopped is forgotten first."""
+        return self._jobs
 
-    def unrecorded_jobs(self) -> set[int]:
-        """The jobs that are over, but have yet to be recorded or streamed. They must be kept whole."""
-        active = (campaign for campaign in self._campaigns.values() if campaign.is_active)
-        followed = {recipe for campaign in active for recipe in campaign.recorded}
-        return {
-            job.id
-            for job in self._jobs.values()
-            if (job.campaign in followed or job.is_stream) and job.has_served and not job.is_recorded
-        }
+    @property
+    def unfinished(self) -> Mapping[int, JobEntry]:
+        return self._unfinished
+
+    @property
+    def records(self) -> Mapping[str, JobRecord]:
+        return self._records
+
+    @property
+    def versions(self) -> Mapping[int, JobVersion]:
+        return self._versions
+
+    def record(self, name: str) -> JobRecord:
+        return self._records.get(name) or JobRecord(name)
+
+    def latest_version(self, version_id: int) -> JobVersion | None:
+        """That version, unless it has ended or another is proposed in its place."""
+        version = self._versions.get(version_id)
+        return version if version and self._records[version.name].is_latest(version) else None
+
+    def programs(self, name: str) -> list[JobEntry]:
+        return list(self._by_name.get(name, {}).values())
+
+    def history(self, version: JobVersion) -> History:
+        return self.record(version.name).history(version)
+
+    def take_changed(self) -> list[str]:
+        """The names whose records or programs have changed since the last call."""
+        changed, self._changed = self._changed, {}
+        return list(changed)
+
+    def awaits_recorder(self, job: JobEntry) -> bool:
+        """Whether the program is over, but has yet to be recorded or streamed. It must be kept whole."""
+        if job.is_recorded or not job.has_served:
+            return False
+        latest = self.record(job.name).latest
+        return job.is_stream or (latest is not None and job.version in latest.recorded)
 
     def surplus_jobs(self, most: int) -> set[int]:
-        """The stopped jobs before the last few. Each line of recipes that is active has its own few.
+        """The stopped programs before the last few. Each line that goes on has its own few.
 
         To an analyst the legs of a job are one job. So they count as one, and the last few of them stay.
         So do the legs whose captures no recorder has saved, until later captures have dropped those.
         """
-        at_work = {job.campaign for job in self._jobs.values() if not job.is_over}
-        living = {c.cluster for c in self._campaigns.values() if c.is_living or c.id in at_work}
+        at_work = {job.version for job in self._unfinished.values()}
+        lines = {own.line for own in self._versions.values() if not own.ending or own.id in at_work}
         stopped = [job for job in self._jobs.values() if job.is_over and not job.is_peek]
-        by_owner: dict[int, dict[tuple[int, str], list[int]]] = defaultdict(dict)
+        by_line: dict[int, dict[tuple[int, str], list[JobEntry]]] = defaultdict(dict)
         for job in reversed(stopped):
-            campaign = self._campaigns.get(job.campaign)
-            owner = campaign.cluster if campaign and campaign.cluster in living else 0
-            by_owner[owner].setdefault((job.campaign or job.id, legs.whole_run(job.run)), []).append(job.id)
-        retained = (
-            ids[:most] + [job_id for job_id in ids[most:] if self._has_unsaved_captures(job_id)]
-            for own in by_owner.values()
-            for ids in [*own.values()][:most]
-        )
-        return {job.id for job in stopped}.difference(*retained, self.unrecorded_jobs())
-
-    def _has_unsaved_captures(self, job_id: int) -> bool:
-        indices = (pipeline.resume.capture_index for pipeline in self._jobs[job_id].pipelines)
-        return not self._jobs[job_id].is_recorded and any(index and index.events for index in indices)
-
-    def retained_attempts(self, attempts: list[Attempt], most: int) -> list[Attempt]:
-        """The last few of a recipe's attempts, and those by which a recorder has yet to find their jobs."""
-        unrecorded = self.unrecorded_jobs()
-        return [attempt for attempt in attempts[:-most] if attempt.job in unrecorded] + attempts[-most:]
+            line = self._versions[job.version].line
+            own = by_line[line if line in lines else 0]
+            own.setdefault((job.version, legs.whole_run(job.run)), []).append(job)
+        return {
+            job.id
+            for runs in by_line.values()
+            for run, of_run in enumerate(runs.values())
+            for leg, job in enumerate(of_run)
+            if run >= most or (leg >= most and not _has_unsaved_captures(job))
+            if not self.awaits_recorder(job)
+        }
 
     def put(self, job: JobEntry, is_new: bool = False) -> None:
-        """Adds or changes a job. One that is new, or has another state, is marked with the new revision.
+        """Adds or changes a program. One that is new, or has another state, is marked with the new revision.
 
         So is one that is to count as new, which then starts only once every worker has heard of the change.
         """
         old = self._jobs.get(job.id)
         if job == old:
             return
-        self._revision += 1
+        self._count_change(job.name)
+        named = self._by_name.setdefault(job.name, {})
         if is_new or old is None or old.state != job.state:
             job = replace(job, revision=self._revision)
             if job.is_over:
-                del self._jobs[job.id]
-        self._jobs[job.id] = job
+                del self._jobs[job.id], named[job.id], self._unfinished[job.id]
+        self._jobs[job.id] = named[job.id] = job
+        if not job.is_over:
+            self._unfinished[job.id] = job
 
     def put_pipelines(self, job_id: int, pipelines: list[Pipeline]) -> None:
         self.put(replace(self._jobs[job_id], pipelines=pipelines))
 
     def remove(self, job_id: int) -> None:
-        del self._jobs[job_id]
+        """Forgets a program, and with it a version that is nothing but that program."""
+        job = self._jobs.pop(job_id)
+        self._unfinished.pop(job_id, None)
+        del self._by_name[job.name][job_id]
+        if not self._by_name[job.name]:
+            del self._by_name[job.name]
+        self._count_change(job.name)
+        if self._versions[job.version].is_one_program:
+            self.remove_version(job.version)
+
+    def add_version(self, version: JobVersion) -> None:
+        """It serves at once if no other version of its name does. Otherwise it is proposed."""
+        record, version = self.record(version.name), replace(version, revision=self._revision + 1)
+        self._versions[version.id] = version
+        self._put_record(replace(record, versions=[*record.versions, version]))
+
+    def put_version(self, version: JobVersion) -> None:
+        if version != self._versions[version.id]:
+            self._versions[version.id], record = version, self._records[version.name]
+            self._put_record(replace(record, versions=[self._versions[own.id] for own in record.versions]))
+
+    def end_version(self, version_id: int, ending: VersionEnding) -> None:
+        """It gets no further program. Once no version of its line is left, the line's states go."""
+        version = replace(self._versions[version_id], ending=ending, revision=self._revision + 1)
+        self.put_version(version)
+        self.put_history(version, self.history(version))
+
+    def remove_version(self, version_id: int) -> None:
+        record = self._records[self._versions.pop(version_id).name]
+        versions = [version for version in record.versions if version.id != version_id]
+        lines = {version.line for version in versions}
+        histories = {line: history for line, history in record.histories.items() if line in lines}
+        self._put_record(JobRecord(record.name, versions, histories))
+
+    def put_history(self, version: JobVersion, history: History) -> None:
+        """A line whose versions have all ended keeps no state."""
+        record = self._records[version.name]
+        if all(own.line != version.line for own in record.living):
+            history = History(history.segments)
+        if history != record.history(version):
+            self._put_record(replace(record, histories=record.histories | {version.line: history}))
+
+    def keep_states(self, version: JobVersion, states: Iterable[Snapshot]) -> None:
+        history = self.history(version)
+        self.put_history(version, History(history.segments, [*history.snapshots, *states]))
+
+    def _put_record(self, record: JobRecord) -> None:
+        self._count_change(record.name)
+        if record.versions:
+            self._records[record.name] = replace(record, revision=self._revision)
+        else:
+            del self._records[record.name]
+
+    def _count_change(self, name: str) -> None:
         self._revision += 1
+        self._changed[name] = None
 
-    def put_campaign(self, campaign: Campaign) -> None:
-        """The living recipes of one line have one history, since any of them may get the next program."""
-        if campaign == self._campaigns.get(campaign.id):
-            return
-        self._revision += 1
-        self._campaigns[campaign.id] = replace(campaign, revision=self._revision)
-        for other in list(self._campaigns.values()) if campaign.is_living else ():
-            if other.is_living and other.cluster == campaign.cluster:
-                self._campaigns[other.id] = replace(other, history=campaign.history)
 
-    def keep_states(self, campaign: Campaign, states: Iterable[Snapshot]) -> None:
-        history = History(campaign.history.segments, [*campaign.history.snapshots, *states])
-        self.put_campaign(replace(campaign, history=history))
-
-    def retire_campaign(self, name: str, state: Literal["replaced", "cancelled", "finished"]) -> None:
-        """The recipe of that name serves no more runs. Its running job is left as it is."""
-        if old := self.active_campaign(name):
-            self.put_campaign(replace(old, state=state, may_return=True))
-            if state != "replaced":
-                self.let_go(old.id)
-
-    def let_go(self, campaign_id: int) -> None:
-        """A retired recipe will not return, so its states need not stay in memory."""
-        old = self._campaigns[campaign_id]
-        self.put_campaign(
-            replace(old, may_return=False, incumbent_in="", history=History(old.history.segments))
-        )
-
-    def remove_campaign(self, campaign_id: int) -> None:
-        del self._campaigns[campaign_id]
-        self._revision += 1
+def _has_unsaved_captures(job: JobEntry) -> bool:
+    indices = (pipeline.resume.capture_index for pipeline in job.pipelines)
+    return not job.is_recorded and any(index and index.events for index in indices)

@@ -13,8 +13,8 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Fetch, Report
 from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.flow import skips
-from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.jobs.supervisor import Supervisor
 from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.recovery import suspect_jobs
@@ -45,11 +45,11 @@ class Takeover:
         machine: Machine,
         membership: Membership,
         registry: JobRegistry,
-        campaigns: Campaigns,
+        supervisor: Supervisor,
         broadcast: Broadcast,
     ) -> None:
         self._machine, self._membership, self._registry = machine, membership, registry
-        self._campaigns, self._broadcast = campaigns, broadcast
+        self._supervisor, self._broadcast = supervisor, broadcast
         self._is_inherited = False
         """Whether the sealed placement is an earlier scheduler's."""
         self._asked: dict[str, Link] = {}
@@ -92,7 +92,7 @@ class Takeover:
         self._is_inherited, self._restoration = True, None
         self._registry.take_over(restored)
         for job in suspects:
-            self._campaigns.cancel(job.id)
+            self._supervisor.cancel(job.id)
             self._membership.news.append(
                 f"job {job.name!r} is cancelled, since {entry.crashes} schedulers in turn have crashed"
             )

@@ -8,7 +8,6 @@ and otherwise no longer than the cluster needs to get over one fault.
 
 from collections.abc import Container
 
-from tailrace.protocol.control import chains
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -19,17 +18,19 @@ from tailrace.worker.view import View
 def irreplaceable_data(placement: Placement, followed: Container[int]) -> str:
     """Names what would be lost if all workers left now. `followed` has the pipelines with a recorder."""
     for job in placement.jobs:
-        campaign = placement.campaign(job.campaign)
-        has_next_leg = campaign and campaign.spans and chains.of_campaign(campaign).goes_on_in(job.run)
+        version = placement.job_version(job.version)
+        has_next_leg = version and version.may_get_more_of(job.run)
         if not job.is_over or job.state_holders or has_next_leg:
             return f"the data of job {job.name!r}, which has yet to finish"
         if job.has_served and not job.is_recorded and job.pipelines[0].id in followed:
             return f"results of job {job.name!r} that its recorder has yet to write"
         if job.has_served and not job.is_recorded and job.is_stream:
             return f"steps of stream {job.name!r} that are yet to be read"
-    for campaign in placement.campaigns:
-        if any(state.held and state.id not in campaign.saved_states for state in campaign.history.snapshots):
-            return f"an unsaved state of job {campaign.name!r}"
+    for record in placement.records:
+        for version in record.living:
+            states = record.history(version).snapshots
+            if any(state.held and state.id not in version.saved_states for state in states):
+                return f"an unsaved state of job {record.name!r}"
     return ""
 
 

@@ -277,20 +277,17 @@ class HelperManager:
 
     def _has_failed_out_of_turn(self, helper: _Compiling) -> bool:
         """Only the first compiler's error counts. It may just be slow, and this worker may lack a module."""
-        own = (duty for duty in self._own_recipes if duty.campaign.id == helper.order.campaign)
+        own = (duty for duty in self._own_recipes if duty.version.id == helper.order.campaign)
         return bool(helper.outcome and helper.outcome[0].error) and any(duty.delay_ticks for duty in own)
 
     def _unstarted_job(self, helper: _Compiling) -> JobEntry | None:
         """The job that was made of what the helper process compiled, if that has yet to start."""
         view, order = self._view, helper.order
-        attempts = (
-            a
-            for campaign in view.placement.campaigns
-            if campaign.id == order.campaign
-            for a in campaign.attempts
-        )
-        ids = {a.job for a in attempts if a.run == order.run and a.compiler == view.workers[view.me].id}
-        jobs = (job for job in view.placement.running() if job.id in ids)
+        version = view.placement.job_version(order.campaign)
+        span = version.span_in(order.run) if version else None
+        if span is None or span.compiler != view.workers[view.me].id:
+            return None
+        jobs = (job for job in view.placement.running() if job.id == span.job)
         return next((job for job in jobs if job.pipelines[0].id not in view.run_state.cursors), None)
 
     def _upload(self, helper: _Compiling, job: JobEntry) -> None:
@@ -343,31 +340,31 @@ class HelperManager:
             return
         if self._recipes_of is not placement:  # That goes through all workers, so it is done once.
             self._recipes_of, self._own_recipes = placement, compilers.duties(self._view)
-            keys = ((duty.campaign.id, placement.run) for duty in self._own_recipes)
+            keys = ((duty.version.id, placement.run) for duty in self._own_recipes)
             self._awaited_since = {key: self._awaited_since.get(key, self._machine.ticks) for key in keys}
-        for campaign, room_bytes, delay_ticks in self._own_recipes:
-            if self._machine.ticks < self._awaited_since[campaign.id, placement.run] + delay_ticks:
+        for version, history, room_bytes, delay_ticks in self._own_recipes:
+            if self._machine.ticks < self._awaited_since[version.id, placement.run] + delay_ticks:
                 continue
-            details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
-            jobs = [job for job in placement.jobs if job.name == campaign.name and job.state_holders]
+            details = (version.name, placement.run, version.deadline_s, version.saved, room_bytes)
+            jobs = [job for job in placement.jobs if job.name == version.name and job.state_holders]
             live = [state for job in jobs for state in _live_states(job, run_state)]
-            earlier = [*campaign.history.snapshots, *live]
+            earlier = [*history.snapshots, *live]
             order = cm.Compile(
-                campaign.id,
+                version.id,
                 *details,
-                campaign.cluster,
+                version.line,
                 earlier,
-                campaign.adopt,
-                campaign.is_dict,
-                campaign.history.segments,
-                goes_on=campaign.goes_on_in(placement.run),
+                version.adopt,
+                version.is_dict,
+                history.segments,
+                goes_on=version.goes_on_in(placement.run),
             )
             if order.goes_on or order.is_dict:
-                order = replace(order, transcript=campaign.transcript)
+                order = replace(order, transcript=version.transcript)
             if not (order.transcript and order.transcript.fragments):
-                yield (campaign.id, placement.run), order
+                yield (version.id, placement.run), order
             elif run_state.complete or run_state.awaits_workers:  # As in `_resumptions`.
-                yield (campaign.id, placement.run, placement.epoch, run_state.complete), order
+                yield (version.id, placement.run, placement.epoch, run_state.complete), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:
         """Yields an order for each pipeline that has to resume from an earlier state.

@@ -28,7 +28,7 @@ def victims(usages: Mapping[Process, Usage], room_bytes: int) -> list[Process]:
 def priority_of(order: cm.Order, placement: Placement) -> int:
     """A helper process has the priority of the recipe that it works for."""
     priorities = {job.id: job.priority for job in placement.jobs}
-    priorities |= {campaign.id: campaign.priority for campaign in placement.campaigns}
+    priorities |= {version.id: version.priority for version in placement.job_versions()}
     match order:
         case cm.Compile():
             owners = [order.campaign]

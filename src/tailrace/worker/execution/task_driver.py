@@ -120,7 +120,7 @@ class TaskDriver:
         """
         if not self.error:
             return False
-        recipes = (job for job in self._view.placement.jobs if job.campaign)
+        recipes = (job for job in self._view.placement.jobs if not job.is_from_analyst)
         is_recipe = any(pipeline.id == self._pipeline.id for job in recipes for pipeline in job.pipelines)
         return self._fails_steps or not is_recipe
 

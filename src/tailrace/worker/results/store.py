@@ -210,9 +210,9 @@ class ResultStore:
         if pipeline.ended or pipeline.draining:
             job = self._view.placement.job_with(pipeline)
             answer.aborted = job.aborted
-            answer.has_next_leg = job.campaign == job.id or legs.is_other_leg(
-                job.run, self._view.placement.run
-            )
+            version = self._view.placement.job_version(job.version) if job.is_from_analyst else None
+            goes_on = version is not None and not version.is_one_program
+            answer.has_next_leg = goes_on or legs.is_other_leg(job.run, self._view.placement.run)
         elif end != FOREVER or answer.ended:
             answer.aborted = self._why_aborted(pipeline)
         if not log.oldest <= step < end:

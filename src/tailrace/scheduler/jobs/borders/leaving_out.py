@@ -10,34 +10,22 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.by_partition import NO_AMOUNTS
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Reads, StateMap
-from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire import documents
-from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import submission
-from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.protocol.wire.documents import Run
 
 
-def take_on_the_rest(
-    registry: JobRegistry, request: Submit, spec: JobSpec, placement: Placement, campaign: int, refusal: str
-) -> bool:
-    """Takes on as much of a refused job as fits, and returns whether any of it does."""
-    for names in _larger_parts(registry, spec):
-        rest = replace(spec, analyses=[_idle(own) if own.name in names else own for own in spec.analyses])
-        if not submission.take_on(registry, request, rest, documents.pack(rest), placement, campaign):
-            reason = f"suspended: it does not fit the ranks' new blocks, since {refusal}"
-            pipelines = [
-                replace(pipeline, left_out=reason) if pipeline.name in names else pipeline
-                for pipeline in registry.jobs[request.job].pipelines
-            ]
-            registry.table.put_pipelines(request.job, pipelines)
-            return True
-    return False
+def without(spec: JobSpec, names: list[str]) -> JobSpec:
+    analyses = [_idle(own) if own.name in names else own for own in spec.analyses]
+    return replace(spec, analyses=analyses) if names else spec
 
 
-def _larger_parts(registry: JobRegistry, spec: JobSpec) -> Iterator[list[str]]:
+def reasons(names: list[str], refusal: str) -> dict[str, str]:
+    """By pipeline: its `Pipeline.left_out`, given why the whole job was refused."""
+    return dict.fromkeys(names, f"suspended: it does not fit the ranks' new blocks, since {refusal}")
+
+
+def larger_parts(run: Run, spec: JobSpec) -> Iterator[list[str]]:
     """The name of the largest pipeline, then those of the largest two, and so on, but never all."""
-    run = registry.run
-    assert run
 
     def size_bytes(analysis: AnalysisSpec) -> int:
         step_bytes = sum(documents.bytes_by_rank([analysis], run.layouts, range(run.size)))
@@ -45,7 +33,7 @@ def _larger_parts(registry: JobRegistry, spec: JobSpec) -> Iterator[list[str]]:
         return int(steps * step_bytes + analysis.state_bytes.total + analysis.scratch_bytes.total)
 
     names = [analysis.name for analysis in sorted(spec.analyses, key=size_bytes, reverse=True)]
-    return (names[:count] for count in range(1, len(names)))
+    yield from (names[:count] for count in range(1, len(names)))
 
 
 def _idle(analysis: AnalysisSpec) -> AnalysisSpec:

@@ -1,12 +1,15 @@
-"""Writes down which steps each recipe, dict or stream owes in the present leg. See `protocol/control/chains`.
+"""Writes down which steps each version of a job owes in the present leg.
 
-The span of the present leg follows from the job table and the run state, and is worked out anew at each turn.
+The span of the present leg follows from the job table and the run state, and is worked out at each review.
 It is final once the next leg or run has opened. One install brings both, so a new scheduler finds both.
 """
 
+from typing import Any
+
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Span
+from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
+from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state import legs
 from tailrace.scheduler.jobs.registry import JobRegistry
 
@@ -15,53 +18,49 @@ EXACT_SPANS = 48
 MOST_SPANS = 256
 
 
-def note(registry: JobRegistry, *, is_leg_end: bool = False) -> None:
+def note(registry: JobRegistry, name: str, *, is_leg_end: bool = False) -> None:
     """With `is_leg_end`, the run state has ended although the run goes on."""
     if (run := registry.run) is None:
         return
-    for campaign in list(registry.table.campaigns.values()):
-        spans = campaign.spans
-        attempt = next((attempt for attempt in campaign.attempts[-1:] if attempt.run == run.id), None)
-        if not spans or spans[-1].run != run.id:
-            if not (attempt or (registry.open_run and campaign.awaits(run.id))):
+    for version in registry.table.record(name).versions:
+        record, spans = registry.table.record(name), version.spans
+        if not version.span_in(run.id):
+            if not (registry.open_run and record.awaits(version, run.id)):
                 continue
-            spans = [
-                *_merged(spans, registry),
-                Span(spans[-1].number + 1 if spans else 0, run.id, run.first_step),
-            ]
-        span = _present(registry, campaign, spans[-1], attempt, is_leg_end)
-        if (spans := [*spans[:-1], span]) != campaign.spans:
-            registry.table.put_campaign(replace(campaign, spans=spans))
+            number = spans[-1].number + 1 if spans else 0
+            spans = [*_merged(spans, registry), Span(number, run.id, run.first_step)]
+        if (span := _present(registry, record, version, spans[-1], is_leg_end)) not in version.spans[-1:]:
+            registry.table.put_version(replace(version, spans=[*spans[:-1], span]))
+
+
+def with_last(version: JobVersion, **changes: Any) -> JobVersion:
+    return replace(version, spans=[*version.spans[:-1], replace(version.spans[-1], **changes)])
 
 
 def _present(
-    registry: JobRegistry, campaign: Campaign, span: Span, attempt: Attempt | None, is_leg_end: bool
+    registry: JobRegistry, record: JobRecord, version: JobVersion, span: Span, is_leg_end: bool
 ) -> Span:
-    run, run_state = registry.run, registry.admission.run_state
+    run, run_state, program = registry.run, registry.admission.run_state, registry.jobs.get(span.job)
     assert run
-    if span.is_closed and attempt and not attempt.error and attempt.job not in registry.jobs:
+    if span.is_closed and span.job and program is None:
         return span  # Its program was over long ago, and is forgotten.
-    program = _program(registry, campaign, attempt)
-    span = replace(
-        span,
-        job=program.id if program else 0,
-        refusal=attempt.error if attempt else "",
-        left_out=_left_out(registry, campaign, span, program) if program else (),
-    )
-    is_retired = not (campaign.is_living or campaign.state == "finished")
-    if span.is_closed and is_retired:
+    if program and _is_void(registry, record, version, program):
+        span, program = replace(span, job=0), None
+    span = replace(span, left_out=_left_out(registry, version, span, program) if program else ())
+    is_stopped = version.ending in ("replaced", "cancelled")
+    if span.is_closed and is_stopped:
         return span
     if run_state.has_ended:
         span = replace(span, end=run_state.end, ending=None if is_leg_end else run_state.schedule.aborted)
-    elif is_retired and (program is None or program.is_over):
+    elif is_stopped and (program is None or program.is_over):
         span = replace(span, end=run_state.schedule.reached, ending="")
     else:
         return span
     if program is None:
-        end = min([span.end, *_taken_over_at(registry, campaign)])
-        owes_nothing = campaign.joined == run.id or run.is_sequel or _is_served_for(registry, campaign)
+        end = min([span.end, *_taken_over_at(registry, record, version)])
+        owes_nothing = version.joined == run.id or run.is_sequel or _is_served_for(record, version, run.id)
         return replace(span, first=end if owes_nothing else min(span.first, end), end=end)
-    end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_retired else span.end
+    end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_stopped else span.end
     first = max(run.first_step, min(run_state.first_of(pipeline) or 0 for pipeline in program.pipelines))
     ran_from = tuple(
         (name, step)
@@ -73,39 +72,40 @@ def _present(
     return replace(span, first=min(first, end), end=end, ran_from=ran_from)
 
 
-def _left_out(registry: JobRegistry, campaign: Campaign, span: Span, program: JobEntry) -> tuple[str, ...]:
+def _left_out(registry: JobRegistry, version: JobVersion, span: Span, program: JobEntry) -> tuple[str, ...]:
     """The analyses that have had a state earlier in the run, or were to have one, and have none here."""
     names = {*span.left_out, *(pipeline.name for pipeline in program.pipelines if pipeline.left_out)}
-    for before in [earlier for earlier in campaign.earlier_legs(span.run) if earlier.job][-1:]:
+    for before in [earlier for earlier in version.earlier_legs(span.run) if earlier.job][-1:]:
         pipelines = registry.jobs[before.job].pipelines if before.job in registry.jobs else []
         names.update(before.left_out, (pipeline.name for pipeline in pipelines if pipeline.past))
     return tuple(sorted(names - {pipeline.name for pipeline in program.pipelines if pipeline.past}))
 
 
-def _program(registry: JobRegistry, campaign: Campaign, attempt: Attempt | None) -> JobEntry | None:
-    """One that a replacement has cancelled before it started gives no result, so it does not count."""
-    job = registry.jobs.get(attempt.job) if attempt else None
-    is_void = job and job.is_over and not job.has_served and campaign.state == "replaced"
-    return None if is_void else job
+def _is_void(registry: JobRegistry, record: JobRecord, version: JobVersion, program: JobEntry) -> bool:
+    """A program that a replacement has cancelled before it started gives no result, so it does not count."""
+    has_begun = program.has_served if program.is_over else registry.has_started(program)
+    return (
+        program.state != "running"
+        and not (has_begun or version.is_one_program)
+        and record.is_replaced(version)
+    )
 
 
-def _is_served_for(registry: JobRegistry, campaign: Campaign) -> bool:
-    """Whether the job that it replaces has a program in the present leg, and so gives that leg's results."""
-    assert registry.run
-    replaced = (old for old in registry.table.campaigns.values() if old.state == "replaced")
-    spans = (span for old in replaced if old.name == campaign.name for span in old.spans[-1:])
-    return campaign.is_active and any(span.job and span.run == registry.run.id for span in spans)
+def _is_served_for(record: JobRecord, version: JobVersion, leg: str) -> bool:
+    """Whether a version that it replaces has a program in the leg, and so gives that leg's results."""
+    spans = (old.span_in(leg) for old in record.versions if record.is_replaced(old))
+    return record.is_latest(version) and any(span and span.job for span in spans)
 
 
-def _taken_over_at(registry: JobRegistry, campaign: Campaign) -> list[int]:
-    """The step from which the job's replacement owes the present leg's results, if that is known."""
+def _taken_over_at(registry: JobRegistry, record: JobRecord, version: JobVersion) -> list[int]:
+    """The step from which the version's replacement owes the present leg's results, if that is known."""
     run, run_state = registry.run, registry.admission.run_state
     assert run
-    if campaign.state != "replaced":
+    if not record.is_replaced(version):
         return []
-    if (heir := registry.table.active_campaign(campaign.name)) and heir.joined != run.id:
+    if record.latest and record.latest.joined != run.id:
         return [run.first_step]
-    firsts = (run_state.first_of(job.pipelines[0]) for job in registry.running(campaign.name))
+    firsts = (run_state.first_of(job.pipelines[0]) for job in registry.running(record.name))
     return [first for first in firsts if first is not None]
 
 

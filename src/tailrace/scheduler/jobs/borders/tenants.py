@@ -7,6 +7,7 @@ So it is with the oldest captures of a job that has too many, which would keep e
 
 from collections.abc import Iterable, Mapping, Sequence
 
+from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import MAX_EVENTS
@@ -37,31 +38,31 @@ def surplus(claims: Sequence[Claim], earlier: Sequence[JobEntry]) -> Mapping[int
     return found
 
 
-def are_unsettled(registry: JobRegistry, campaign: int, leg: str) -> bool:
+def are_unsettled(registry: JobRegistry, version: JobVersion, leg: str) -> bool:
     """Whether an earlier program may have to give up its room, but still captures or awaits a recorder."""
-    unrecorded, hung = registry.table.unrecorded_jobs(), registry.admission.hung
     return any(
-        job.id in unrecorded and any(emptied([job]))
+        registry.table.awaits_recorder(job) and any(emptied([job]))
         if job.is_over
-        else hung.isdisjoint(pipeline.id for pipeline in job.pipelines)
-        for job in registry.jobs.values()
-        if job.campaign == campaign and legs.is_other_leg(job.run, leg)
+        else registry.admission.hung.isdisjoint(pipeline.id for pipeline in job.pipelines)
+        for job in registry.table.programs(version.name)
+        if job.version == version.id and legs.is_other_leg(job.run, leg)
         if any(pipeline.room and pipeline.room.is_tight for pipeline in job.pipelines)
     )
 
 
-def evict(registry: JobRegistry) -> None:
-    """Drops the tenants of each pipeline that has made a capture."""
+def evict(registry: JobRegistry, name: str) -> None:
+    """Drops the tenants of each of the job's pipelines that has made a capture."""
+    programs = registry.table.programs(name)
     run_state = registry.admission.run_state
     evicted = {
         tenant
-        for job in registry.jobs.values()
+        for job in programs
         for pipeline in job.pipelines
         if pipeline.room and pipeline.room.tenants
         if (index := run_state.watermark_of(pipeline).capture_index) and index.events
         for tenant in pipeline.room.tenants
     }
-    for job in list(registry.jobs.values()) if evicted else ():
+    for job in programs if evicted else ():
         registry.table.put(without_captures(job, evicted))
 
 
