@@ -128,3 +128,17 @@ def test_ranks_avoid_the_workers_that_they_cannot_reach_and_no_others_are_sent_t
 
 def test_only_able_workers_hold_second_copies():
     assert assignment.standbys([1, 2, 0], "abc", able={0, 1}) == [1, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("ranks", "size_bytes", "weights"),
+    [(32, 512, [1, NO_SPEED, 0.75000025, 0.75000025]), (63, 256, [1, 1, 0.75000025, 0.75000025])],
+)
+def test_no_rank_goes_to_and_fro_between_two_equally_slow_workers(monkeypatch, ranks, size_bytes, weights):
+    """Two workers that hang get these speeds if the others have no memory for all of their ranks."""
+    moves, nearest = iter(range(ranks)), assignment._nearest_in_size
+    monkeypatch.setattr(assignment, "_nearest_in_size", lambda *given: (next(moves), nearest(*given))[1])
+    held = Counter(
+        assignment.primaries([4 * n // ranks for n in range(ranks)], [size_bytes] * ranks, weights)
+    )
+    assert abs(held[2] - held[3]) == 1

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence, Set
 from functools import cache, lru_cache, partial
 from itertools import starmap
+from math import isclose
 from statistics import median
 from typing import TypeAlias
 
@@ -369,7 +370,8 @@ def _even_out(
         if weights.item(light) < most_weight:
             light = int((takers + size_of(by_size[0]) / weights).argmin())
         gap, weight = givers.item(heavy) - takers.item(light), weights.item(light)
-        if size_of(by_size[0]) / weight >= gap:
+        # A rank as large as the gap only swaps the loads, and rounding could send it to and fro for ever.
+        if (least := size_of(by_size[0]) / weight) >= gap or isclose(least, gap):
             givers[heavy] = -np.inf
             continue
         # The best rank closes the gap. Of several, it is the one that lies furthest from the worker's others.
