@@ -188,12 +188,7 @@ def probes(arrays):
     return {f"probe{n}": arrays["v"][:, n] for n in range(10)}
 
 
-AS_A_DICT = pytest.param(
-    True, marks=pytest.mark.xfail(raises=AssertionError, reason="bug 5608", strict=False)
-)
-
-
-@pytest.mark.parametrize("comes_as_dict", [False, AS_A_DICT])
+@pytest.mark.parametrize("comes_as_dict", [False, True])
 def test_a_lower_job_takes_no_memory_of_a_higher_one_that_is_compiled_for_a_leg(comes_as_dict):
     size = 2_000_000
     arrays = dict.fromkeys("uv", tailrace.Block((size,), (0,), (size,), "float64"))

@@ -135,7 +135,7 @@ def test_only_able_workers_hold_second_copies():
     [(32, 512, [1, NO_SPEED, 0.75000025, 0.75000025]), (63, 256, [1, 1, 0.75000025, 0.75000025])],
 )
 def test_no_rank_goes_to_and_fro_between_two_equally_slow_workers(monkeypatch, ranks, size_bytes, weights):
-    """Two workers that hang get these speeds if the others have no memory for all of their ranks."""
+    """Two slow workers get these speeds if the others have no memory for all of their ranks."""
     moves, nearest = iter(range(ranks)), assignment._nearest_in_size
     monkeypatch.setattr(assignment, "_nearest_in_size", lambda *given: (next(moves), nearest(*given))[1])
     held = Counter(

@@ -91,16 +91,20 @@ class KeptTranscript(Struct, frozen=True):
 
 
 class Reserved(NamedTuple):
-    """One copy of what a job has reserved on all workers together. It keeps that between its programs."""
+    """What a job has reserved for its latest program. It keeps that until its next."""
 
     step_bytes: int = 0
     state_bytes: int = 0
+    capture_bytes: int = 0
+    """These three are one copy on all workers together."""
+    task_bytes: int = 0
+    """For its executors, on the worker where they need the most."""
     ranks: int = 1
-    """The size of the run that it was reserved in."""
+    """The size of the program's run."""
 
     @property
-    def total_bytes(self) -> int:
-        return self.step_bytes + self.state_bytes
+    def data_bytes(self) -> int:
+        return self.step_bytes + self.state_bytes + self.capture_bytes
 
 
 class JobVersion(Struct, frozen=True):

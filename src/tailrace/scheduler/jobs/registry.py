@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol.control import steering
-from tailrace.protocol.control.job_records import JobRecord, KeptTranscript
+from tailrace.protocol.control.job_records import JobRecord, KeptTranscript, Reserved
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
     Ended,
@@ -481,8 +481,7 @@ class JobRegistry:
         """The jobs that go on, and have no running program to claim their reservation."""
         running = {spec.name for spec in self.specs.values()}
         idle = (record for record in self.table.records.values() if record.name not in running)
-        reserving = (record for record in idle if record.reserved.total_bytes)
-        return [record for record in reserving if any(version.may_grow for version in record.living)]
+        return [record for record in idle if record.reserved != Reserved() and self.is_taken(record.name)]
 
     def demand(self, more: Sequence[Claim] = (), jobs: Iterable[JobEntry] | None = None) -> Demand:
         """Returns the memory demand of the running pipelines and of `more`, beside the captures of `jobs`.
@@ -500,8 +499,10 @@ class JobRegistry:
         by_recipes = {}
         for record in self.idle_records():
             if record.serving and all(claim.job_name != record.name for claim in more):
-                step_bytes, state_bytes, ranks = record.reserved
-                by_recipes[record.name] = np.full(ranks, step_bytes / ranks)
+                step_bytes, state_bytes, capture_bytes, _, ranks = record.reserved
+                own = {job.id for job in self.table.programs(record.name)} if capture_bytes else set()
+                free_bytes = max(0, capture_bytes - sum(sizes.sum() for job, sizes in by_jobs if job in own))
+                by_recipes[record.name] = np.full(ranks, (step_bytes + free_bytes) / ranks)
                 by_jobs.append((record.serving.id, np.full(ranks, state_bytes / ranks)))
         return latest.keeping(by_jobs, by_recipes).with_sent(self.sent_bytes)
 

@@ -82,10 +82,12 @@ def plan(
         for pipeline, analysis in enumerate(spec.analyses, request.job)
     ]
     rooms, budget, emptied = _make_room(registry, claims, placement, version_id)
-    demand = registry.demand(claims)
-    is_light = demand.is_light(request.job)
-    if budget.shortfall and not (budget.runs and _may_overdraw(registry, claims, placement, version_id)):
-        return _with_others(registry, budget.shortfall, request.priority, spec.name)
+    is_light = registry.demand(claims).is_light(request.job)
+    assert budget.reservations
+    idle_bytes = sum(idle.reserved.task_bytes for idle in registry.idle_records() if idle.name != spec.name)
+    shortfall = budget.shortfall or budget.reservations.shortfall_beside(idle_bytes)
+    if shortfall and not (budget.runs and _may_overdraw(registry, claims, placement, version_id)):
+        return _with_others(registry, shortfall, request.priority, spec.name)
     if not is_light and (refusal := _why_unfair(registry, request.priority, budget)):
         return refusal
     run_state = registry.admission.run_state
@@ -98,7 +100,7 @@ def plan(
         return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
     if version:  # A recipe that came before the run's first put has a result for each step.
         first = registry.run.first_step
-    return Plan(spec, first, rooms, emptied, _reserved_by(claims, demand))
+    return Plan(spec, first, rooms, emptied, _reserved_by(claims, budget.reservations))
 
 
 def _may_overdraw(
@@ -203,7 +205,7 @@ def _with_others(registry: JobRegistry, shortfall: str, priority: int, name: str
     others = [job for job in (*_at_work(registry), *idle) if job.name != name]
     if not others:
         return shortfall
-    holding = [job for job in others if job.reserved.total_bytes] or others
+    holding = [job for job in others if job.reserved.data_bytes] or others
     lower = [job for job in holding if job.priority < priority]
     is_lower = any(job.priority > priority for job in others)
     among = "which include a job of a higher priority, " if is_lower else ""
@@ -248,12 +250,16 @@ def _entry(registry: JobRegistry, request: Submit, plan: Plan, epoch: int, versi
     )
 
 
-def _reserved_by(claims: Sequence[Claim], demand: Demand) -> Reserved:
+def _reserved_by(claims: Sequence[Claim], reservations: memory_plan.Reservations) -> Reserved:
     """Each analysis has its present state, the next one, and those that it retains for later runs."""
+    demand, job = reservations.demand, claims[0].job
     states = sum((2 + claim.spec.snapshots) * claim.spec.state_bytes.total for claim in claims)
-    static_bytes = demand.static[claims[0].job].sum()
     return Reserved(
-        int(demand.total_bytes(demand.needs(claims))), int(states + static_bytes), demand.run.size
+        step_bytes=int(demand.total_bytes(demand.needs(claims))),
+        state_bytes=int(states + demand.static[job].sum()),
+        capture_bytes=int(sum(sizes.sum() for owner, sizes in demand.kept_by_jobs if owner == job)),
+        task_bytes=int(reservations.tasks_by_job[job].max()),
+        ranks=demand.run.size,
     )
 
 
@@ -263,5 +269,5 @@ def _at_work(registry: JobRegistry) -> list[JobVersion]:
 
 def _or_cancel(jobs: Iterable[JobVersion]) -> str:
     """Names these jobs, the largest first, as a further way out of a refusal."""
-    names = dict.fromkeys(repr(job.name) for job in sorted(jobs, key=lambda job: -job.reserved.total_bytes))
+    names = dict.fromkeys(repr(job.name) for job in sorted(jobs, key=lambda job: -job.reserved.data_bytes))
     return f" Or cancel {', '.join(names)}." if names else ""

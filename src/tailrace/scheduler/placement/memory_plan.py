@@ -83,8 +83,7 @@ class Reservations:
             self.fixed[job] += rooms // 2 + rooms // (1 + served) * served
             if counts[priority] > 1:  # One reader may hang with a full room, and the others go on beside it.
                 self.fixed[job] += rooms // 2
-        self.tasks = self.nothing
-        """The room for the executors."""
+        self.tasks_by_job: dict[int, Load] = {}
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}
         """By pipeline: how many steps its executors may have under way."""
         transit = self.nothing
@@ -96,8 +95,10 @@ class Reservations:
             transit = transit + np.max([self._in_transit(claim.spec) for claim in claims], axis=0)
             transit = transit + sum(self._restored(claim.spec) for claim in claims)
             waiting = np.max([self._waiting(claim.spec) for claim in claims], axis=0)
-            self.tasks = self.tasks + waiting + sum(self._in_executor(claim.spec) for claim in claims)
-        self.tasks = self.tasks + _working_bytes(demand.claims) * loads.runs_tasks
+            self.tasks_by_job[job] = waiting + sum(self._in_executor(claim.spec) for claim in claims)
+        working = _working_bytes(demand.claims) * loads.runs_tasks
+        self.tasks: Load = sum(self.tasks_by_job.values(), self.nothing + working)
+        """The room for the executors."""
         declared = {claim.pipeline: coordinated_bytes(claim.spec) for claim in demand.claims}
         found = declared | {n: max(size, declared.get(n, 0)) for n, size in demand.result_bytes.items()}
         copied_bytes = sum(claim.spec.executors for claim in demand.claims) * memory.EXECUTOR_COPIED_BYTES
@@ -170,6 +171,17 @@ class Reservations:
             f"it would reserve {_mb(step_bytes)} for steps and lags, and {_mb(data_bytes - step_bytes)} for "
             f"{particles}state, static arrays and results, with second copies and cover for a lost "
             f"{loads.loss}. {self._way_out()}"
+        )
+
+    def shortfall_beside(self, task_bytes: int) -> str:
+        """As `shortfall`, if each worker also keeps so much for the executors of idle jobs."""
+        loads, tasks = self.loads, self.tasks + task_bytes * self.loads.runs_tasks
+        in_all = tasks + self.reserved + self.results + self.overhead
+        if not task_bytes or (loads.fit(tasks, loads.tasks) and loads.fit(in_all, loads.common)):
+            return ""
+        return (
+            f"a worker has no room for it beside the {_mb(task_bytes)} that it keeps for the executors of "
+            "jobs which are between two programs. Raise the workers' --memory-limit."
         )
 
     def _limit_in_words(self, worker: int) -> str:
