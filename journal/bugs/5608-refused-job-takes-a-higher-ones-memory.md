@@ -1,6 +1,6 @@
 # 5608: A refused lower recipe takes a running higher job's memory at the next redistribution
 
-State: partly fixed. Harm: stops. Found by the tester `record`, a model.
+State: fixed. Harm: stops. Found by the tester `record`, a model.
 
 ## How it showed
 
@@ -16,16 +16,18 @@ From reading: between legs, `JobRegistry.demand` keeps only `Reserved.step_bytes
 
 That of [5607](5607-refused-job-ousts-a-higher-one.md): a recipe that was refused, or is new, waits until the running ones have been compiled.
 
-**Still open:** a lower dict that is submitted in just those seconds takes the memory. That showed on real processes. The story with captures was not tried again.
+A lower dict that was submitted in just those seconds still took the memory. Now the job's record keeps the room for its executors and its captures too (`Reserved`), as part of [one record](../serving-and-proposed.md).
+The executors' share counts only against a job that has not run before, so jobs that return together after a loss cannot all block one another.
 
 ## Test
 
-`test_a_lower_job_takes_no_memory_of_a_higher_one_that_is_compiled_for_a_leg` in `tests/cluster/campaign/test_starting.py`, where the dict is an expected failure, and the case `leads/refused_job_takes_a_higher_ones_memory.py`.
+`test_a_lower_job_takes_no_memory_of_a_higher_one_that_is_compiled_for_a_leg` in `tests/cluster/campaign/test_starting.py`, the two tests `test_a_dict_takes_no_room_of_the_...` in `tests/simulated/jobs/test_records.py`,
+and the case `leads/refused_job_takes_a_higher_ones_memory.py`.
 
 ## Cost
 
-As in 5607.
+As in 5607. A recipe that is refused for a run also keeps this room, until it is cancelled.
 
 ## What did not work
 
-Making a dict wait too was considered, but not built. Its `submit` could then time out behind a higher job's backlog.
+Making a dict wait too was considered, but not built. Its `submit` could then time out behind a higher job's backlog. So a dict that comes in those seconds can still take a rank's time for a put, as in 5607.

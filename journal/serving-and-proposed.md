@@ -1,0 +1,1 @@
+# One record, with a serving and a proposed version
