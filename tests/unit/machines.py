@@ -43,7 +43,19 @@ def job(number, priority=0, *, state="running", revision=1, replaces=None, **pip
     """A job of one pipeline, which has the job's number too."""
     pipeline = Pipeline(number, f"analysis{number}", Steps(), 0, coordinators=[0, 1], fences=[(1, 0)])
     pipelines = [replace(pipeline, **pipeline_fields)]
-    return JobEntry(number, f"job{number}", RUN.id, state, 32, 1.0, pipelines, priority, revision, replaces)
+    return JobEntry(
+        number,
+        f"job{number}",
+        RUN.id,
+        state,
+        32,
+        1.0,
+        pipelines,
+        priority,
+        revision,
+        replaces,
+        version=number,
+    )
 
 
 def job_document(name, run=RUN.id, *, stateful=False, state_at=0, depth=0):

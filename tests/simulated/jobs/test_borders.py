@@ -19,15 +19,19 @@ from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
 
 
-@pytest.fixture
-def story():
+def begun(slots=8):
     """An alert above a recipe that takes a second to compile, and two ranks that have put three steps."""
     story = Borders(0)
     story.submit(alert, "alert", priority=1)
     story.submit(sums, compile_s=1)
-    story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 6, LENGTH])
+    story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 6, LENGTH], slots=slots)
     put(story, 3)
     return story
+
+
+@pytest.fixture
+def story():
+    return begun()
 
 
 def put(story, steps, waits=True):
@@ -41,7 +45,9 @@ def open_next_leg(story):
     assert story.world.run(30, lambda: story.placement.run != leg)
 
 
-def test_a_recipe_that_is_replaced_before_it_has_started_in_a_leg_serves_until_the_takeover(story):
+def test_a_recipe_that_is_replaced_before_it_has_started_in_a_leg_serves_until_the_takeover():
+    """With fewer buffers, one slow message would make a rank's vote late, and so skip a step."""
+    story = begun(slots=32)
     open_next_leg(story)
     put(story, 3, waits=False)
     story.submit(sums, compile_s=6)
