@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from tailrace.executor import bytecode
 from tailrace.executor.copies.tables import address_of
+from tailrace.executor.program import light
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import Part
@@ -137,6 +138,7 @@ def rebuild(recipe: Recipe, ingredients: Iterable[Payload], memory: memoryview) 
     source.replay(memory)
 
 
+@light
 def read_only(array: NDArray[Any]) -> NDArray[Any]:
     """In a state, such an array is a blob: it is not packed, and goes to a second worker only once."""
     view = np.asanyarray(array).view()

@@ -13,12 +13,12 @@ import pickle
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum
-from functools import cache
+from functools import cache, partial
 from importlib.metadata import version
 from itertools import groupby, islice
 from operator import itemgetter
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 from msgspec import msgpack
@@ -240,6 +240,20 @@ def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> P
     if shared.is_built_in and modules:  # An engine must not import from them.
         shared.pickles[shared.add(modules)[0]] = pickle.dumps(None)
     return Program(packed, uses, shared.pickles, shared.tables, width, is_built_in=shared.is_built_in)
+
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+
+def light(function: Function) -> Function:
+    """Marks a task's function as one that touches no elements, so that it takes no time however many."""
+    function.is_light = True  # type: ignore[attr-defined]
+    return function
+
+
+def is_light(function: Any) -> bool:
+    function = function.func if type(function) is partial else function
+    return type(function) is FunctionType and vars(function).get("is_light") is True
 
 
 def load(

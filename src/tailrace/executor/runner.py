@@ -22,6 +22,7 @@ from tailrace.executor import failures, nested, outcomes, packing, pieces, progr
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.engine import scan
 from tailrace.executor.kernels.reducers import contiguous
+from tailrace.executor.kernels.scanning import Pending
 from tailrace.executor.own_code import noise
 from tailrace.executor.own_code.changes import Changes
 from tailrace.executor.program import (
@@ -128,6 +129,8 @@ class _Task:
     """What it calls with its inputs alone, as long as that may be a pass for a scan."""
     binding: scan.Binding | None = None
     waits_for_scan: bool = False
+    is_light: bool = False
+    """Whether it takes no time, whatever its size."""
     need: _Need | None = None
     static_view: Any = None
 
@@ -369,6 +372,7 @@ class Runner:
         for task in tasks.values():
             if task.kind == CALL and task.inputs and task.number not in self._remote:
                 task.function = _sole_function(task.details)
+            task.is_light = task.kind == RECALL or (task.kind == CALL and program.is_light(task.details[0]))
             for number in task.inputs:
                 self._users[number].append(task)
                 if number in tasks and tasks[number].kind == PIECE:
@@ -527,7 +531,7 @@ class Runner:
             else:
                 self._run(step, task)
             tasks += 1
-            nbytes += task.nbytes
+            nbytes += 0 if task.is_light else task.nbytes
             if out_of_time() or (step.has_handout and step.is_outbox_due):
                 break
         if self._stopwatch:
@@ -627,9 +631,23 @@ class Runner:
         elif task.kind in (CALL, ALWAYS):
             task.binding = None  # Its inputs may have other layouts from now on.
             value = task.details[0](*task.details[1:], *inputs)
+            if type(value) is Pending:
+                self._leave_to_scan(step, task, value)
+                return
         else:
             value = self._exchange(step, task, inputs, absent)
         self._hand_on(step, task, value)
+
+    def _leave_to_scan(self, step: _Step, task: _Task, pending: Pending) -> None:
+        """Its users go with it, if they are passes that lack nothing else."""
+        step.passes.add_pending(replace(task, inputs=()), pending)  # It has taken its inputs.
+        task.is_light = True
+        for user in self._users.get(task.number, ()):
+            is_next = step.missing[user.number] == user.inputs.count(task.number)
+            if user.binding and is_next and user.partition == task.partition:
+                inputs = [pending.value if n == task.number else step.values[n] for n in user.inputs]
+                if step.passes.add_behind(pending, user, user.binding, inputs):
+                    step.missing[user.number] = 0  # So no count down releases it again.
 
     def _take_inputs(self, step: _Step, task: _Task) -> list[Any]:
         inputs, values, uses = [], step.values, step.uses

@@ -9,6 +9,7 @@ import pytest
 from tailrace import offline, time_average
 from tailrace.campaign import stored_values
 from tailrace.executor import packing
+from tailrace.executor.engine import scan
 from tailrace.executor.kernels import logs
 from tailrace.executor.runner import Runner
 from tailrace.protocol.control.jobs import Timestamp
@@ -74,6 +75,35 @@ def test_each_saved_mean_has_a_recipe_that_gives_its_bytes_from_blobs_that_the_s
     assert len(rebuilt) >= 5 and all(rebuilt)
 
 
+@pytest.mark.parametrize("order", ["C", "F"])
+@pytest.mark.parametrize(
+    ("reader", "follows"),
+    [
+        (lambda mean, x: mean.sum((1, 2)), True),
+        (lambda mean, x: (x - mean).var(1).max(1), True),
+        (lambda mean, x: (mean[:, :, ::-1] * x).sum((1, 2)), False),
+        (lambda mean, x: (mean * mean[:, :, ::-1]).sum((1, 2)), False),
+    ],
+)
+def test_a_kernel_reads_the_mean_in_the_same_scan_only_if_it_goes_the_same_way(
+    reader, follows, order, monkeypatch
+):
+    field = np.random.default_rng(0).standard_normal((6, 400, 400), np.float32)
+    sim, taken = Simulation({"x": field}, (1,), order=order), []
+
+    def add_behind(*arguments, usual=scan.Passes.add_behind):
+        taken.append(usual(*arguments))
+        return taken[-1]
+
+    monkeypatch.setattr(scan.Passes, "add_behind", add_behind)
+    together = sim.values(reader(time_average(sim["x"]), sim["x"]))
+    assert any(taken) == follows
+    monkeypatch.setattr(scan.Passes, "add_behind", lambda *arguments: False)
+    assert together == sim.values(reader(time_average(sim["x"]), sim["x"]))
+    mean = np.trapezoid(field.astype(float), axis=0)[None] / 5
+    np.testing.assert_allclose(together[-1], reader(mean, field[-1:])[0])
+
+
 def test_a_state_that_outlives_its_run_has_the_plain_mean():
     sim = simulation()
     mean = time_average(sim["x"])
@@ -97,8 +127,8 @@ def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_sam
     mean = time_average(sim["x"])
     analysis = mean.map(lambda step: step.map_blocks(doubled, dtype=float)) - mean.lag(2)
     replayed, spec, runner = sim.values(analysis), sim.compile(analysis), Runner()
-    replay, lengths, found = logs.Logged.replay, [], []
-    monkeypatch.setattr(logs.Logged, "replay", lambda log: lengths.append(len(log.notes)) or replay(log))
+    empty, made, found = logs._empty, [], []
+    monkeypatch.setattr(logs, "_empty", lambda *arguments: made.append(step) or empty(*arguments))
     states = dict.fromkeys(spec.state_bytes, packing.PackedState(b"", {}))
     runner.receive(tasks.Load(0, 0, [0, 0], STATIC_STEP, spec.result_bytes), spec.program.pack())
     for step in range(9):
@@ -114,4 +144,4 @@ def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_sam
             states |= offline.saved_states(emitted := runner.work(), states)
             found += [pickle.loads(value) for said, value in emitted if type(said) is tasks.Outcome and value]
     np.testing.assert_array_equal(found, replayed)
-    assert lengths == [1, 1, 3, 1]
+    assert made == [0, 4, 6, 8]

@@ -7,13 +7,14 @@ A kernel gives the same bits however it is run, so a task may always be called i
 
 import os
 from collections.abc import Callable, Sequence
+from functools import cache
 from itertools import chain, repeat
 from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
 
 from tailrace.executor.engine import _scan
-from tailrace.executor.kernels.scanning import Scan, as_scan
+from tailrace.executor.kernels.scanning import Pending, Scan, as_scan
 
 THREADS = min(8, len(os.sched_getaffinity(0)))
 THREAD_BYTES = 4 << 20
@@ -21,6 +22,8 @@ THREAD_BYTES = 4 << 20
 BATCH_BYTES = 64 << 20
 OUTPUT_BYTES = 4 << 20
 """A scan takes no further piece once each thread has the former to read, or all have the latter to write."""
+LEADING_STATE_BYTES = 16 << 10
+"""As in `scan.c`. A kernel with a larger state goes before the others."""
 MOST_BINDINGS = 1024
 REDO: Any = object()
 """In place of a value: the task has to be called in the ordinary way, which warns, widens or raises."""
@@ -81,7 +84,7 @@ class Passes(Generic[Task]):
 
     def __init__(self, step: int) -> None:
         self.step, self.spent_ns = step, 0
-        self.waiting: dict[int, list[tuple[Task, Binding, list[Any]]]] = {}
+        self.waiting: dict[int, list[tuple[Task, Binding | Pending, list[Any]]]] = {}
         """By partition. The list has the task's inputs, and then its numbers."""
         self.done: list[tuple[Task, Any]] = []
         self._numbers: dict[object, list[Any]] = {}
@@ -91,6 +94,18 @@ class Passes(Generic[Task]):
         if sources := self._sources(task, binding, inputs):
             self.waiting.setdefault(task.partition, []).append((task, binding, sources))
         return bool(sources)
+
+    def add_pending(self, task: Task, pending: Pending) -> None:
+        self.waiting.setdefault(task.partition, []).append((task, pending, pending.arrays))
+
+    def add_behind(self, pending: Pending, task: Task, binding: Binding, inputs: list[Any]) -> bool:
+        """For a task that reads the value of the pass just added. Returns False if it has to wait for all."""
+        follows = binding.scan.bound.state_bytes <= LEADING_STATE_BYTES and all(
+            pending.can_lead(binding.scan, place) and place not in binding.singles
+            for place, x in enumerate(inputs)
+            if x is pending.value
+        )
+        return follows and self.add(task, binding, inputs)
 
     def run_now(self, task: Task, binding: Binding, inputs: list[Any]) -> Any:
         """Returns the task's value, or REDO."""
@@ -115,7 +130,7 @@ class Passes(Generic[Task]):
 
 def run(steps: Sequence[Passes[Any]]) -> None:
     """Scans a batch of pieces, and moves their passes from `waiting` to `done`."""
-    taken: list[tuple[Passes[Any], Any, Binding, list[Any]]] = []
+    taken: list[tuple[Passes[Any], Any, Binding | Pending, list[Any]]] = []
     try:
         outcomes = _scan.run(*_batch(steps, taken))
     except MemoryError:  # The ordinary calls run one at a time, and fail only their own steps.
@@ -125,7 +140,11 @@ def run(steps: Sequence[Passes[Any]]) -> None:
             taken, chain(outcomes, repeat((-1, 0))), strict=False
         ):
             step.spent_ns += spent_ns
-            step.done.append((task, REDO if flags & binding.scan.redo else binding.scan.value(sources[-1])))
+            if isinstance(binding, Pending):
+                value = binding.value if outcomes else binding.run()
+            else:
+                value = REDO if flags & binding.scan.redo else binding.scan.value(sources[-1])
+            step.done.append((task, value))
 
 
 def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[Any]], int]:
@@ -137,6 +156,10 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
             passes = step.waiting.pop(partition, ()) if step.step == number else ()
             taken += [(step, *waiting) for waiting in passes]
             for _, binding, sources in passes:
+                if isinstance(binding, Pending):
+                    piece.append((binding.bound.address, _in_order(len(sources)), sources))
+                    largest_bytes = max(largest_bytes, binding.value.nbytes)
+                    continue
                 sources.append(np.ndarray(*binding.output))
                 piece.append((binding.address, binding.places, sources))
                 largest_bytes = max(largest_bytes, binding.read_bytes)
@@ -146,3 +169,9 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
         if read_bytes >= THREADS * BATCH_BYTES or output_bytes >= OUTPUT_BYTES:
             break
     return pieces, min(THREADS, read_bytes // THREAD_BYTES)
+
+
+@cache
+def _in_order(count: int) -> bytes:
+    """The places of a kernel that is given its very arrays."""
+    return np.array([(number, 0) for number in range(count)], np.int64).tobytes()

@@ -9,23 +9,26 @@ when the value is saved again, which then need not travel either.
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.scanning import Pending
 from tailrace.executor.packing import Cached, read_only
+from tailrace.executor.program import light
 
 LONGEST_LOG = 16
 """It bounds the work of an executor that takes over."""
 SMALL_BYTES = 1 << 20
 """A chunk of up to this size keeps no log. Such a state may lie on another worker than its update does."""
 
-Update: TypeAlias = Callable[[Array, Array, Sequence[Array], Sequence[Any]], None]
+Update: TypeAlias = Callable[[Array, Array, Sequence[Array], Sequence[Any]], Pending | None]
 """`update(out, value, steps, notes)` writes into `out` what becomes of the value, and `out` may be `value`.
 
 The value has taken in `steps[0]`. Each later step has a note, which is something small, such as its weight.
 It must give the same bits whether the steps come together or one at a time, and pickle by its name.
+It may return its last native pass in place of running it.
 """
 
 
@@ -48,10 +51,14 @@ class Logged(Cached):
         """A log without notes has nothing to compute, and takes no memory."""
         if not self.notes:
             return self.saved
-        order: Literal["C", "F"] = "F" if self.steps[-1].flags.fnc else "C"
-        out: Array = np.ndarray(self.saved.shape, self.saved.dtype, memory, order=order)
-        self.update(out, self.saved, self.steps, self.notes)
-        return out
+        out = _empty(self.saved, self.steps[-1], memory)
+        last = self.update(out, self.saved, self.steps, self.notes)
+        return last.run() if last else out
+
+
+def _empty(value: Array, step: Array, memory: memoryview | None = None) -> Array:
+    """Room for a new value, which has the step's order in memory."""
+    return np.ndarray(value.shape, value.dtype, memory, order="F" if step.flags.fnc else "C")
 
 
 def log_length(value_bytes: int, step_bytes: int) -> int:
@@ -59,17 +66,20 @@ def log_length(value_bytes: int, step_bytes: int) -> int:
     return max(1, min(LONGEST_LOG, 2 * value_bytes // max(1, step_bytes)))
 
 
-def updated(update: Update, value: Array | Logged, previous: Array, step: Array, note: Any) -> Array:
+def updated(
+    update: Update, value: Array | Logged, previous: Array, step: Array, note: Any
+) -> Array | Pending:
     """The value after the step."""
-    # A replayed value has the step's order in memory, and sums round differently in the other one.
+    # Sums round differently in the other order, so a cache must have the one that a replay would give.
     if isinstance(value, Logged) and value.cache is not None and value.cache.flags.fnc == step.flags.fnc:
-        cached: Array = value.cache
-        value.cache = None
-        update(cached, cached, (previous, step), (note,))
-        return cached
-    return _log(update, value, previous, 1).extended(step, note).replay()
+        out, value.cache = value.cache, None
+        return update(out, out, (previous, step), (note,)) or out
+    log = _log(update, value, previous, 1).extended(step, note)
+    out = _empty(log.saved, step)
+    return update(out, log.saved, log.steps, log.notes) or out
 
 
+@light
 def carried(
     update: Update,
     length: int,

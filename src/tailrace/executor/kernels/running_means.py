@@ -5,18 +5,22 @@ from functools import cache
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import DOUBLE, Chain, Step
+from tailrace.executor.kernels.chains import DOUBLE, Chain, Program, Step
 from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.scanning import Pending
 
 MOST_AT_ONCE = 4
-"""A chain has room for this many intervals."""
+"""One pass takes in up to this many intervals."""
 
 
-def add_intervals(out: Array, mean: Array, steps: Sequence[Array], shares: Sequence[float | None]) -> None:
+def add_intervals(
+    out: Array, mean: Array, steps: Sequence[Array], shares: Sequence[float | None]
+) -> Pending | None:
     """The `logs.Update` of a mean. A share is that of an interval in all the time up to its end.
 
     It is None while no time has passed, and the mean is then the latest step.
     """
+    whole, last = out, None
     if out.dtype.kind == "c":
         out, mean, *steps = map(_as_pairs, (out, mean, *steps))
     first = 0
@@ -30,8 +34,11 @@ def add_intervals(out: Array, mean: Array, steps: Sequence[Array], shares: Seque
     for start in range(first, len(shares), MOST_AT_ONCE):
         some = [share for share in shares[start : start + MOST_AT_ONCE] if share is not None]
         weights = [weight for share in some for weight in (share / 2, 1 - share)]
-        _trapezoids(len(some)).fill(out, *reversed(steps[start : start + len(some) + 1]), mean, *weights)
-        mean = out
+        if last:
+            last.run()
+        operands = [*reversed(steps[start : start + len(some) + 1]), mean, *weights]
+        last, mean = Pending.of(whole, _trapezoids(len(some)), operands, out), out
+    return last
 
 
 def _as_pairs(values: Array) -> Array:
@@ -40,8 +47,8 @@ def _as_pairs(values: Array) -> Array:
 
 
 @cache
-def _trapezoids(count: int) -> Chain:
-    """The chain that does `mean = (previous + step) * a + mean * b` this many times, in one pass.
+def _trapezoids(count: int) -> Program:
+    """The program that does `mean = (previous + step) * a + mean * b` this many times, in one pass.
 
     Its operands are the steps, latest first, then the first mean, and then `a` and `b` of each update.
     """
@@ -56,4 +63,4 @@ def _trapezoids(count: int) -> Chain:
             (np.add, (result + 1, result + 2)),
         ]
         mean = result + 3
-    return Chain(operands, tuple(operations), DOUBLE)
+    return Chain(operands, tuple(operations), DOUBLE).program()

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import readable
+from tailrace.executor.kernels.chains import Program, readable
 from tailrace.executor.kernels.elementwise import Kernel, reduce_or_widen, same
 from tailrace.executor.kernels.reducers import Array, Reducer
 from tailrace.executor.kernels.samples.moments import Moments, group_moments, scatter_kernel
@@ -31,6 +31,39 @@ class Scan:
     def numbers(self, *inputs: Any) -> list[Array]:
         """The operands without a place. They depend only on the inputs that have one element."""
         return [x for x, place in zip(self.operands(*inputs), self.places, strict=True) if place is None]
+
+
+@dataclass(slots=True)
+class Pending:
+    """A task may return this for an array that one more native pass will fill, perhaps in place.
+
+    The pass then waits for the scan, in which the kernels that read the array follow right behind it.
+    """
+
+    value: Array
+    bound: Bound
+    arrays: list[Array]
+    """The kernel's operands, and then its output, which is the value or a view of all of it."""
+
+    @staticmethod
+    def of(value: Array, program: Program, operands: Sequence[Any], out: Array) -> "Pending":
+        arrays = [*map(readable, operands)]
+        return Pending(
+            value, bind(program, [*map(Layout.of, arrays)], None, [Layout.of(out)]), [*arrays, out]
+        )
+
+    def run(self) -> Array:
+        self.bound.run(*self.arrays)
+        return self.value
+
+    def can_lead(self, scan: Scan, place: int) -> bool:
+        """Whether a kernel that has the value as this input reads it in the order in which it is written."""
+        operands = zip(scan.places, scan.bound.operands, strict=False)
+        return scan.bound.walk == self.bound.walk and all(
+            (found[1], layout) == (0, self.bound.outputs[0])
+            for found, layout in operands
+            if found and found[0] == place
+        )
 
 
 def as_scan(function: Callable[..., Any], *inputs: Any) -> Scan | None:

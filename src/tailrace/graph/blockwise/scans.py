@@ -93,6 +93,8 @@ class Output(Derived):
     in_whole_cells = True
     trace: Any = None
     """The Dask graph behind it, if an analyst wrote the function."""
+    is_checked = True
+    """False if it comes from a built-in analysis, which gives the shape and type that it has promised."""
     _typed = True
     """Whether its chunks must have the type that was expected, as any further maths assumes."""
 
@@ -108,7 +110,7 @@ class Output(Derived):
 
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         tasks = self._make(graph, regions, lag)
-        if self.opaque:
+        if self.opaque or not self.is_checked:
             return tasks
         details = (guards.as_promised, regions.shapes(), self.dtype if self._typed else None)
         return graph.add(CALL, details, [tasks], self.nbytes(regions))
@@ -177,7 +179,10 @@ def scan_expressions(advance: Callable[[Any, Any], Any], initial: Callable[[Any]
         state.update = _making(update)
     scan = Scan(arguments, states, follows_clock=clocks.is_following(advance), keys=[*keys_of(start)])
     skeleton, outputs = nested.split(output, Expression)
-    return nested.fill(skeleton, *(Scanned(scan, ticks, Chunking.of(x), _making(x)).view() for x in outputs))
+    fields = [Scanned(scan, ticks, Chunking.of(x), _making(x)) for x in outputs]
+    for scanned in fields:
+        scanned.is_checked = False
+    return nested.fill(skeleton, *(scanned.view() for scanned in fields))
 
 
 def _making(x: Expression) -> Make:
