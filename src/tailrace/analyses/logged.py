@@ -45,7 +45,7 @@ def _size_bytes(x: Chunking | Expression) -> int:
 
 
 def _length(like: Chunking, step: Expression) -> int:
-    """A log makes each state that a recipe keeps larger, which the plans of other types do not allow for."""
+    """A log makes each state that a recipe keeps larger, so types other than floats save on every step."""
     largest_step_bytes = int(step.all_parts().sizes().max(initial=0)) * step.dtype.itemsize
     is_large = largest_step_bytes * _size_bytes(like) > logs.SMALL_BYTES * _size_bytes(step)
     return logs.log_length(_size_bytes(like), _size_bytes(step)) if is_large and step.dtype in DTYPES else 1

@@ -53,11 +53,14 @@ def test_each_step_sends_and_holds_what_the_plan_says_on_a_worker_with_every_sec
     assert sum(size_bytes for _, size_bytes in sizes) == sum(spec.state_bytes[rank] for rank in ranks)
 
 
-@pytest.mark.parametrize(("dtype", "order"), [("f4", "C"), ("f4", "F"), ("f8", "C")])
+@pytest.mark.parametrize(
+    ("dtype", "order"), [("f4", "C"), ("f4", "F"), ("f8", "C"), ("c8", "F"), ("i2", "C")]
+)
 def test_each_saved_mean_has_a_recipe_that_gives_its_bytes_from_blobs_that_the_standby_has(
     dtype, order, monkeypatch
 ):
-    field = np.random.default_rng(0).standard_normal((STEPS, 4, 70_000)).astype(dtype)
+    real, imaginary = 100 * np.random.default_rng(0).standard_normal((2, STEPS, 4, 70_000))
+    field = (real + 1j * imaginary if dtype == "c8" else real).astype(dtype)
     sim, rebuilt = Simulation({"x": field}, (2,), times=np.arange(STEPS) ** 1.5, order=order), []
 
     def check(values, old, new, step, usual=packing.recipes_for):
@@ -71,7 +74,8 @@ def test_each_saved_mean_has_a_recipe_that_gives_its_bytes_from_blobs_that_the_s
         return recipes
 
     monkeypatch.setattr(packing, "recipes_for", check)
-    assert {result.status for result in sim.run(time_average(sim["x"]).sum((1, 2)))} == {"ok"}
+    exact = np.trapezoid(field + np.float64(0), sim.times, axis=0) / sim.times[-1]
+    np.testing.assert_allclose(sim.values(time_average(sim["x"]))[-1], exact, atol=1e-10)
     assert len(rebuilt) >= 5 and all(rebuilt)
 
 

@@ -18,8 +18,6 @@ from tailrace.executor.kernels.scanning import Pending
 from tailrace.executor.packing import Cached, read_only
 from tailrace.executor.program import light
 
-LONGEST_LOG = 16
-"""It bounds the work of an executor that takes over."""
 SMALL_BYTES = 1 << 20
 """A chunk of up to this size keeps no log. Such a state may lie on another worker than its update does."""
 
@@ -62,8 +60,12 @@ def _empty(value: Array, step: Array, memory: memoryview | None = None) -> Array
 
 
 def log_length(value_bytes: int, step_bytes: int) -> int:
-    """The longest with which a state and what a step adds to it take no more memory than two plain states."""
-    return max(1, min(LONGEST_LOG, 2 * value_bytes // max(1, step_bytes)))
+    """The longest that takes no more memory than the plan has room for.
+
+    A state and what a step adds to it must not exceed two plain states. An executor has room for what a step
+    adds, and keeps its own value on all but one of a log's steps.
+    """
+    return max(1, 2 * value_bytes // max(step_bytes, value_bytes - step_bytes))
 
 
 def updated(
@@ -94,7 +96,7 @@ def carried(
 
     A chunk's first log is shorter by its `turn`, so that the chunks do not all save their values together.
     """
-    if length == 1 or after.nbytes <= SMALL_BYTES:
+    if after.nbytes <= SMALL_BYTES:
         return read_only(after)
     log = _log(update, value, previous, length - turn).extended(step, note)
     if len(log.notes) == log.length:  # A blob must not change, so it is no cache.
