@@ -41,6 +41,8 @@ class OutboxEntry:
     """The copies that two workers are not yet known to hold. None while `put` is still copying."""
     takes_slot: bool = False
     """Whether it has elements, and so one of the rank's large buffers."""
+    takes_part: bool = False
+    """Whether its elements lie in a part of one instead."""
     buffer_bytes: int = 0
     """The size of those elements, and of its particles."""
     kinds: frozenset[Kind] = frozenset()
@@ -112,8 +114,9 @@ class Outbox:
         """The steps that it still holds copies of, oldest first."""
         return [step for step, entry in self.entries.items() if entry.receipt and entry.copies != {}]
 
-    def in_slots(self) -> list[int]:
-        return [step for step, entry in self.entries.items() if entry.takes_slot and entry.copies != {}]
+    def in_slots(self, *, or_parts: bool = False) -> list[int]:
+        holding = ((step, entry) for step, entry in self.entries.items() if entry.copies != {})
+        return [step for step, entry in holding if entry.takes_slot or (or_parts and entry.takes_part)]
 
     def pending(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.is_pending]

@@ -217,13 +217,7 @@ def test_elements_of_a_higher_priority_overtake_those_of_a_lower_one_on_slow_lin
         assert story.scheduler.registry.admission.run_state.latest_skip.reason.startswith("overload")
 
 
-@pytest.mark.parametrize(
-    "has_lower_job",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")),
-    ],
-)
+@pytest.mark.parametrize("has_lower_job", [False, True])
 def test_a_higher_job_that_needs_half_of_a_slow_link_skips_no_step(has_lower_job):
     """It reads an eighth of each block, and the links carry a quarter."""
     with users.rows_by_rank(PIECE_BYTES // 8):
@@ -234,6 +228,7 @@ def test_a_higher_job_that_needs_half_of_a_slow_link_skips_no_step(has_lower_job
         story.world.bulk_s_per_byte = 4 * PERIOD_S / PIECE_BYTES
         story.world.run(60 * PERIOD_S)
     assert {got.status for got in story.results} == {"ok"}
+    assert all(len(rank.machine.buffers.pool) <= 4 for rank in story.simulation.ranks)
 
 
 @pytest.mark.parametrize(

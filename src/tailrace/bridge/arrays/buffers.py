@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from math import ceil
+from mmap import PAGESIZE
 
 import numpy as np
 
@@ -112,6 +113,8 @@ class Buffers:
         self.revision = NO_REVISION
         """The latest revision of the placement whose clauses `contract` has."""
         self.pool = Pool(0, pages.touched)
+        self.parts: Pool | None = None
+        """The parts of the slot that is split among smaller steps, if one is."""
         self.particles = ParticleMemory(budget_bytes, self.pool)
         self.declares_particles = any(isinstance(held, Block) and held.columns for held in blocks.values())
         self.reserved: dict[int, Reservation] = {}
@@ -152,10 +155,12 @@ class Buffers:
         *,
         has_slot: bool = True,
         may_be_small: bool = False,
+        takes_part: bool = False,
     ) -> bool:
         """Whether the step now has a buffer for these pipelines. If not, it keeps any that it had.
 
         Without a free slot, only a step that sends no elements gets one, or few if it `may_be_small`.
+        One that `takes_part` needs no slot of its own: see `fits_part`.
         """
         held = self.reserved.get(step)
         if (cut := self.contract.known(readers, self.lent)) is None:
@@ -165,9 +170,11 @@ class Buffers:
         if promise and not promise.allows(cut):
             return False
         is_small = may_be_small and not cut.particles and cut.size_bytes <= SMALL_SHARE * self.pool.size_bytes
-        if (takes_slot := cut.takes_slot and not is_small) and not has_slot:
+        if (takes_slot := cut.takes_slot and not (is_small or takes_part)) and not has_slot:
             return False
-        if is_small or not cut.bulk_bytes:
+        if takes_part and self.parts:
+            claims = [self.parts.take(self.parts.size_bytes)]
+        elif is_small or not cut.bulk_bytes:
             claims = [memoryview(bytearray(cut.size_bytes))]
         elif held and held.claims and cut.size_bytes <= len(held.piece):
             claims = held.claims
@@ -185,11 +192,28 @@ class Buffers:
             self.deferred_task = self.deferred_task or self._grow
             return False
         receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
-        entry = OutboxEntry(receipt, takes_slot=takes_slot, buffer_bytes=cut.bulk_bytes)
+        entry = OutboxEntry(
+            receipt, takes_slot=takes_slot, takes_part=takes_part, buffer_bytes=cut.bulk_bytes
+        )
         reservation = Reservation(cut, claims, self.pool, readers, entry, self.particles)
         if is_in_time := self._handoff.place(step, reservation):
             self.reserved[step] = reservation
         return is_in_time
+
+    def fits_part(self, readers: frozenset[int], *, may_split: bool) -> bool:
+        """Whether a free part holds a step for these pipelines. If no slot is split, it `may_split` one.
+
+        So a higher priority counts only its bytes, while a slow link drains the larger pieces of a lower one.
+        """
+        if (cut := self.contract.known(readers, self.lent)) is None or cut.particles:
+            return False
+        part_bytes = cut.size_bytes + -cut.size_bytes % PAGESIZE
+        count = self.pool.size_bytes // max(1, part_bytes)
+        if self.parts is None and may_split and 2 <= count < 1 / SMALL_SHARE:
+            slot, self.parts = np.asarray(self.pool.take(count * part_bytes)), Pool(part_bytes, pages.touched)
+            pages.pass_to_children(slot, False)
+            self.parts.idle.extend(np.split(slot, count))
+        return self.parts is not None and bool(self.parts.idle) and part_bytes <= self.parts.size_bytes
 
     def release(self, step: int) -> None:
         """Takes back the step's buffer, unless `put` has just taken it."""

@@ -170,7 +170,7 @@ class RunSession:
                 outbox.hand_over()
         else:
             self._make_room(outbox.held(), room.steps)
-            self._make_room(outbox.in_slots(), room.slots)
+            self._make_room(outbox.in_slots(or_parts=True), room.slots)
 
     def send_ahead(self, step: int) -> bool:
         """Sends the step without the rank's report, and returns whether it did.

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tailrace.bridge.arrays.buffers import SMALL_STEPS, Buffers, Promise
-from tailrace.bridge.outbox import Outbox
+from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.run_state import Offer, Schedule
 
@@ -45,7 +45,9 @@ class Voter:
         buffers, waiting = self._buffers, set[int]()
         reserved_slots = sum(held.entry.takes_slot for held in buffers.reserved.values())
         steps = MOST_STEPS - len(self._outbox.held()) - len(buffers.reserved)
-        slots = buffers.slots - len(self._outbox.in_slots()) - reserved_slots
+        if buffers.parts is not None and not any(entry.takes_part for entry in self._holding()):
+            buffers.parts = None
+        slots = buffers.slots - len(self._outbox.in_slots()) - reserved_slots - (buffers.parts is not None)
         for offer in offers:
             if offer.step < position or offer.step in waiting or self._has_voted_for(offer):
                 continue
@@ -55,12 +57,23 @@ class Voter:
             held = buffers.reserved.get(offer.step)
             readers = frozenset(offer.readers).union(held.readers if held else ())
             needs_slot = not (held and held.entry.takes_slot) and buffers.may_take_slot(readers)
+            takes_part = False
+            if needs_slot and slots <= 1 and not (held and held.entry.takes_part):
+                was_split = buffers.parts is not None
+                may_split = slots == 1 and bool(buffers.pool.idle) and self._moving_steps() > 0
+                takes_part = buffers.fits_part(readers, may_split=may_split)
+                needs_slot = not (takes_part and was_split)
             steps, slots = steps - (held is None), slots - needs_slot
             its_promise = promise if offer.step == position else None
             has_slot = not needs_slot or slots >= 0 or slots + self._slots_below(offer) >= 0
             may_be_small = not has_slot and self._small_steps() < SMALL_STEPS
             if (held or steps >= 0) and buffers.reserve(
-                offer.step, readers, its_promise, has_slot=has_slot, may_be_small=may_be_small
+                offer.step,
+                readers,
+                its_promise,
+                has_slot=has_slot,
+                may_be_small=may_be_small,
+                takes_part=takes_part,
             ):
                 self._promised[offer.step] = readers
             else:
@@ -85,12 +98,19 @@ class Voter:
     def _has_voted_for(self, offer: Offer) -> bool:
         return offer.step in self._promised and self._promised[offer.step].issuperset(offer.readers)
 
-    def _small_steps(self) -> int:
-        """How many steps hold elements without a slot."""
+    def _holding(self) -> list[OutboxEntry]:
+        """The entries of the steps that have a buffer for elements."""
         entries = [*self._outbox.entries.values(), *(held.entry for held in self._buffers.reserved.values())]
-        return sum(
-            entry.buffer_bytes > 0 and not entry.takes_slot and entry.copies != {} for entry in entries
-        )
+        return [entry for entry in entries if entry.buffer_bytes > 0 and entry.copies != {}]
+
+    def _small_steps(self) -> int:
+        """How many steps hold elements outside the slots."""
+        return sum(not (entry.takes_slot or entry.takes_part) for entry in self._holding())
+
+    def _moving_steps(self) -> int:
+        """How many steps in slots are on their way to the workers, not counting the latest."""
+        earlier = map(self._outbox.entries.__getitem__, self._outbox.in_slots()[:-1])
+        return sum(bool(entry.unconfirmed or entry.replicating) for entry in earlier if not entry.waiting)
 
     def _slots_below(self, offer: Offer) -> int:
         """The slots in which a lower priority's particles wait. `put` gives those up if it needs the room."""
@@ -104,8 +124,5 @@ class Voter:
         may take an eighth, since the steps that they were promised meanwhile will have to wait too.
         """
         outbox, most = self._outbox, min(self._buffers.slots, MOST_STEPS // 2)
-        earlier = {step: outbox.entries[step] for step in outbox.in_slots()[:-1]}
-        moving = sum(
-            bool(entry.unconfirmed or entry.replicating) for entry in earlier.values() if not entry.waiting
-        )
-        return 2 * moving >= most or 8 * len(earlier.keys() & outbox.waiting_for(offer.readers)) >= most
+        waiting = set(outbox.in_slots()[:-1]).intersection(outbox.waiting_for(offer.readers))
+        return 2 * self._moving_steps() >= most or 8 * len(waiting) >= most
