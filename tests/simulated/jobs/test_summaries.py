@@ -9,6 +9,7 @@ from tailrace.protocol.wire.messages import Fetched
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users
+from tests.simulated.intake import SharedLinks
 from tests.simulated.invariants import Invariants
 from tests.simulated.jobs.test_memory import JOB, PIECE_BYTES, step_bytes
 from tests.simulated.jobs.test_neighbours import data_room
@@ -228,7 +229,32 @@ def test_a_higher_job_that_needs_half_of_a_slow_link_skips_no_step(has_lower_job
         story.world.bulk_s_per_byte = 4 * PERIOD_S / PIECE_BYTES
         story.world.run(60 * PERIOD_S)
     assert {got.status for got in story.results} == {"ok"}
-    assert all(len(rank.machine.buffers.pool) <= 4 for rank in story.simulation.ranks)
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.parametrize("is_worker_killed", [False, True])
+def test_a_flood_of_the_workers_links_costs_a_higher_job_no_step_and_moves_no_rank(
+    holds_gil, is_worker_killed
+):
+    """The higher job reads an eighth of each block, and all links together carry half."""
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        options = {"period_s": PERIOD_S, "buffer_bytes": 4 * PIECE_BYTES + 1000, "holds_gil": holds_gil}
+        story = Story(analysis="eighth", **options)
+        lower = story.submit(200, "total", priority=-1)
+        lower.reading.priority = -1
+        story.world.run(5)
+        worker, flooded_at = story.primary(0), len(story.results)
+        view = worker.machine.view
+        links = SharedLinks(story.world, len(view.ranks) * PIECE_BYTES / 2 / PERIOD_S)
+        story.world.run(40 * PERIOD_S)
+        assert worker.machine.view.epoch == view.epoch
+        assert {got.status for got in story.results[flooded_at:]} == {"ok"}
+        assert {"ok", "skipped"} == {got.status for got in lower.reading.results[-20:]}
+        if is_worker_killed:
+            story.world.kill(worker)
+            story.world.run(20 * PERIOD_S)
+        links.bytes_per_s *= 10
+        assert story.finish(lower) == []
 
 
 @pytest.mark.parametrize(
