@@ -1,6 +1,6 @@
 # 3501: Many ranks on a slow link delay the alert
 
-State: open. Harm: promise. Found by the runs on separate machines.
+State: fixed. Harm: promise. Found by the runs on separate machines.
 
 ## How it showed
 
@@ -15,11 +15,8 @@ Probably the floor of each rank's TCP window, in `limit_window`. Hundreds of flo
 
 ## Fix
 
-None yet. A worker could let only a few of its ranks send at a time.
+Workers [grant the bytes](../grants.md) that their ranks may send. The whole seconds were [6020](6020-flooded-link-causes-a-failover.md).
 
 ## Test
 
-That entry has a command that shows the smaller delay on one machine.
-
-`test_the_windows_of_all_ranks_together_hold_only_a_moment_of_a_slow_link` in `tests/unit/worker/test_step_timer.py` is an expected failure with 256 ranks, and passes with 12.
-It adds up the windows, and so shows the probable cause, not the alert's delay. The simulator's links share no queue.
+`test_all_ranks_together_queue_only_a_moment_of_a_slow_link_and_keep_it_full` in `tests/unit/worker/test_grants.py` has replaced the expected failure that added up the windows.

@@ -12,6 +12,8 @@ The second job began at step 4, where on 0.6.0 it begins at step 0. It began at 
 The alert takes no slots on the ranks, so it is promised a run's first eight steps at once. The ranks have slots for four large steps, and a newcomer is invited to the last of its equals' steps that it has room for (`Round.invite`).
 Giving it the first four would let it skip the next four in a burst of puts, which its equal gets. That would break guarantee 3, so it was left. The manual allows a job to begin after the steps that others have been promised.
 
+Counting bytes in place of slots does not help: eight steps of 8 MB do not fit in 32 MiB, however they are counted.
+
 ## Test
 
 `test_an_alert_and_a_large_job_that_are_submitted_before_the_first_step_both_get_it` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. It passes in the other order.

@@ -2,6 +2,11 @@
 
 State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record tester.
 
+## Since [grants](../grants.md)
+
+The last row of the table below is cured, and its test passes. The worker grants the higher job's bytes first, and that job's steps share the rank's last slot.
+**What remains** is a higher job that reads over a quarter of a rank's piece, with only four slots, on links too slow for the lower one. One slot then holds too few of its steps.
+
 ## Since [the ledger](../ledger.md)
 
 The refusal is now a **changed promise**, and no fix: promise 6 covers running jobs, and a new one without room for its reservation is told which job to cancel. A higher job no longer takes a lower one's room, so the lower one never starves.
