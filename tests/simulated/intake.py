@@ -16,7 +16,7 @@ class SharedLinks:
     def __init__(self, world, bytes_per_s):
         self.world, self.bytes_per_s = world, bytes_per_s
         self._waiting = defaultdict(deque)
-        """By a worker's end of a bulk link: what its rank has yet to get out, and the bytes that each lacks."""
+        """By a worker's end of a bulk link: the messages that wait, and the bytes that each lacks."""
         self._post, world._post = world._post, self._enqueue
         world.after(BATCH_S, self._pump)
 
