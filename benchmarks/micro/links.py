@@ -13,7 +13,7 @@ from statistics import median
 
 import uvloop
 
-from tailrace.net import connection, contact
+from tailrace.net import channel, connection, contact
 from tailrace.net.pump import Pump
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
@@ -71,7 +71,9 @@ async def receive(listener: socket.socket) -> None:
 async def cpu_ms_for_48_mb(address: str, use: Use, piece_bytes: int) -> tuple[float, float]:
     """Returns the sender's time and the receiver's."""
     end, next_piece, clocks = End(answers=False), ring_of_pieces(), []
-    link = connection.Connection(end, "token", dialled=True, use=use)
+    link = (channel.Channel if use in channel.USES else connection.Connection)(
+        end, "token", dialled=True, use=use
+    )
     await link.open(address)
     for _ in range(TOTAL_BYTES // piece_bytes):
         link.send(Beat(), next_piece(piece_bytes))

@@ -5,6 +5,8 @@ from contextlib import asynccontextmanager, suppress
 from types import SimpleNamespace
 
 from tailrace.net import contact
+from tailrace.net.channel import USES as RANKS_USES
+from tailrace.net.channel import Channel
 from tailrace.net.connection import Connection
 from tailrace.net.pump import Pump
 from tailrace.protocol.state_machine import Use
@@ -68,7 +70,7 @@ async def wire(use=Use.PLAIN, up=None, down=None, name="peer", names=("peer",)):
 
     server = await asyncio.get_running_loop().create_server(accept, "127.0.0.1")
     middle = await asyncio.start_server(relay, "127.0.0.1")
-    dialler = Connection(near, "token", dialled=True, use=use)
+    dialler = (Channel if use in RANKS_USES else Connection)(near, "token", dialled=True, use=use)
     try:
         async with asyncio.timeout(PATIENCE_S):
             await dialler.open(contact.join(*middle.sockets[0].getsockname()), name)

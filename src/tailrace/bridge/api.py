@@ -346,8 +346,10 @@ class Bridge:
             shell.catch_up(self._catch_up_s(began))
             if receipt.step > machine.join.first_step:
                 shell.finish_failover(began + WAIT_SHARE * self.put_timeout - perf_counter())
-        else:
-            shell.send_after(0 if machine.outbox.awaited == receipt.step else MIN_QUIET_S)
+        elif machine.outbox.awaited == receipt.step:
+            shell.send_after(0)
+        elif not (copied and shell.launch()):
+            shell.send_after(MIN_QUIET_S)
         if wait_until is not None:
             receipt.wait(wait_until - perf_counter())
         if starved:  # How late this timer fires shows whether the next put must wait for the thread too.

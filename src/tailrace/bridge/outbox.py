@@ -158,6 +158,12 @@ class Outbox:
             for pipeline, reason in entry.left_out.items():
                 self._refuse(Refusal(step, pipeline, False, f"overload: {reason}"))
 
+    def note_sent(self, step: int) -> None:
+        """All the copies of a step that has just been filled have been sent in its place."""
+        if entry := self.entries.get(step):
+            entry.sent, entry.unsent = True, []
+            self.sent_bytes += entry.size_bytes
+
     def room_votes(self, position: int, schedule: Schedule) -> RoomVotes:
         steps = [(step, entry) for step, entry in self.entries.items() if entry.receipt]
         listed = self.refusals.keys() & {*schedule.admitted, *(offer.step for offer in schedule.offers)}

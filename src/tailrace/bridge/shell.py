@@ -1,7 +1,7 @@
 """A rank's shell: when it wakes and sends, and what the simulation's thread waits on.
 
 Each waking takes the solver's core, and finds the caches cold. So while all is well the shell rests: it stops
-its own clock, and runs several ticks together when the primary's heartbeat wakes it anyway.
+its own clock, goes by the primary's heartbeats, and leaves those and the next steps to the native thread.
 """
 
 import os
@@ -11,14 +11,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from math import inf
 from time import perf_counter
+from weakref import WeakKeyDictionary
 
 from tailrace.bridge import _copy, late_puts
 from tailrace.bridge.arrays.buffers import Reservation
-from tailrace.bridge.arrays.cutting import Arrays, Orders
+from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders
 from tailrace.bridge.pool_member import Applicant
+from tailrace.bridge.rest import REST_TICKS, Rest
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import StarvationDetector
-from tailrace.net import logs, loops
+from tailrace.net import frames, logs, loops
 from tailrace.net.connection import REJECTED, Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting, logger
@@ -27,8 +29,6 @@ from tailrace.protocol.state_machine import TICK_S, DeferredTask, Ending, Link, 
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat, Directions, Route, TileCopy, Wait
 
-REST_TICKS = TIMEOUTS.beat + 1
-"""A rest ends if no heartbeat has come for this long."""
 MIN_QUIET_S = 0.003
 MAX_QUIET_S = 0.05
 """Bounds on the pause between a put's copy and the sending of its elements.
@@ -69,8 +69,19 @@ class RankShell(Shell[Rank]):
         """
         self.is_stopping = False
         self._starvation = StarvationDetector()
+        self._holds_gil = False
+        """Whether the latest put found that the solver does. Such a rank shows as silent between its puts."""
         self._tick_due = 0.0
         self._is_resting = False
+        """Whether its clock is stopped."""
+        self._rest: Rest | None = None
+        """It lasts from one waking to the next."""
+        self._heartbeat = b""
+        """The frame of the primary's latest heartbeat, if that said that all is well."""
+        self._habits = WeakKeyDictionary[Cut, tuple[Orders, float]]()
+        """How the latest step of each cut was copied, and the pause that followed."""
+        self._rested_from, self._steps_a_rest = 0, 1
+        """The next step when the latest rest began, and how many the simulation lately puts in one."""
         self._rest_alarm = _copy.timer()
         self._alarm = _copy.timer()
         self._alarm_set = False
@@ -110,6 +121,16 @@ class RankShell(Shell[Rank]):
             self._alarm_set, self._alarm_due = True, perf_counter() + delay_s
             if not self.is_stopping:  # A signal handler may have closed the bridge in the middle of a put.
                 _copy.arm(self._alarm, delay_s)
+
+    def launch(self) -> bool:
+        """Gives the step that `put` has just copied to the native thread, if that needs no waking."""
+        try:
+            rest, (step, time, shift, reservation, orders, lent, _, _) = self._rest, self.postponed[-1]
+        except IndexError:  # The background thread has taken it.
+            return False
+        return not (rest is None or lent or self._alarm_set) and rest.launch(
+            step, time, shift, reservation, orders
+        )
 
     def hurry(self, step: int) -> None:
         """Has the step replicated at once, because somebody waits for its verdict."""
@@ -175,7 +196,8 @@ class RankShell(Shell[Rank]):
             self._waiters.pop(sleep, None)
 
     def was_starved(self, now: float) -> bool:
-        return self._starvation.was_starved(now, self._due)
+        self._holds_gil = self._starvation.was_starved(now, self._due)
+        return self._holds_gil
 
     def was_held_up(self) -> bool:
         """Whether the background thread has been kept from running since the last put."""
@@ -183,8 +205,9 @@ class RankShell(Shell[Rank]):
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         late_puts.give_way()
+        self._wake()
         if type(message) is Beat and self.machine.may_rest(link):
-            self._rest(link, message)
+            self._rest_on(link, message)
             return
         if type(message) is Route:  # The ticks of the rest must not count against the dials that follow.
             self._end_rest()
@@ -193,6 +216,10 @@ class RankShell(Shell[Rank]):
             self.trouble = ""
             self._locator.reached()
         super().received(link, message, payload)
+
+    def opened(self, link: Link) -> None:
+        self._wake()
+        super().opened(link)
 
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
         self._end_rest()
@@ -212,6 +239,7 @@ class RankShell(Shell[Rank]):
 
     def flush(self) -> None:
         late_puts.give_way()
+        self._wake()
         if self._alarm_set and perf_counter() < self._alarm_due:
             return
         if self._is_resting and not self.machine.may_rest():
@@ -224,6 +252,7 @@ class RankShell(Shell[Rank]):
         with self._lock:
             self.after_flush()
             self._wake_waiters()
+        self._go_to_rest()
 
     def run_deferred(self, task: DeferredTask) -> None:
         if not task.is_long:
@@ -244,6 +273,7 @@ class RankShell(Shell[Rank]):
         return not (self.machine.session or self.machine.closing or self.is_stopping)
 
     def stop(self) -> None:
+        self._wake()
         with self._lock:
             super().stop()
             self._is_resting = False
@@ -256,7 +286,8 @@ class RankShell(Shell[Rank]):
     @property
     def _due(self) -> float:
         """When the background thread should next have run."""
-        return min(self._tick_due, self._alarm_due) if self._alarm_set else self._tick_due
+        due = rest.due if (rest := self._rest) else self._tick_due
+        return min(due, self._alarm_due) if self._alarm_set else due
 
     def _has_caught_up(self) -> bool:
         is_busy = self.machine.is_connecting or self._has_long_task
@@ -290,11 +321,12 @@ class RankShell(Shell[Rank]):
             self.machine.lookup.learn(addresses)
         self.flush_soon()
 
-    def _finish_postponed(self) -> None:
-        while self.postponed:
+    def _finish_postponed(self, launched: dict[int, list[tuple[TileCopy, memoryview]]] | None = None) -> None:
+        """Given the tiles of the steps that were launched, it finishes only those."""
+        while self.postponed and (launched is None or self.postponed[0][0] in launched):
             put = self.postponed.popleft()
             try:
-                self._finish(*put)
+                self._finish(*put, launched[put[0]] if launched else None)
             except Exception:
                 with self._lock:
                     self.machine.interrupt(put[0])
@@ -310,12 +342,15 @@ class RankShell(Shell[Rank]):
         lent: Arrays,
         began: float,
         copied_at: float,
+        launched: list[tuple[TileCopy, memoryview]] | None,
     ) -> None:
         """Cuts the lent arrays too, gives the piece to the outbox, and sets the pause before it leaves."""
         cut, piece = reservation.cut, reservation.piece
-        tiles = reservation.tiles(orders | cut.fill(lent, piece, False), step, self.machine.join.rank)
+        tiles = launched or reservation.tiles(
+            orders | cut.fill(lent, piece, False), step, self.machine.join.rank
+        )
         with self._lock:
-            self.machine.finish(step, time, tiles, shift)
+            self.machine.finish(step, time, tiles, shift, is_sent=bool(launched))
         (last_step, last_began), self._last_put = self._last_put, (step, began)
         copy_s = copied_at - began
         pause_s = max(copy_s, MIN_QUIET_S)
@@ -323,7 +358,9 @@ class RankShell(Shell[Rank]):
             step_s = (began - last_began) / max(1, step - last_step)
             alone_s = max(SUMMARY_QUIET_COPIES * copy_s, SUMMARY_QUIET_S)
             pause_s = max(pause_s, min(alone_s, SUMMARY_QUIET_SHARE * step_s))
-        self._quiet_until = copied_at + min(pause_s, MAX_QUIET_S)
+        self._quiet_until = copied_at + (pause_s := min(pause_s, MAX_QUIET_S))
+        if not lent:
+            self._habits[cut] = (orders, pause_s)
 
     def _send_piece_alone(self) -> bool:
         """Sends the latest step without a flush, if it needs none. Returns whether it did."""
@@ -340,7 +377,7 @@ class RankShell(Shell[Rank]):
         self._starvation.woke(now := perf_counter(), self._due)
         self._tick_due = now + delay_s
 
-    def _rest(self, link: Link, beat: Beat) -> None:
+    def _rest_on(self, link: Link, beat: Beat) -> None:
         """Runs the ticks up to the rank's own heartbeat, and sends it. They change nothing else."""
         machine = self.machine
         with self._lock:
@@ -355,8 +392,48 @@ class RankShell(Shell[Rank]):
         self._is_resting = True
         self._expect_tick(REST_TICKS * TICK_S)
         _copy.arm(self._rest_alarm, REST_TICKS * TICK_S)  # It costs far less than a timer of the loop.
+        self._heartbeat = b"" if beat.stale or beat.is_halted else frames.head(beat, 0)
+        self._go_to_rest()
+
+    def _go_to_rest(self) -> None:
+        """Leaves the heartbeats and the next steps to the native thread, if nothing else is left to do."""
+        machine = self.machine
+        if self._rest or self._flush_due or self.postponed or not (self._is_resting and self._heartbeat):
+            return
+        with self._lock:
+            session = machine.session
+            if self._holds_gil or not (session and machine.may_rest() and session.links.is_complete):
+                return
+            if machine.join.rank == 0 and self.waiting_for:  # It has to say so in time.
+                return
+            rest, position = Rest(machine, self.connections), machine.position
+            self._rested_from, self._steps_a_rest = (
+                position,
+                position - self._rested_from or self._steps_a_rest,
+            )
+            for step, reservation in session.routine_steps(position, self._steps_a_rest):
+                if habit := self._habits.get(reservation.cut):
+                    rest.prepare(step, reservation, habit[0], (MIN_QUIET_S, habit[1]))
+        rest.begin(self._heartbeat, self._rest_alarm, self._tick_due)
+        self._rest = rest
+
+    def _wake(self) -> None:
+        """Takes over from the native thread. The background thread does this before anything else."""
+        if (rest := self._rest) is None:
+            return
+        self._starvation.woke(perf_counter(), self._due)
+        with self._lock:
+            self._tick_due, launched = rest.end()
+        self._rest = None
+        if launched and min(launched) <= self.machine.outbox.awaited:
+            rest.hasten()
+        try:
+            self._finish_postponed(launched)
+        except Exception as error:
+            self._log_failure(error)
 
     def _end_rest(self) -> None:
+        self._wake()
         with suppress(BlockingIOError):
             os.read(self._rest_alarm, 8)
         if self._is_resting:
@@ -374,13 +451,16 @@ class RankShell(Shell[Rank]):
         late_puts.give_way()
         with suppress(BlockingIOError):  # It has been set again meanwhile.
             os.read(self._alarm, 8)
+            self._wake()
             self._starvation.woke(perf_counter(), self._due)
             self._alarm_set = False
             if self._flush_due or not (self.postponed and self._send_piece_alone()):
                 self.flush()
+            self._go_to_rest()
 
     def _finish_catch_up(self, number: int, polled: bool = False) -> None:
         """Completes a `catch_up`, once the loop has polled its sockets and no work is left."""
+        self._wake()
         if not polled:
             self._alarm_set = False  # The flush cannot wait for the alarm now.
             with self._lock:

@@ -268,18 +268,39 @@ class Rank(Machine):
         handoff.forget_collected()
 
     def finish(
-        self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]], shift: Shift = ()
+        self,
+        step: int,
+        time: float,
+        tiles: Sequence[tuple[m.Copy, Payload]],
+        shift: Shift = (),
+        *,
+        is_sent: bool = False,
     ) -> None:
+        """`is_sent` says that the shell has sent the step's `copies`, as one of the `routine_steps`."""
         marked = self._marked.pop(step, ())
         if not self._end_put(step):
             return
-        if self.join.rank == 0:
-            key = m.Key(m.Kind.TIMESTAMP, step, 0)
-            timestamp = m.TimestampCopy(key, time, marked, shift, is_irregular=step == self.irregular_step)
-            tiles = [(timestamp, b""), *tiles]
+        tiles = self.copies(step, time, tiles, marked, shift)
         self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
+        if is_sent:
+            self.outbox.note_sent(step)
+            return
         if self.session and (tiles or step not in self.session.schedule.uncommitted):
             self.outbox.judge(self.session.schedule, first=step)
+
+    def copies(
+        self,
+        step: int,
+        time: float,
+        tiles: Sequence[tuple[m.Copy, Payload]],
+        checkpoints: tuple[int, ...],
+        shift: Shift = (),
+    ) -> Sequence[tuple[m.Copy, Payload]]:
+        """All that a step sends. The first rank's timestamp goes ahead of its tiles."""
+        if self.join.rank:
+            return tiles
+        key, is_irregular = m.Key(m.Kind.TIMESTAMP, step, 0), step == self.irregular_step
+        return [(m.TimestampCopy(key, time, checkpoints, shift, is_irregular), b""), *tiles]
 
     def prepare_for_pause(self) -> None:
         """Does now what would else wait for a tick or a verdict, as the thread may not run for a step."""

@@ -15,7 +15,7 @@ from time import perf_counter
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, bulk, contact, frames, handshake, loops, powers, pump, sockets
+from tailrace.net import _sender, contact, frames, handshake, loops, powers, pump, sockets
 from tailrace.net.frames import FrameReader
 from tailrace.net.gateway import Gateway
 from tailrace.net.handshake import HandshakeReader, Purpose
@@ -23,7 +23,9 @@ from tailrace.net.pump import Pump, Turn
 from tailrace.net.stream import segments
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import Segments
+from tailrace.net.stream.tags import LinkKeys
 from tailrace.net.stream.tls import Tls
+from tailrace.net.system import bulk
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 
 CHECK_S = 0.5
@@ -160,7 +162,7 @@ class Connection(asyncio.BufferedProtocol):
         self._latest[type(message)] = message
 
     def drain(self, delay_s: float = 0.0) -> None:
-        """Starts writing what has been sent. Only a `BulkWriter` heeds the delay."""
+        """Starts writing what has been sent. Only a rank's bulk link heeds the delay."""
         transport = self._transport
         if not (self.proven and transport) or transport.is_closing():
             return
@@ -412,13 +414,17 @@ class Connection(asyncio.BufferedProtocol):
         if self.gateway and self._use is Use.GATEWAY:
             self.gateway.forward(self._fd, name)
             raise ClusterError(f"the peer has been put through to {name}")
+        self._begin(checker := self._secure(keys, name, token))
+        return checker
+
+    def _secure(self, keys: LinkKeys, name: str, token: str) -> Reader:
+        """Sets up the layers between the socket and the frames. Returns the outermost."""
         self._inner_readers = [FrameReader(self._deliver, self._allocate)]
         if self._use in powers.ENCRYPTED:
             self._tls = Tls(token, name, self._inner_readers[0], self._unsent, dialled=self._dialled)
             self._inner_readers.append(self._tls)
-        self._segments = checker = Segments(keys, self._inner_readers[-1], self._unsent)
-        self._begin(checker)
-        return checker
+        self._segments = Segments(keys, self._inner_readers[-1], self._unsent)
+        return self._segments
 
     def _begin(self, reader: Reader) -> None:
         """Opens the link for frames."""
@@ -428,8 +434,6 @@ class Connection(asyncio.BufferedProtocol):
         elif self._dialled and self._use is Use.SCHEDULER_LINK:
             sockets.limit_retries(self._socket)
         self.proven = True
-        if self._dialled and self._use is Use.BULK:
-            self._start_writer(bulk.has_own_pages)
         self.drain()
         if self._listener:
             self._listener.opened()
@@ -449,19 +453,15 @@ class Connection(asyncio.BufferedProtocol):
         else:
             self.fail("the peer did not finish the handshake")
 
-    def _start_writer(self, may_lend: Callable[[Payload], bool]) -> None:
-        sockets.retry_promptly(self._socket)
-        assert self._segments
-        self._writer = bulk.BulkWriter(self._fd, self._segments, may_lend)
-
     def _write(self, bodies: list[Payload], delay_s: float) -> None:
         assert self._transport
         # A writer can take over only once the transport has nothing left, or it would overtake that.
         if self.may_lend and self._segments and not (self._writer or self._transport.get_write_buffer_size()):
             with suppress(ClusterError):  # Without a file to spare, the transport goes on writing.
-                self._start_writer(self.may_lend)
+                self._writer = bulk.BulkWriter(self._fd, self._segments, self.may_lend)
+                sockets.retry_promptly(self._socket)
         if self._writer:
-            self.traffic.bytes_out += self._writer.write(bodies, delay_s)
+            self.traffic.bytes_out += self._writer.write(bodies)
             return
         parts: list[Payload] = []
         for body in bodies:
@@ -483,8 +483,8 @@ class Connection(asyncio.BufferedProtocol):
             self._listener.received(message, payload)
 
     def _end(self, ending: Ending) -> None:
-        if self._writer and self._writer.error:
-            ending = sockets.ending_of_error(self._writer.error)
+        if self._writer and (error := bulk.first_error(self._writer.queue)):
+            ending = sockets.ending_of_error(error)
         if not self.proven:
             self._give_up(REJECTED)
         else:

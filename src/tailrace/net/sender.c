@@ -1,229 +1,151 @@
-/* A thread that writes queued buffers to sockets, and never takes the GIL.
+/* A thread that writes queued segments to sockets (queue.h), runs a rank's links (channel.h), and never takes the GIL.
  *
- * A solver may hold the GIL for a whole step, and a rank's pieces must go out meanwhile. One thread serves
- * all the queues of a process. It puts each buffer that it has written on a list, because giving a buffer back
- * needs the GIL. Python calls `release` when the peer confirms a piece, or when the thread signals an eventfd.
- *
- * The thread also computes the tag of each segment's body (segments.h), a stretch at a time as the body leaves.
- * It tags one body after another, so the link's tagger is never begun again in the middle of one.
- *
- * A borrowed buffer's pages go to the socket by way of a pipe, uncopied. pages.py has the rule for those.
+ * A solver may hold the GIL for a whole step, and a rank's pieces must go out meanwhile. Waking Python also takes
+ * far more of the solver's core than waking this thread does. One thread serves all the queues of a process.
+ * It signals an eventfd when Python should call `news`.
  *
  * It also keeps the process's sockets out of forked children, which would otherwise hide its death from the
  * peers. That is done here because a C or Fortran host's `fork` runs none of Python's handlers.
  *
- * One mutex guards everything. It is never held during a write or a wait, so no caller waits for a socket.
+ * One mutex guards everything. It is never held during a wait or a large write, and `put` never takes it.
  */
 #define Py_LIMITED_API 0x030B0000
+#define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <errno.h>
-#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
-#include <stdbool.h>
-#include <stdint.h>
-#include <stdlib.h>
-#include <string.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/timerfd.h>
-#include <sys/uio.h>
-#include <unistd.h>
 
-#include "segments.h"
+#include "channel.h"
 
-#define NEVER INT64_MAX
-#define NS_PER_S 1000000000
-#define PARTS_PER_WRITE 96
-#define STRETCH_BYTES (256 << 10) /* It stays in the core's cache. All of a user's pipes share 64 MiB by default. */
-#define FIRST_SOCKET 2
-#define CAPSULE_NAME "tailrace.net._sender.Queue"
+#define READS_PER_TURN 16
+#define QUEUE_NAME "tailrace.net._sender.Queue"
+#define STEP_NAME "tailrace.net._sender.Step"
 
-/* One segment. */
-typedef struct Item {
-    struct Item *next;
-    Header header;
-    Py_buffer body;
-    unsigned char tag[TAG_BYTES];
-    Py_ssize_t tagged_bytes;  /* Of the body. */
-    Py_ssize_t written_bytes; /* Of the whole segment. */
-    int64_t due_ns;           /* The earliest time at which it may be written. */
-    bool borrowed, has_tag;
-} Item;
-
-typedef struct Queue {
-    struct Queue *next_active;
-    Item *first, *last;
-    Tagger bodies;
-    int fd;         /* The queue's own duplicate of the socket, or -1 before `attach` and after `close`. */
-    int error;      /* The errno of the write that failed, or 0. */
-    int pipe[2];    /* For borrowed buffers, or -1 until the first of them. */
-    Py_ssize_t piped_bytes; /* Of the first item: those that lie in the pipe. */
-    bool active;    /* The queue is on the thread's list, and so only the thread may close or free it. */
-    bool writing;   /* The thread is reading the first items without the mutex. */
-    bool closed;
-    bool abandoned; /* Python no longer refers to the queue. */
-} Queue;
+enum { NUDGE, ALARM, LAUNCH_ALARM, READABLE, WAKERS };
 
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static Queue *active;
-static Item *finished;
-static bool release_due; /* Python has asked for the buffers that the thread was writing at the time. */
-static int alarm_fd = -1, nudge_fd = -1, finished_fd = -1;
+static Item *launched; /* The items that `launch` has left, the last first. Only atomic operations touch it. */
+static bool nudge_due; /* A queue is due that the thread has yet to look at. */
+static int wakers[WAKERS] = {-1, -1, -1, -1}, news_fd = -1;
 static int64_t alarm_ns = NEVER;
 static ino_t *owned; /* By descriptor: the inode of the socket that it was when it was last marked as ours. */
 static int owned_count;
 static unsigned long fork_count;
 
-static int64_t now_ns(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return (int64_t)now.tv_sec * NS_PER_S + now.tv_nsec;
-}
-
 /* The timer ends a delay, so that a send with one wakes nobody while `put` is running. */
 static void set_alarm(int64_t at_ns) {
-    struct itimerspec when = {0};
-    if (at_ns != NEVER) when.it_value = (struct timespec){at_ns / NS_PER_S, at_ns % NS_PER_S};
-    if (at_ns != alarm_ns) timerfd_settime(alarm_fd, TFD_TIMER_ABSTIME, &when, NULL);
+    if (at_ns != alarm_ns) set_timer(wakers[ALARM], at_ns);
     alarm_ns = at_ns;
 }
 
-static void finish_first(Queue *queue) {
-    Item *item = queue->first;
-    queue->first = item->next;
-    item->next = finished;
-    finished = item;
+static bool has_work(const Queue *queue) {
+    return !(queue->closed || queue->error || queue->writing) && queue->unwritten && !awaits_grant(queue);
 }
 
-static bool is_over(const Queue *queue) {
-    return queue->closed || queue->error;
+/* Has the thread read a channel's socket, or leave it alone, as the channel now needs. */
+static void choose_reading(Queue *queue) {
+    Channel *channel = queue->channel;
+    bool is_read = !queue->closed && channel->ending < 0 && channel->mail_bytes < MAIL_BYTES;
+    if (queue->fd < 0 || is_read == channel->is_read) return;
+    struct epoll_event event = {.events = EPOLLIN, .data.ptr = queue};
+    if (epoll_ctl(wakers[READABLE], is_read ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, queue->fd, &event) < 0 && is_read)
+        return end_channel(queue, errno);
+    channel->is_read = is_read;
 }
 
 /* Gives up whatever the queue no longer needs. It may free the queue. */
 static void tidy(Queue *queue) {
-    while (is_over(queue) && !queue->writing && queue->first) finish_first(queue);
-    if (queue->active) return;
+    Channel *channel = queue->channel;
+    /* After an error, the socket may still hold the pages that a channel has lent it. */
+    while ((queue->closed || (queue->error && !channel)) && !queue->writing && queue->first) finish_first(queue);
+    if (channel && queue->closed) choose_reading(queue), forget_news(queue);
+    if (queue->active || queue->writing) return;
     if (queue->closed && queue->fd >= 0) {
         close(queue->fd);
         if (queue->pipe[0] >= 0) close(queue->pipe[0]), close(queue->pipe[1]);
         queue->fd = -1;
     }
-    if (queue->abandoned) close_tagger(&queue->bodies);
-    if (queue->abandoned) free(queue);
+    if (!queue->abandoned) return;
+    if (channel) close_tagger(&channel->headers), close_tagger(&channel->incoming.tagger), free(channel->mail);
+    close_tagger(&queue->bodies);
+    free(channel);
+    free(queue);
 }
 
-/* Has the thread look at the queue when its first item is due. Returns whether that takes a `nudge`. */
-static bool activate(Queue *queue) {
-    if (queue->active || queue->fd < 0 || !queue->first) return false;
+/* Has the thread look at the queue when its next item is due. */
+static void activate(Queue *queue) {
+    if (queue->active || queue->fd < 0 || !has_work(queue)) return;
     queue->active = true;
     queue->next_active = active;
     active = queue;
-    if (queue->first->due_ns <= now_ns()) return true;
-    set_alarm(Py_MIN(alarm_ns, queue->first->due_ns));
-    return false;
+    if (queue->unwritten->due_ns <= now_ns()) nudge_due = true;
+    else set_alarm(Py_MIN(alarm_ns, queue->unwritten->due_ns));
 }
 
-/* Wakes the thread now, which costs less than a timer. It is called without the mutex. */
-static void nudge(void) {
-    eventfd_write(nudge_fd, 1);
-}
-
-static Py_ssize_t size_of(const Item *item) {
-    return sizeof item->header + item->body.len + TAG_BYTES;
-}
-
-/* Tags the next stretch of the body, unless an earlier one is still unwritten. */
-static void tag_ahead(Tagger *tagger, Item *item) {
-    Py_ssize_t written_bytes = Py_MAX(0, item->written_bytes - (Py_ssize_t)sizeof item->header);
-    if (item->has_tag || item->tagged_bytes > written_bytes) return;
-    if (!item->tagged_bytes) begin_tag(tagger, item->header.serial, "body");
-    Py_ssize_t size_bytes = Py_MIN(STRETCH_BYTES, item->body.len - item->tagged_bytes);
-    add_to_tag(tagger, (char *)item->body.buf + item->tagged_bytes, size_bytes);
-    item->tagged_bytes += size_bytes;
-    if ((item->has_tag = item->tagged_bytes == item->body.len)) finish_tag(tagger, item->tag);
-}
-
-enum { HEADER, BODY, TAG, PARTS };
-
-/* Sets what may be written now of each of the item's parts. */
-static void find_parts(Item *item, struct iovec *parts) {
-    parts[HEADER] = (struct iovec){&item->header, sizeof item->header};
-    parts[BODY] = (struct iovec){item->body.buf, item->tagged_bytes};
-    parts[TAG] = (struct iovec){item->tag, item->has_tag ? TAG_BYTES : 0};
-    for (size_t part = 0, left = item->written_bytes, passed; left; part++, left -= passed) {
-        passed = Py_MIN(left, parts[part].iov_len);
-        parts[part] = (struct iovec){(char *)parts[part].iov_base + passed, parts[part].iov_len - passed};
+/* Whoever takes the mutex calls it, so that what has been launched goes ahead of whatever is added. */
+static void take_launched(void) {
+    Item *in_order = NULL;
+    for (Item *item = __atomic_exchange_n(&launched, NULL, __ATOMIC_ACQUIRE), *next; item; item = next) {
+        next = item->next;
+        item->next = in_order;
+        in_order = item;
     }
+    append_launched(in_order);
 }
 
-/* Puts the pages into the pipe, unless it still has some. Returns whether that worked. */
-static bool fill_pipe(Queue *queue, const struct iovec *pages) {
-    if (queue->piped_bytes) return true;
-    if (queue->pipe[0] < 0) {
-        if (pipe2(queue->pipe, O_CLOEXEC | O_NONBLOCK) < 0) return false;
-        fcntl(queue->pipe[0], F_SETPIPE_SZ, STRETCH_BYTES);
+/* Lets go of the mutex, and only then wakes those who have work. */
+static void unlock(void) {
+    bool nudges = nudge_due, has_news = news_due;
+    nudge_due = news_due = false;
+    pthread_mutex_unlock(&mutex);
+    if (nudges) eventfd_write(wakers[NUDGE], 1);
+    if (has_news) eventfd_write(news_fd, 1);
+}
+
+/* Writes the next of what is due. The thread lets go of the mutex meanwhile. Returns whether any of it went. */
+static bool write_some(Queue *queue, bool has_gil) {
+    Item *items[ITEMS_PER_WRITE], *item = queue->unwritten;
+    size_t item_count = 0, most = has_gil || is_outdated(queue->channel) ? 1 : ITEMS_PER_WRITE;
+    for (int64_t now = now_ns(); item && item->due_ns <= now && item_count < most; item = item->next) {
+        if (queue->channel && !item->try.header.serial) make_header(queue->channel, item);
+        item->try.allowed_bytes = allowed_of_body(queue->channel, item);
+        items[item_count++] = item;
     }
-    ssize_t count = vmsplice(queue->pipe[1], pages, 1, SPLICE_F_NONBLOCK);
-    queue->piped_bytes = Py_MAX(0, count);
+    if (!item_count) return false;
+    queue->writing = true;
+    if (!has_gil) nudge_due = false, unlock();
+    ssize_t count = write_items(queue, items, item_count);
+    int error = count < 0 ? errno : 0;
+    if (!has_gil) pthread_mutex_lock(&mutex);
+    queue->writing = false;
+    if (error != EAGAIN && error != EINTR) queue->error = error;
+    for (ssize_t left = count, part; left > 0; left -= part) {
+        item = queue->unwritten;
+        item->try.written_bytes += part = Py_MIN(left, size_of(item) - item->try.written_bytes);
+        if (item->try.written_bytes < size_of(item)) continue;
+        if (queue->channel) queue->unwritten = item->next;
+        else finish_first(queue);
+    }
+    if (queue->channel) settle(queue);
+    news_due |= queue->is_awaited;
+    queue->is_awaited = false;
     return count > 0;
 }
 
-static ssize_t drain_pipe(Queue *queue) {
-    ssize_t count = splice(queue->pipe[0], NULL, queue->fd, NULL, queue->piped_bytes, SPLICE_F_NONBLOCK | SPLICE_F_MORE);
-    if (count > 0) queue->piped_bytes -= count;
-    return count;
-}
-
-/* Writes about a stretch of the items, or less if the socket is full. It needs no mutex. */
-static ssize_t write_items(Queue *queue, Item **items, size_t count) {
-    struct iovec parts[PARTS_PER_WRITE], *own = parts;
-    int flags = MSG_DONTWAIT | MSG_NOSIGNAL;
-    for (size_t i = 0, size_bytes = 0; i < count && size_bytes < STRETCH_BYTES; i++) {
-        tag_ahead(&queue->bodies, items[i]);
-        find_parts(items[i], own);
-        if (items[i]->borrowed && own[HEADER].iov_len) {
-            own++, flags |= MSG_MORE;
-            break;
-        }
-        /* Some containers forbid vmsplice. The bytes are then copied like any others. */
-        if (items[i]->borrowed && own[BODY].iov_len && fill_pipe(queue, &own[BODY])) return drain_pipe(queue);
-        size_bytes += own[BODY].iov_len;
-        own += PARTS;
-        if (!items[i]->has_tag) {
-            flags |= MSG_MORE;
-            break;
-        }
-    }
-    return sendmsg(queue->fd, &(struct msghdr){.msg_iov = parts, .msg_iovlen = own - parts}, flags);
-}
-
-/* Writes the next of what is due. The mutex is let go of during the write. */
-static void write_some(Queue *queue) {
-    Item *items[PARTS_PER_WRITE / PARTS], *item = queue->first;
-    size_t item_count = 0;
-    int64_t now = now_ns();
-    do items[item_count++] = item;
-    while ((item = item->next) && item->due_ns <= now && item_count < PARTS_PER_WRITE / PARTS);
-    queue->writing = true;
-    pthread_mutex_unlock(&mutex);
-    ssize_t count = write_items(queue, items, item_count);
-    int error = count < 0 ? errno : 0;
-    pthread_mutex_lock(&mutex);
-    queue->writing = false;
-    if (error != EAGAIN && error != EINTR) queue->error = error;
-    while (count > 0) {
-        item = queue->first;
-        Py_ssize_t part = Py_MIN(count, size_of(item) - item->written_bytes);
-        count -= part;
-        item->written_bytes += part;
-        if (item->written_bytes == size_of(item)) finish_first(queue);
+static void read_channels(void) {
+    struct epoll_event events[READS_PER_TURN];
+    for (int i = 0, count = epoll_wait(wakers[READABLE], events, READS_PER_TURN, 0); i < count; i++) {
+        read_some(events[i].data.ptr);
+        choose_reading(events[i].data.ptr);
     }
 }
 
-/* What the thread waits for: the nudge, the alarm, and then the sockets that have something due. */
+/* What the thread waits for: the descriptors of `WAKERS`, and then the sockets that have something due. */
 typedef struct {
     struct pollfd *fds;
     Queue **queues;
@@ -248,19 +170,20 @@ static bool add_wait(Waits *waits, int fd, short events, Queue *queue) {
 /* Takes idle queues off the list, adds those that are due to `waits`, and sets the alarm for the others. */
 static void plan(Waits *waits) {
     int64_t now = now_ns(), next_ns = NEVER;
-    waits->count = FIRST_SOCKET;
+    waits->count = WAKERS;
     for (Queue **place = &active, *queue; (queue = *place);) {
-        if (is_over(queue) || !queue->first) {
+        if (!has_work(queue)) {
             *place = queue->next_active;
             queue->active = false;
             tidy(queue);
             continue;
         }
-        if (queue->first->due_ns > now) next_ns = Py_MIN(next_ns, queue->first->due_ns);
+        if (queue->unwritten->due_ns > now) next_ns = Py_MIN(next_ns, queue->unwritten->due_ns);
         else if (!add_wait(waits, queue->fd, POLLOUT, queue)) next_ns = now; /* Out of memory: try again. */
         place = &queue->next_active;
     }
     set_alarm(next_ns);
+    nudge_due = false;
 }
 
 static void *run(void *argument) {
@@ -271,27 +194,33 @@ static void *run(void *argument) {
     pthread_mutex_lock(&mutex);
     for (;;) {
         plan(waits);
-        bool wake_python = release_due;
-        release_due = false;
-        pthread_mutex_unlock(&mutex);
-        if (wake_python) eventfd_write(finished_fd, 1);
+        unlock();
         poll(waits->fds, waits->count, -1);
-        if (waits->fds[0].revents) eventfd_read(nudge_fd, &(eventfd_t){0});
+        if (waits->fds[NUDGE].revents) eventfd_read(wakers[NUDGE], &(eventfd_t){0});
+        if (waits->fds[LAUNCH_ALARM].revents) eventfd_read(wakers[LAUNCH_ALARM], &(eventfd_t){0});
         pthread_mutex_lock(&mutex);
-        for (size_t i = FIRST_SOCKET; i < waits->count; i++)
-            if (waits->fds[i].revents && !is_over(waits->queues[i])) write_some(waits->queues[i]);
+        take_launched();
+        if (waits->fds[READABLE].revents) read_channels();
+        for (size_t i = WAKERS; i < waits->count; i++)
+            if (waits->fds[i].revents && has_work(waits->queues[i])) write_some(waits->queues[i], false);
     }
     return NULL;
+}
+
+static int new_waker(int waker) {
+    if (waker == NUDGE) return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+    return waker == READABLE ? epoll_create1(EPOLL_CLOEXEC) : timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
 }
 
 /* Returns 0 or an errno. The thread starts with all signals blocked, because they belong to the host program. */
 static int start_thread(void) {
     static Waits waits;
-    if (alarm_fd < 0 && (alarm_fd = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) < 0) return errno;
-    if (nudge_fd < 0 && (nudge_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0) return errno;
     waits.count = 0;
-    if (!add_wait(&waits, nudge_fd, POLLIN, NULL) || !add_wait(&waits, alarm_fd, POLLIN, NULL)) return ENOMEM;
-    if ((finished_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0) return errno;
+    for (int waker = 0; waker < WAKERS; waker++) {
+        if (wakers[waker] < 0 && (wakers[waker] = new_waker(waker)) < 0) return errno;
+        if (!add_wait(&waits, wakers[waker], POLLIN, NULL)) return ENOMEM;
+    }
+    if ((news_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) < 0) return errno;
     sigset_t all, before;
     pthread_t thread;
     sigfillset(&all);
@@ -299,8 +228,8 @@ static int start_thread(void) {
     int error = pthread_create(&thread, NULL, run, &waits);
     pthread_sigmask(SIG_SETMASK, &before, NULL);
     if (error) {
-        close(finished_fd);
-        finished_fd = -1;
+        close(news_fd);
+        news_fd = -1;
     }
     return error;
 }
@@ -340,19 +269,31 @@ static void after_fork_in_parent(void) {
     pthread_mutex_unlock(&mutex);
 }
 
-/* A child has no thread, and must not set its parent's alarm. It starts afresh if it ever sends. */
+/* A child has no thread, and must not set its parent's alarms. It starts afresh if it ever sends. */
 static void after_fork_in_child(void) {
-    close(alarm_fd);
-    close(nudge_fd);
-    close(finished_fd);
-    alarm_fd = nudge_fd = finished_fd = -1;
+    for (int waker = 0; waker < WAKERS; waker++) close(wakers[waker]), wakers[waker] = -1;
+    close(news_fd);
+    news_fd = -1;
     alarm_ns = NEVER;
     active = NULL;
+    launched = NULL;
+    while (with_news) forget_news(with_news);
     disown_sockets();
     pthread_mutex_unlock(&mutex);
 }
 
 /* The functions below are called with the GIL. */
+
+/* The thread may have lost its core while it held the mutex, and `put` must not lack the GIL meanwhile. */
+static void lock(void) {
+    while (pthread_mutex_trylock(&mutex)) {
+        Py_BEGIN_ALLOW_THREADS
+        pthread_mutex_lock(&mutex);
+        pthread_mutex_unlock(&mutex);
+        Py_END_ALLOW_THREADS
+    }
+    take_launched();
+}
 
 static void release_items(Item *item) {
     for (Item *next; item; item = next) {
@@ -362,79 +303,111 @@ static void release_items(Item *item) {
     }
 }
 
-static void release_finished(void) {
-    pthread_mutex_lock(&mutex);
+static void unlock_and_release(void) {
     Item *items = finished;
     finished = NULL;
-    pthread_mutex_unlock(&mutex);
+    unlock();
     release_items(items);
 }
 
+/* Returns the terms of the rest, if there was one, for the caller to let go of without the mutex. */
+static PyObject *end_rest(Channel *channel) {
+    PyObject *terms = channel ? channel->rest.terms : NULL;
+    if (!terms) return NULL;
+    channel->rest.terms = NULL;
+    for (int i = 0; i < MOST_OTHERS && channel->rest.others[i]; i++) channel->rest.others[i]->channel->is_quiet = false;
+    return terms;
+}
+
 static void end(Queue *queue, bool abandoned) {
-    pthread_mutex_lock(&mutex);
+    lock();
+    PyObject *terms = end_rest(queue->channel);
     queue->closed = true;
     queue->abandoned = abandoned;
-    release_due |= queue->writing;
-    bool was_active = queue->active;
+    queue->is_awaited = queue->writing;
+    nudge_due |= queue->active;
     tidy(queue);
-    pthread_mutex_unlock(&mutex);
-    if (was_active) nudge();
-    release_finished();
+    unlock_and_release();
+    Py_XDECREF(terms);
 }
 
 static int as_queue(PyObject *capsule, Queue **queue) {
-    return (*queue = PyCapsule_GetPointer(capsule, CAPSULE_NAME)) != NULL;
+    return (*queue = PyCapsule_GetPointer(capsule, QUEUE_NAME)) != NULL;
+}
+
+static int as_channel(PyObject *capsule, Queue **queue) {
+    if (!as_queue(capsule, queue)) return false;
+    if (!(*queue)->channel) PyErr_SetString(PyExc_ValueError, "this queue is no channel");
+    return (*queue)->channel != NULL;
 }
 
 static void abandon(PyObject *capsule) {
-    end(PyCapsule_GetPointer(capsule, CAPSULE_NAME), true);
+    end(PyCapsule_GetPointer(capsule, QUEUE_NAME), true);
 }
 
 static PyObject *start(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    if (finished_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
-    return PyLong_FromLong(finished_fd);
+    if (news_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
+    return PyLong_FromLong(news_fd);
 }
 
-static PyObject *release(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Queue *queue = NULL;
-    if (!PyArg_ParseTuple(arguments, "|O&", as_queue, &queue)) return NULL;
-    if (queue) {
-        pthread_mutex_lock(&mutex);
-        release_due |= queue->writing; /* The peer may confirm a piece before the write has returned. */
-        pthread_mutex_unlock(&mutex);
-    } else {
-        eventfd_read(finished_fd, &(eventfd_t){0});
-    }
-    release_finished();
+static PyObject *release(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_queue(capsule, &queue)) return NULL;
+    lock();
+    queue->is_awaited = queue->writing; /* The peer may confirm a piece before the write has returned. */
+    unlock_and_release();
     Py_RETURN_NONE;
 }
 
-static PyObject *create(PyObject *Py_UNUSED(module), PyObject *key) {
-    if (!openssl.finish || PyBytes_Size(key) != KEY_BYTES)
+static PyObject *news(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    long names[READS_PER_TURN];
+    int count = 0;
+    eventfd_read(news_fd, &(eventfd_t){0});
+    lock();
+    for (; with_news && count < READS_PER_TURN; forget_news(with_news)) names[count++] = with_news->channel->name;
+    news_due = with_news != NULL;
+    unlock_and_release();
+    return PyBytes_FromStringAndSize((char *)names, count * sizeof *names);
+}
+
+static PyObject *create(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const char *key, *peers_key = NULL, *mark = NULL;
+    Py_ssize_t sizes[] = {0, KEY_BYTES, MARK_BYTES};
+    long name = 0;
+    if (!PyArg_ParseTuple(arguments, "y#|(y#y#l)", &key, sizes, &peers_key, sizes + 1, &mark, sizes + 2, &name))
+        return NULL;
+    if (!openssl.finish || sizes[0] != KEY_BYTES || sizes[1] != KEY_BYTES || sizes[2] != MARK_BYTES)
         return PyErr_Format(PyExc_ValueError, "a key has %d bytes, and needs `use_openssl` first", KEY_BYTES);
     Queue *queue = calloc(1, sizeof *queue);
     if (!queue) return PyErr_NoMemory();
     queue->fd = queue->pipe[0] = -1;
-    PyObject *capsule = PyCapsule_New(queue, CAPSULE_NAME, abandon);
-    if (!capsule) free(queue);
-    else if (!open_tagger(&queue->bodies, PyBytes_AsString(key))) {
-        Py_DECREF(capsule);
-        return PyErr_NoMemory();
-    }
-    return capsule;
+    PyObject *capsule = PyCapsule_New(queue, QUEUE_NAME, abandon);
+    if (!capsule) return free(queue), NULL;
+    Channel *channel = queue->channel = mark ? calloc(1, sizeof *channel) : NULL;
+    if (channel) channel->name = name, channel->ending = -1;
+    if (open_tagger(&queue->bodies, key) &&
+        (!mark || (channel && open_tagger(&channel->headers, key) && open_incoming(&channel->incoming, peers_key, mark))))
+        return capsule;
+    Py_DECREF(capsule);
+    return PyErr_NoMemory();
 }
 
 static PyObject *attach(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Queue *queue;
     int socket_fd;
-    if (!PyArg_ParseTuple(arguments, "O&i", as_queue, &queue, &socket_fd)) return NULL;
-    pthread_mutex_lock(&mutex);
+    const char *early = NULL;
+    Py_ssize_t early_bytes = 0;
+    if (!PyArg_ParseTuple(arguments, "O&i|y#", as_queue, &queue, &socket_fd, &early, &early_bytes)) return NULL;
+    unsigned char inbox[sizeof(Header) + COPIED_BYTES];
+    if (early_bytes > COPIED_BYTES) return PyErr_Format(PyExc_ValueError, "one read has %d bytes", COPIED_BYTES);
+    lock();
     /* With a duplicate, the thread never writes to a number that has been closed and used again. */
     queue->fd = fcntl(socket_fd, F_DUPFD_CLOEXEC, 0);
     int error = queue->fd >= 0 && mark_owned(queue->fd) ? 0 : errno;
-    bool is_due = activate(queue);
-    pthread_mutex_unlock(&mutex);
-    if (is_due) nudge();
+    if (queue->channel && early) take_bytes(queue, memcpy(inbox + sizeof(Header), early, early_bytes), early_bytes);
+    if (queue->channel) choose_reading(queue);
+    activate(queue);
+    unlock();
     if ((errno = error)) return PyErr_SetFromErrno(PyExc_OSError);
     Py_RETURN_NONE;
 }
@@ -442,79 +415,113 @@ static PyObject *attach(PyObject *Py_UNUSED(module), PyObject *arguments) {
 static PyObject *own(PyObject *Py_UNUSED(module), PyObject *arguments) {
     int fd;
     if (!PyArg_ParseTuple(arguments, "i", &fd)) return NULL;
-    pthread_mutex_lock(&mutex);
+    lock();
     bool is_marked = fd < 0 || mark_owned(fd);
-    pthread_mutex_unlock(&mutex);
+    unlock();
     if (!is_marked) return PyErr_NoMemory();
     Py_RETURN_NONE;
 }
 
 static PyObject *forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    pthread_mutex_lock(&mutex);
+    lock();
     unsigned long count = fork_count;
-    pthread_mutex_unlock(&mutex);
+    unlock();
     return PyLong_FromUnsignedLong(count);
 }
 
-/* Makes the item for a (header, body, is_borrowed). Returns NULL with a Python error set. */
-static Item *make_item(PyObject *segment) {
-    Item *item = calloc(1, sizeof *item);
-    if (!item) return (Item *)PyErr_NoMemory();
-    PyObject *header;
-    int borrowed;
-    if (PyArg_ParseTuple(segment, "Sy*p", &header, &item->body, &borrowed)) {
-        item->borrowed = borrowed;
-        if (PyBytes_Size(header) == sizeof item->header) {
-            memcpy(&item->header, PyBytes_AsString(header), sizeof item->header);
-            return item;
-        }
-        PyBuffer_Release(&item->body);
-        PyErr_Format(PyExc_ValueError, "a header has %zu bytes", sizeof item->header);
-    }
-    free(item);
-    return NULL;
-}
-
-static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Queue *queue;
-    PyObject *segments;
-    double delay_s;
-    if (!PyArg_ParseTuple(arguments, "O&O!d", as_queue, &queue, &PyList_Type, &segments, &delay_s)) return NULL;
-    int64_t due_ns = now_ns() + (int64_t)(delay_s * NS_PER_S);
-    Item *first = NULL, *last = NULL;
-    Py_ssize_t size_bytes = 0;
+/* Makes the items of a list of (queue, header, body, is_borrowed, delay_s), the last first.
+ *
+ * Returns false with a Python error set. Only a queue that is no channel needs the header.
+ */
+static bool make_items(PyObject *segments, int64_t from_ns, Item **items) {
+    *items = NULL;
     for (Py_ssize_t i = 0; i < PyList_Size(segments); i++) {
-        Item *item = make_item(PyList_GetItem(segments, i));
-        if (!item) {
-            release_items(first);
-            return NULL;
-        }
-        item->due_ns = due_ns;
-        size_bytes += size_of(item);
-        if (last) last = last->next = item;
-        else first = last = item;
+        Item *item = new_item(0);
+        if (!item) return release_items(*items), PyErr_NoMemory(), false;
+        item->next = *items;
+        *items = item;
+        const char *header;
+        Py_ssize_t header_bytes;
+        int borrowed;
+        double delay_s;
+        if (!PyArg_ParseTuple(PyList_GetItem(segments, i), "O&y#y*pd", as_queue, &item->queue, &header,
+                              &header_bytes, &item->body, &borrowed, &delay_s))
+            return release_items(*items), false;
+        if (header_bytes != (item->queue->channel ? 0 : (Py_ssize_t)sizeof(Header)) || item->body.len > MAX_BODY_BYTES)
+            return release_items(*items), PyErr_SetString(PyExc_ValueError, "this is no segment"), false;
+        memcpy(&item->try.header, header, header_bytes);
+        item->borrowed = borrowed;
+        item->due_ns = from_ns + (int64_t)(delay_s * NS_PER_S);
     }
-    bool is_due = false;
-    pthread_mutex_lock(&mutex);
-    if (first && !is_over(queue)) {
-        *(queue->first ? &queue->last->next : &queue->first) = first;
-        queue->last = last;
-        first = NULL;
-        is_due = activate(queue);
-    }
-    pthread_mutex_unlock(&mutex);
-    if (is_due) nudge();
-    release_items(first);
-    return PyLong_FromSsize_t(size_bytes);
+    return !PyErr_Occurred();
 }
 
-static PyObject *error(PyObject *Py_UNUSED(module), PyObject *capsule) {
+static PyObject *push(PyObject *Py_UNUSED(module), PyObject *segments) {
+    Item *items, *in_order = NULL;
+    if (!make_items(segments, now_ns(), &items)) return NULL;
+    if (!items) Py_RETURN_NONE;
+    Queue *queue = items->queue;
+    for (Item *next; items; items = next) next = items->next, items->next = in_order, in_order = items;
+    lock();
+    for (Item *next; in_order; in_order = next) next = in_order->next, append(queue, in_order);
+    /* A message leaves at once, so that it is not lost if the link is closed next, and wakes no second thread. */
+    while (queue->channel && queue->fd >= 0 && has_work(queue) && !queue->active &&
+           queue->unwritten->body.len <= COPIED_BYTES && write_some(queue, true)) {}
+    activate(queue);
+    if (queue->error) tidy(queue);
+    unlock_and_release();
+    Py_RETURN_NONE;
+}
+
+static PyObject *hasten(PyObject *Py_UNUSED(module), PyObject *capsule) {
     Queue *queue;
     if (!as_queue(capsule, &queue)) return NULL;
-    pthread_mutex_lock(&mutex);
-    int number = queue->error;
-    pthread_mutex_unlock(&mutex);
-    return PyLong_FromLong(number);
+    lock();
+    for (Item *item = queue->unwritten; item; item = item->next) item->due_ns = 0;
+    nudge_due |= queue->active;
+    unlock();
+    Py_RETURN_NONE;
+}
+
+static PyObject *collect(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_channel(capsule, &queue)) return NULL;
+    Channel *channel = queue->channel;
+    lock();
+    PyObject *mail = PyBytes_FromStringAndSize(channel->mail, channel->mail_bytes);
+    if (mail && channel->mail_bytes) {
+        memmove(channel->mail, channel->mail + channel->mail_bytes, channel->incoming.landed_bytes);
+        channel->mail_bytes = 0;
+        if (channel->mail_capacity > MAIL_BYTES && !channel->incoming.is_in_body)
+            free(channel->mail), channel->mail = NULL, channel->mail_capacity = 0;
+    }
+    choose_reading(queue);
+    int ending = channel->ending;
+    unlock();
+    return Py_BuildValue("Ni", mail, ending);
+}
+
+static PyObject *unconfirmed(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_channel(capsule, &queue)) return NULL;
+    PyObject *bodies = PyList_New(0);
+    lock();
+    for (Item *item = queue->first; bodies && item; item = item->next)
+        if (item->borrowed && PyList_Append(bodies, item->body.obj) < 0) break;
+    unlock();
+    if (PyErr_Occurred()) Py_CLEAR(bodies);
+    return bodies;
+}
+
+static PyObject *state(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_queue(capsule, &queue)) return NULL;
+    lock();
+    int error = queue->error;
+    const Incoming *incoming = queue->channel ? &queue->channel->incoming : NULL;
+    unsigned long damaged = incoming ? (unsigned long)incoming->damaged + incoming->latest.damaged : 0;
+    unlock();
+    return Py_BuildValue("ik", error, damaged);
 }
 
 static PyObject *close_queue(PyObject *Py_UNUSED(module), PyObject *capsule) {
@@ -524,22 +531,115 @@ static PyObject *close_queue(PyObject *Py_UNUSED(module), PyObject *capsule) {
     Py_RETURN_NONE;
 }
 
+static PyObject *rest(PyObject *Py_UNUSED(module), PyObject *terms) {
+    Queue *queue;
+    PyObject *others;
+    Rest own = {.mail_ns = NEVER};
+    double patience_s, alarm_s;
+    if (!PyArg_ParseTuple(terms, "O&O!y#y#ilidd", as_channel, &queue, &PyTuple_Type, &others, &own.heartbeat,
+                          &own.heartbeat_bytes, &own.answer, &own.answer_bytes, &own.period, &own.count,
+                          &own.alarm_fd, &patience_s, &alarm_s))
+        return NULL;
+    if (PyTuple_Size(others) > MOST_OTHERS || own.period < 1 || queue->channel->rest.terms)
+        return PyErr_Format(PyExc_ValueError, "these are no terms for a rest");
+    for (Py_ssize_t i = 0; i < PyTuple_Size(others); i++)
+        if (!as_channel(PyTuple_GetItem(others, i), &own.others[i])) return NULL;
+    /* The channel's own capsule is left out, or that would never be freed. */
+    if (!(own.terms = PyTuple_GetSlice(terms, 1, PyTuple_Size(terms)))) return NULL;
+    own.patience_ns = patience_s * NS_PER_S, own.alarm_ns = alarm_s * NS_PER_S;
+    lock();
+    if (queue->channel->mail_bytes) own.mail_ns = now_ns();
+    queue->channel->rest = own;
+    for (int i = 0; i < MOST_OTHERS && own.others[i]; i++) own.others[i]->channel->is_quiet = true;
+    unlock_and_release();
+    Py_RETURN_NONE;
+}
+
+static PyObject *wake(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_channel(capsule, &queue)) return NULL;
+    lock();
+    PyObject *terms = end_rest(queue->channel);
+    Rest ended = queue->channel->rest;
+    unlock_and_release();
+    Py_XDECREF(terms);
+    return Py_BuildValue("ld", ended.count, (double)ended.alarm_ns / NS_PER_S);
+}
+
+static PyObject *due(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Queue *queue;
+    if (!as_channel(capsule, &queue)) return NULL;
+    int64_t mail_ns = __atomic_load_n(&queue->channel->rest.mail_ns, __ATOMIC_RELAXED);
+    int64_t rest_ns = __atomic_load_n(&queue->channel->rest.alarm_ns, __ATOMIC_RELAXED);
+    return PyFloat_FromDouble((double)Py_MIN(mail_ns, rest_ns) / NS_PER_S);
+}
+
+/* The segments of a step that has yet to be put. Only threads with the GIL touch it. */
+typedef struct {
+    Item *items;      /* The last first, each with its delay in the place of its time. NULL once they have gone. */
+    PyObject *queues; /* It keeps them alive. The first is the one on which Python rests. */
+    Queue *primary;
+    bool is_launched;
+} Step;
+
+static void free_step(PyObject *capsule) {
+    Step *step = PyCapsule_GetPointer(capsule, STEP_NAME);
+    release_items(step->items);
+    Py_XDECREF(step->queues);
+    free(step);
+}
+
+static PyObject *prepare(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Step made = {0};
+    PyObject *segments;
+    if (!PyArg_ParseTuple(arguments, "O!O!", &PyTuple_Type, &made.queues, &PyList_Type, &segments)) return NULL;
+    PyObject *primary = PyTuple_GetItem(made.queues, 0);
+    if (!primary || !as_channel(primary, &made.primary) || !make_items(segments, 0, &made.items)) return NULL;
+    Step *step = malloc(sizeof *step);
+    PyObject *capsule = step ? PyCapsule_New(step, STEP_NAME, free_step) : PyErr_NoMemory();
+    if (!capsule) return release_items(made.items), free(step), NULL;
+    Py_INCREF(made.queues);
+    *step = made;
+    return capsule;
+}
+
+static PyObject *launch(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Step *step = PyCapsule_GetPointer(capsule, STEP_NAME);
+    if (!step) return NULL;
+    if (!step->items || !step->primary->channel->rest.terms) Py_RETURN_FALSE;
+    int64_t now = now_ns(), first_ns = NEVER;
+    Item *first = NULL;
+    for (Item *item = step->items; item; first = item, item = item->next)
+        item->due_ns += now, first_ns = Py_MIN(first_ns, item->due_ns);
+    Item *before = __atomic_load_n(&launched, __ATOMIC_RELAXED);
+    do first->next = before;
+    while (!__atomic_compare_exchange_n(&launched, &before, step->items, true, __ATOMIC_RELEASE, __ATOMIC_RELAXED));
+    if (!before) set_timer(wakers[LAUNCH_ALARM], first_ns);
+    step->items = NULL, step->is_launched = true;
+    Py_RETURN_TRUE;
+}
+
+static PyObject *withdraw(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Step *step = PyCapsule_GetPointer(capsule, STEP_NAME);
+    if (!step) return NULL;
+    Item *items = step->items;
+    step->items = NULL;
+    release_items(items);
+    return PyBool_FromLong(step->is_launched);
+}
+
+/* _sender.pyi says what each of them does. */
 static PyMethodDef methods[] = {
-    {"use_openssl", use_openssl, METH_O, "use_openssl(table): takes the functions that compute tags. Returns whether they work."},
-    {"start", start, METH_NOARGS,
-     "Starts the thread if need be. Returns a descriptor that is readable when `release` has work."},
-    {"release", release, METH_VARARGS,
-     "release([queue]): lets go of the buffers that have been written or dropped. If the queue is being written, "
-     "the descriptor becomes readable afterwards."},
-    {"create", create, METH_O, "create(key): a new queue, which has no socket yet."},
-    {"attach", attach, METH_VARARGS, "attach(queue, fd): gives an open queue its socket, once."},
-    {"own", own, METH_VARARGS, "own(fd): keeps a socket out of the children that are forked from now on."},
-    {"forks", forks, METH_NOARGS, "How many times this process has forked."},
-    {"push", push, METH_VARARGS,
-     "push(queue, segments, delay_s): adds a list of (header, body, is_borrowed) to the queue, to be written no "
-     "sooner than the delay. Each body is followed by its tag. Returns the number of bytes."},
-    {"error", error, METH_O, "error(queue): the errno of the write that failed, or 0."},
-    {"close", close_queue, METH_O, "close(queue): drops whatever is unwritten, without waiting."},
+    {"use_openssl", use_openssl, METH_O, NULL}, {"start", start, METH_NOARGS, NULL},
+    {"news", news, METH_NOARGS, NULL},          {"release", release, METH_O, NULL},
+    {"create", create, METH_VARARGS, NULL},     {"attach", attach, METH_VARARGS, NULL},
+    {"own", own, METH_VARARGS, NULL},           {"forks", forks, METH_NOARGS, NULL},
+    {"push", push, METH_O, NULL},               {"hasten", hasten, METH_O, NULL},
+    {"collect", collect, METH_O, NULL},         {"unconfirmed", unconfirmed, METH_O, NULL},
+    {"state", state, METH_O, NULL},             {"close", close_queue, METH_O, NULL},
+    {"rest", rest, METH_VARARGS, NULL},         {"wake", wake, METH_O, NULL},
+    {"due", due, METH_O, NULL},                 {"prepare", prepare, METH_VARARGS, NULL},
+    {"launch", launch, METH_O, NULL},           {"withdraw", withdraw, METH_O, NULL},
     {NULL},
 };
 

@@ -11,7 +11,7 @@ from itertools import count
 from typing import Any, Generic, TypeVar
 
 from tailrace.errors import ClusterError
-from tailrace.net import connection, frames
+from tailrace.net import channel, connection, frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
@@ -158,7 +158,8 @@ class Shell(Generic[M]):
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         token = self._locator.known.token if self._locator.known else self.token
-        made = Connection(
+        kind = channel.Channel if use in channel.USES else Connection
+        made = kind(
             _Listener(self, link), token, dialled=True, use=use, allocate=partial(self.allocate, link)
         )
         self.connections[link], made.pump = made, self.pump

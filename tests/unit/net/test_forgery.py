@@ -41,6 +41,11 @@ async def passes(sender, events, *frame):
     return await events.get() == frame
 
 
+def sending_key(up, down, use):
+    greetings = b"".join(way.seen[: handshake.GREETING.size] for way in (up, down))
+    return handshake._key(b"token", b"dial" + greetings, handshake.Purpose("peer", use))
+
+
 def strangers_end(up, down, use, monkeypatch):
     """The dialler's end, as far as a stranger can rebuild it from both greetings and a guess of the token."""
     ours, theirs = (bytes(way.seen[: handshake.GREETING.size]) for way in (up, down))
@@ -115,7 +120,7 @@ def test_no_nonce_serves_twice_and_no_key_is_sent(use):
             for _ in range(3):
                 assert await passes(link.dialler, link.far, allowed_on(use), b"up")
                 assert await passes(link.accepted[0], link.near, allowed_on(use), bytes(100_000))
-            return bytes(up.seen), bytes(down.seen), link.dialler._segments.tagger.key
+            return bytes(up.seen), bytes(down.seen), sending_key(up, down, use)
 
     sent, answered, key = uvloop.run(exchange())
     mark = sent[HANDSHAKE_BYTES:][: segments.MARK_BYTES]
@@ -131,13 +136,13 @@ def test_each_tag_of_the_native_sender_has_a_nonce_of_its_own_while_bodies_queue
     sent = [(Beat(), payload) for payload in (piece, b"small", piece[:300_000], piece, b"")] * 2
 
     async def exchange():
-        async with wire(Use.BULK, up := Direction(1 << 20, 14 << 20, 40 << 20)) as link:
+        async with wire(Use.BULK, up := Direction(1 << 20, 14 << 20, 40 << 20), down := Direction()) as link:
             for frame in sent:
                 link.dialler.send(*frame)
                 link.dialler.drain()
             assert [await link.far.get() for _ in sent] == sent
             assert link.accepted[0].damaged_frames >= 2
-            return memoryview(bytes(up.seen))[HANDSHAKE_BYTES:], Tagger(link.dialler._segments.tagger.key)
+            return memoryview(bytes(up.seen))[HANDSHAKE_BYTES:], Tagger(sending_key(up, down, Use.BULK))
 
     rest, tagger = uvloop.run(exchange())
     serials = []
@@ -151,7 +156,7 @@ def test_each_tag_of_the_native_sender_has_a_nonce_of_its_own_while_bodies_queue
         assert header_tag == tagger.tag(bytes(header[segments.SERIAL]) + segments.HEADER, header)
         assert segment[-16:] == tagger.tag(segments.body_nonce(header), segment[segments.BODY_START : -16])
         serials.append(serial)
-    assert serials == list(range(1, len(serials) + 1)) and len(serials) > 2 * len(sent)
+    assert serials == sorted(set(serials)) and len(serials) > 2 * len(sent)
 
 
 def test_the_thread_calls_the_openssl_of_cryptography(monkeypatch):

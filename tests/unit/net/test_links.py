@@ -20,7 +20,7 @@ import pytest
 
 import tailrace
 from tailrace.errors import ClusterError
-from tailrace.net import connection, contact, frames, handshake, loops, sockets
+from tailrace.net import channel, connection, contact, frames, handshake, loops, sockets
 from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
@@ -51,7 +51,8 @@ class Link:
 
     def __init__(self, use, *, token="token", listening=True):
         self.events = queue.Queue()
-        self.connection = connection.Connection(self, "token", dialled=True, use=use)
+        kind = channel.Channel if use in channel.USES else connection.Connection
+        self.connection = kind(self, "token", dialled=True, use=use)
         with socket.socket() as server:
             server.bind(("127.0.0.1", 0))
             if listening:
@@ -250,7 +251,7 @@ def test_a_control_link_is_dialled_again_if_the_process_forked_while_it_was_conn
     link = Link(Use.PLAIN, listening=False)
     assert link.next() is Ending.REFUSED
     with socket.create_server(("127.0.0.1", 0)) as server:
-        control_link = connection.Connection(link, "token", dialled=True, use=Use.CONTROL_LINK)
+        control_link = channel.Channel(link, "token", dialled=True, use=Use.CONTROL_LINK)
         loops.call(control_link.open(contact.join(*server.getsockname())))
         assert link.next() is Ending.UNKNOWN
 

@@ -111,9 +111,15 @@ class Links:
         )
 
     @property
-    def _open_bulk_links(self) -> list[Link]:
+    def open_bulk_links(self) -> list[Link]:
         first = [self.bulk] if self.bulk is not None and self._bulk_is_open else []
         return [*first, *self._open_lanes.values()]
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether every link that it needs is open, so that a heartbeat has nothing to dial."""
+        linked = {link.address for link in self._control_links.values() if link.is_open}
+        return linked.issuperset(self.holders) and len(self._open_lanes) == len(self._lanes)
 
     def follow(self, epoch: int, holders: list[str]) -> None:
         if epoch < self.epoch:
@@ -198,7 +204,7 @@ class Links:
 
     def closed(self, link: Link, ending: Ending) -> None:
         control_link = self._control_links.pop(link, None)
-        was_open = control_link.is_open if control_link else link in self._open_bulk_links
+        was_open = control_link.is_open if control_link else link in self.open_bulk_links
         if link == self.bulk or link in self._lanes:
             self._drop_bulk(but_for=link)
         elif link == self.primary:
@@ -232,7 +238,7 @@ class Links:
             for address in self.holders:
                 self._dial(address)
         if ticks % TIMEOUTS.bulk_beat == 0:
-            for link in self._open_bulk_links:
+            for link in self.open_bulk_links:
                 self._machine.send(link, m.Beat())
         if ticks % TIMEOUTS.beat == 0:
             self.dial_missing()
@@ -271,14 +277,18 @@ class Links:
         copies, which frees a buffer, and the offer of an excess of particles. If the control link breaks, the
         bulk link is replaced with it, and so whatever either has lost is offered again.
         """
-        if _is_urgent(message):
-            self.tell(message, payload)
-        elif self.bulk is not None:
-            readers = message.key.readers if isinstance(message, m.TileCopy) else ()
-            lane = max((self._lane_of.get(pipeline, 0) for pipeline in readers), default=0)
-            self._machine.send(self._open_lanes.get(lane, self.bulk), message, payload)
+        if link := self.link_for(message):
+            self._machine.send(link, message, payload)
         if isinstance(message, m.Have):
             self._answers_due, self._asked_at = self._answers_due + 1, self._machine.ticks
+
+    def link_for(self, message: Message) -> Link:
+        """The link on which `ship` sends the message, or 0 if that is missing."""
+        if _is_urgent(message):
+            return self.primary or 0
+        readers = message.key.readers if isinstance(message, m.TileCopy) else ()
+        lane = max((self._lane_of.get(pipeline, 0) for pipeline in readers), default=0)
+        return self._open_lanes.get(lane, self.bulk or 0)
 
     def answered(self, link: Link, got: m.Got) -> None:
         """The primary ends its answer to an offer with a `Got`. On the control link that is an empty one."""

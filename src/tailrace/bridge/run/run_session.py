@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.arrays.buffers import Buffers, Promise, Reservation
 from tailrace.bridge.arrays.cutting import Cut
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
@@ -179,15 +179,33 @@ class RunSession:
         along with the vote for a further step. It does not wait if somebody waits for the verdict, or if
         the step needs anything but to be sent.
         """
-        outbox, links = self._outbox, self.links
+        outbox = self._outbox
         entry = outbox.entries.get(step)
         if not (entry and entry.admitted and m.Kind.PIECE in entry.kinds and step > outbox.awaited):
             return False
-        has_offered = links.connected and self._offered_on == (self.assignment.epoch, links.bulk)
-        if not has_offered or self.voter.owes_vote or self.buffers.contract.largest.particles:
+        if not self._only_sends:
             return False
         outbox.push()
         return True
+
+    def routine_steps(self, position: int, most: int) -> list[tuple[int, Reservation]]:
+        """The next few steps, as far as `send_ahead` would send each of them whole once it is put."""
+        schedule, routine = self.schedule, []
+        undecided = {offer.step for offer in schedule.offers}.union(schedule.declined)
+        for step in range(position, position + most if self._only_sends else 0):
+            held = self.buffers.reserved.get(step)
+            if not (held and held.claims and held.cut.size_bytes and step in schedule.admitted):
+                break
+            if step in undecided or schedule.aborted:
+                break
+            routine.append((step, held))
+        return routine
+
+    @property
+    def _only_sends(self) -> bool:
+        """Whether a put has no other consequence than that its tiles are sent."""
+        has_offered = self.links.connected and self._offered_on == (self.assignment.epoch, self.links.bulk)
+        return has_offered and not (self.voter.owes_vote or self.buffers.contract.largest.particles)
 
     def leave_now(self, solver: SolverState) -> None:
         """Gives up the pending steps, and sends the end marker on the control links, which have no queue."""

@@ -1,0 +1,110 @@
+"""A rank's rest, in which the native thread does its routine work, so that Python need not wake.
+
+The thread answers the primary's heartbeats, and `put` hands it the frames that were prepared for the step.
+It decides nothing: the state machine has said beforehand what it would send. A rest ends before the machine
+takes any other event, and the machine then learns what was done.
+"""
+
+from __future__ import annotations
+
+import struct
+from collections.abc import Mapping
+from math import pi
+from typing import NamedTuple, cast
+
+from tailrace.bridge.arrays.buffers import Reservation
+from tailrace.bridge.arrays.cutting import Orders
+from tailrace.bridge.state_machine import Rank
+from tailrace.net import _sender, frames
+from tailrace.net.channel import Channel
+from tailrace.net.connection import Connection
+from tailrace.net.stream.segments import MAX_BODY_BYTES
+from tailrace.protocol.arrays.shifts import Shift
+from tailrace.protocol.state_machine import TICK_S, Link, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Beat, TileCopy
+
+REST_TICKS = TIMEOUTS.beat + 1
+"""A rest ends if no heartbeat has come for this long."""
+TIME = struct.Struct(">d")
+"""A float as MessagePack has it."""
+_ANSWER = frames.head(Beat(), 0)
+
+
+class Prepared(NamedTuple):
+    """A step's frames, which are right if `put` copies the step as it did the one before."""
+
+    frames: _sender.Step
+    reservation: Reservation
+    orders: Orders
+    tiles: list[tuple[TileCopy, memoryview]]
+    time: memoryview | None
+    """On the first rank: the place of the step's time in its frame."""
+
+
+class Rest:
+    def __init__(self, machine: Rank, connections: Mapping[Link, Connection]) -> None:
+        assert machine.session and machine.session.links.primary
+        self._machine, self._links = machine, machine.session.links
+        self._channels = cast(Mapping[Link, Channel], connections)
+        self._primary = self._channels[machine.session.links.primary]
+        self._bulk = [self._channels[link] for link in self._links.open_bulk_links]
+        self._queues = tuple(channel.queue for channel in (self._primary, *self._bulk))
+        self._checkpoints, self._count = machine.checkpoints, machine.ticks // TIMEOUTS.beat
+        self._prepared: dict[int, Prepared] = {}
+
+    @property
+    def due(self) -> float:
+        """When Python should wake. It needs no lock."""
+        return _sender.due(self._primary.queue)
+
+    def prepare(
+        self, step: int, reservation: Reservation, orders: Orders, delays_s: tuple[float, float]
+    ) -> None:
+        """The delays are those of the control link and of the bulk links."""
+        machine, time = self._machine, None
+        tiles = reservation.tiles(orders, step, machine.join.rank)
+        segments = []
+        for copy, payload in machine.copies(step, pi, tiles, self._checkpoints):
+            channel = self._channels[self._links.link_for(copy)]
+            bodies: list[Payload] = [head := frames.head(copy, len(payload))]
+            if not isinstance(copy, TileCopy):
+                bodies[0] = memoryview(bytearray(head))
+                time = memoryview(bodies[0])[head.rindex(TIME.pack(pi)) :]
+            bodies += [payload[at : at + MAX_BODY_BYTES] for at in range(0, len(payload), MAX_BODY_BYTES)]
+            segments += channel.segments(bodies, delays_s[channel is not self._primary])
+        self._prepared[step] = Prepared(
+            _sender.prepare(self._queues, segments), reservation, orders, tiles, time
+        )
+
+    def begin(self, heartbeat: bytes, alarm: int, alarm_at: float) -> None:
+        """Each further heartbeat like this one puts off the alarm, which is a timer of the kernel."""
+        primary, *others = self._queues
+        period, patience_s = TIMEOUTS.bulk_beat // TIMEOUTS.beat, REST_TICKS * TICK_S
+        _sender.rest(
+            primary, tuple(others), heartbeat, _ANSWER, period, self._count, alarm, patience_s, alarm_at
+        )
+
+    def launch(self, step: int, time: float, shift: Shift, reservation: Reservation, orders: Orders) -> bool:
+        """`put` calls it without the lock. Returns whether the step is on its way."""
+        prepared = self._prepared.get(step)
+        if prepared is None or prepared.reservation is not reservation or prepared.orders != orders:
+            return False
+        if prepared.time is not None:
+            machine = self._machine
+            if shift or machine.checkpoints is not self._checkpoints or machine.irregular_step == step:
+                return False
+            TIME.pack_into(prepared.time, 0, time)
+        return _sender.launch(prepared.frames)
+
+    def end(self) -> tuple[float, dict[int, list[tuple[TileCopy, memoryview]]]]:
+        """Moves the machine's clock on. Returns the alarm's time, and the launched tiles by step."""
+        count, alarm_at = _sender.wake(self._primary.queue)
+        self._machine.ticks += (count - self._count) * TIMEOUTS.beat
+        prepared, self._prepared = self._prepared, {}
+        return alarm_at, {step: own.tiles for step, own in prepared.items() if _sender.withdraw(own.frames)}
+
+    def hasten(self) -> None:
+        """Ends the delays of what has been launched."""
+        for channel in (self._primary, *self._bulk):
+            channel.hasten()

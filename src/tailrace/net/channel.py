@@ -1,0 +1,98 @@
+"""A rank's links to its holders, which the native thread runs once the handshake has passed.
+
+So pieces go out, are sent again after damage, and obey the worker's grants while the solver holds the GIL.
+Python is woken only for messages. While it *rests*, the thread also answers heartbeats, and sends the steps
+that were prepared for it.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Sequence
+from itertools import count
+
+from tailrace.errors import ClusterError
+from tailrace.net import _sender, sockets
+from tailrace.net.connection import Connection
+from tailrace.net.frames import FrameReader
+from tailrace.net.stream.parsing import Reader
+from tailrace.net.stream.tags import LinkKeys
+from tailrace.net.system import bulk
+from tailrace.protocol.state_machine import Payload, Use
+
+USES = (Use.CONTROL_LINK, Use.BULK)
+
+_names = count()
+
+
+class _EarlyBytes(Reader):
+    """Keeps what has come behind the handshake in the same read."""
+
+    kept = b""
+
+    def _parse(self, ready: memoryview) -> int:
+        self.kept += ready
+        return len(ready)
+
+
+class Channel(Connection):
+    """The dialling end of a control link or a bulk link."""
+
+    queue: _sender.Queue
+    """It exists once the link is `proven`."""
+
+    @property
+    def damaged_frames(self) -> int:
+        return _sender.state(self.queue)[1] if self.proven else 0
+
+    def segments(self, bodies: Sequence[Payload], delay_s: float) -> list[_sender.Segment]:
+        is_bulk = self._use is Use.BULK
+        return [(self.queue, b"", body, is_bulk and bulk.has_own_pages(body), delay_s) for body in bodies]
+
+    def hasten(self) -> None:
+        """Ends the delay of what has been sent."""
+        if self.proven:
+            _sender.hasten(self.queue)
+
+    def close(self) -> None:
+        if self.proven:
+            bulk.retire(_sender.unconfirmed(self.queue))
+            _sender.close(self.queue)
+        super().close()
+
+    def buffer_updated(self, nbytes: int) -> None:
+        super().buffer_updated(nbytes)
+        if isinstance(early := self._reader, _EarlyBytes) and self._transport and not self._is_closing():
+            self._transport.pause_reading()
+            try:
+                _sender.attach(self.queue, self._fd, early.kept)
+            except OSError as error:
+                self.fail(f"this process cannot start sending: {error.strerror}")
+
+    def _secure(self, keys: LinkKeys, name: str, token: str) -> Reader:
+        self._loop, self._frames = asyncio.get_running_loop(), FrameReader(self._deliver, self._allocate)
+        self._inner_readers = [self._frames]
+        bulk.start_thread()
+        self.queue = _sender.create(keys.sending, (keys.receiving, keys.mark, number := next(_names)))
+        bulk.collectors[number] = self
+        if self._use is Use.BULK:
+            sockets.retry_promptly(self._socket)
+        return _EarlyBytes(0)
+
+    def _write(self, bodies: list[Payload], delay_s: float) -> None:
+        _sender.push(self.segments(bodies, delay_s if self._use is Use.BULK else 0.0))
+
+    def collect(self) -> None:
+        """Delivers what the thread has read, and then the link's end if that has come."""
+        if asyncio.get_running_loop() is not self._loop:
+            self._loop.call_soon_threadsafe(self.collect)
+            return
+        mail, ending = _sender.collect(self.queue)
+        try:
+            self._frames.feed(mail)
+        except ClusterError as error:
+            self.fail(str(error))
+        if ending < 0 or self._is_closing():
+            return
+        number = bulk.first_error(self.queue) or ending
+        self._end(sockets.ending_of_error(number) if number else sockets.ending_of_stream(self._socket))

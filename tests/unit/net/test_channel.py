@@ -1,0 +1,206 @@
+"""The native end of a rank's link, against the Python end of a worker's. The test's thread is that worker."""
+
+import errno
+import os
+import random
+import select
+import socket
+import subprocess
+import sys
+import sysconfig
+from contextlib import suppress
+from pathlib import Path
+from time import perf_counter
+
+import pytest
+
+import tailrace.net
+from tailrace.bridge import _copy
+from tailrace.net import _sender
+from tailrace.net.stream import openssl, segments
+from tailrace.net.stream.parsing import Reader
+from tailrace.net.stream.tags import LinkKeys
+from tailrace.net.system import pages
+from tests.system import PATIENCE_S, eventually
+
+RANKS_KEY, WORKERS_KEY, MARK = b"r" * 32, b"w" * 32, b"the mark"
+
+
+class Pair(Reader):
+    """`got` has what the worker has checked, and `mail` what the rank has."""
+
+    def __init__(self):
+        super().__init__(0)
+        openssl.functions()
+        _sender.start()
+        self.queue = _sender.create(RANKS_KEY, (WORKERS_KEY, MARK, -1))
+        near, self.socket = socket.socketpair()
+        with near:
+            near.setblocking(False)
+            _sender.attach(self.queue, near.fileno())
+        self.got, self.mail, self.unsent, self.ending = bytearray(), b"", [], -1
+        self.worker = segments.Segments(LinkKeys(MARK, WORKERS_KEY, RANKS_KEY), self, self.unsent)
+        self.wire_bytes, self.change = 0, lambda data: data
+
+    def _parse(self, ready):
+        self.got += ready
+        return len(ready)
+
+    def push(self, *bodies, is_lent=False):
+        _sender.push([(self.queue, b"", body, is_lent, 0.0) for body in bodies])
+
+    def say(self, *bodies):
+        self.unsent += bodies
+        while self.unsent or self.worker.owes_header:
+            body = self.unsent.pop(0) if self.unsent else b""
+            self.socket.sendall(self.change(b"".join(self.worker.parts_for(body))))
+
+    def turn(self, timeout_s=0.001):
+        if select.select([self.socket], [], [], timeout_s)[0]:
+            self.wire_bytes += len(data := self.socket.recv(1 << 20))
+            self.worker.feed(self.change(data))
+            self.say()
+        mail, self.ending = _sender.collect(self.queue)
+        self.mail += mail
+
+    def until(self, is_done):
+        deadline = perf_counter() + PATIENCE_S
+        while not is_done():
+            assert perf_counter() < deadline
+            self.turn()
+
+    def grant(self, size_bytes):
+        self.worker.granted = size_bytes
+        self.say(b"!")
+        self.until(lambda: self.mail.endswith(b"!"))
+        self.mail = b""
+
+
+@pytest.mark.parametrize("is_lent", [False, True])
+def test_a_body_stops_at_the_grant_and_goes_on_when_that_rises(is_lent):
+    pair, piece = Pair(), pages.allocate(pages.BORROW_BYTES).data
+    piece[:] = random.Random(0).randbytes(len(piece))
+    pair.grant(0)
+    pair.push(b"free", piece, b"behind", is_lent=is_lent)
+    for granted in (4, 5, 300_000, 300_001, len(piece) + 3):
+        pair.grant(granted)
+        expected_bytes = segments.OVERHEAD_BYTES + segments.BODY_START + granted
+        pair.until(lambda expected_bytes=expected_bytes: pair.wire_bytes >= expected_bytes)
+        pair.turn(0.01)
+        assert (pair.wire_bytes, pair.got) == (expected_bytes, b"free")
+    pair.grant(len(piece) + 4)
+    pair.until(lambda: pair.got == b"free" + piece + b"behind")
+
+
+def exchange(seed):
+    draw, pair, pushed, said = random.Random(seed), Pair(), b"", b""
+
+    def damage(data):
+        if draw.random() < 0.9:
+            return data
+        start = draw.choice([draw.randrange(len(data)), draw.randrange(len(data)) % 70, len(data) - 1])
+        return data[:start] + bytes([data[start] ^ 1]) + data[start + 1 :]
+
+    pair.change = damage
+    for _ in range(60):
+        body = draw.randbytes(draw.choice([1, 100, 1025, 20_000, 70_000]))
+        if (event := draw.randrange(5)) == 0:
+            pair.say(body)
+            said += body
+        elif event == 1:
+            pair.push(body := body * draw.choice([1, 5]), is_lent=draw.random() < 0.3)
+            pushed += body
+        elif event == 2:
+            pair.worker.granted = draw.randrange(len(pushed) + 1)
+            pair.say(b"")
+        else:
+            pair.turn(0)
+        assert pushed.startswith(pair.got) and said.startswith(pair.mail)
+    pair.change, pair.worker.granted = bytes, segments.UNLIMITED
+    for _ in range(3):  # Heartbeats show the loss of a header that was itself to mend damage.
+        pair.say(b"beat")
+        pair.push(b"beat")
+        said, pushed = said + b"beat", pushed + b"beat"
+        pair.turn()
+    pair.until(lambda: (pair.got, pair.mail) == (pushed, said))
+    assert pair.ending == -1
+    return _sender.state(pair.queue)[1]
+
+
+SANITIZED = """
+import importlib.util, sys, tailrace.net
+spec = importlib.util.spec_from_file_location("tailrace.net._sender", sys.argv[1])
+tailrace.net._sender = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(tailrace.net._sender)
+from tests.unit.net import test_channel
+assert sum(map(test_channel.exchange, range(int(sys.argv[2])))) > int(sys.argv[2])
+test_channel.test_a_prepared_step_leaves_with_what_it_holds_when_launched_and_only_during_a_rest()
+test_channel.test_the_thread_answers_the_same_heartbeat_until_there_is_mail()
+"""
+
+
+def test_bodies_come_once_and_in_order_through_damage_and_grants_under_sanitizers(tmp_path):
+    runtime = subprocess.check_output(["gcc", "-print-file-name=libasan.so"], text=True).strip()
+    if not os.path.isabs(runtime):
+        pytest.skip("this compiler has no sanitizers")
+    source, built = Path(tailrace.net.__file__).with_name("sender.c"), tmp_path / "sanitized.so"
+    flags = ["-g", "-shared", "-fPIC", "-pthread", "-fsanitize=address,undefined", "-fno-sanitize-recover"]
+    subprocess.run(["gcc", *flags, "-I", sysconfig.get_path("include"), source, "-o", built], check=True)
+    checked = {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
+    command = [sys.executable, "-c", SANITIZED, built, os.environ.get("SEEDS", "40")]
+    subprocess.run(command, env=os.environ | checked, cwd=Path(__file__).parents[3], check=True)
+
+
+def test_a_peer_that_breaks_the_rules_ends_the_channel():
+    pair = Pair()
+    pair.worker._received = 1
+    pair.say(b"")
+    pair.until(lambda: pair.ending == errno.EPROTO)
+
+
+def test_mail_that_nobody_collects_is_left_in_the_socket():
+    pair, sent_bytes = Pair(), 0
+    pair.socket.settimeout(0.2)
+    with suppress(TimeoutError):
+        while sent_bytes < 64 << 20:
+            pair.socket.sendall(b"".join(pair.worker.parts_for(bytes(50_000))))
+            sent_bytes += 50_000
+    assert sent_bytes < 4 << 20
+    pair.socket.settimeout(None)
+    eventually(lambda: pair.turn() or len(pair.mail) >= sent_bytes)
+
+
+def rest(pair, others=(), alarm=-1):
+    _sender.rest(pair.queue, others, b"well?", b"well.", 3, 1, alarm, 100.0, perf_counter() + 50)
+
+
+def test_the_thread_answers_the_same_heartbeat_until_there_is_mail():
+    control, bulk, alarm = Pair(), Pair(), _copy.timer()
+    rest(control, (bulk.queue,), alarm)
+    control.say(*[b"well?"] * 5)
+    control.until(lambda: control.got == b"well." * 5)
+    bulk.until(lambda: bulk.got == b"well." * 2)
+    assert not control.mail and _sender.due(control.queue) > perf_counter() + 50
+    control.say(b"other", b"well?")
+    control.until(lambda: control.mail == b"otherwell?")
+    assert _sender.due(control.queue) < perf_counter()
+    assert _sender.wake(control.queue)[0] == 6 and control.got == b"well." * 5
+    os.close(alarm)
+
+
+def test_a_prepared_step_leaves_with_what_it_holds_when_launched_and_only_during_a_rest():
+    control, bulk = Pair(), Pair()
+    summary, piece = bytearray(4), bytearray(100_000)
+    parts = [(control, b"head"), (control, summary), (bulk, b"head"), (bulk, piece)]
+    prepared = [(pair.queue, b"", memoryview(body), False, 0.001) for pair, body in parts]
+    launched, withdrawn, late = (_sender.prepare((control.queue, bulk.queue), prepared) for _ in range(3))
+    assert not _sender.launch(launched)
+    rest(control, (bulk.queue,))
+    summary[:], piece[-4:] = b"peak", b"last"
+    assert not _sender.withdraw(withdrawn)
+    assert [_sender.launch(step) for step in (launched, launched, withdrawn)] == [True, False, False]
+    _sender.wake(control.queue)
+    assert not _sender.launch(late) and _sender.withdraw(launched)
+    bulk.push(b"later")
+    control.until(lambda: control.got == b"headpeak")
+    bulk.until(lambda: bulk.got == b"head" + piece + b"later")
