@@ -8,6 +8,7 @@ else is added in the order of the walk. Strides only decide how the elements are
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain
 from math import ceil, prod
 from typing import Any, NamedTuple, TypeAlias
 
@@ -74,7 +75,7 @@ class Bound:
     outputs: tuple[Layout, ...]
     operands: tuple[Layout, ...]
     walk: tuple[tuple[int, int], ...]
-    """Each axis' number and length, from the slowest to the fastest."""
+    """Each axis' number and length, from the slowest to the fastest. A kernel of several boxes has none."""
     plans: tuple[Array, ...]
 
     def empty(self) -> list[Array]:
@@ -87,6 +88,9 @@ class Bound:
     def ready(self, operand: int, nbytes: int) -> int:
         """How many elements can be walked once so many bytes from an operand's first element have arrived."""
         layout, end = self.operands[operand], 0
+        if not self.walk:
+            spans = [(length - 1) * max(0, stride) for length, stride in zip(*layout[1:], strict=True)]
+            return self.size * (nbytes >= sum(spans) + layout.dtype.itemsize)
         strides = [max(0, layout.stride(axis, len(self.walk))) for axis, _ in self.walk]
         spans = [(length - 1) * stride for (_, length), stride in zip(self.walk, strides, strict=True)]
         if (room := nbytes - layout.dtype.itemsize) >= sum(spans):
@@ -140,7 +144,7 @@ def _bind(program: Program, given: Any, order: Any, outputs: Any) -> Bound:
         raise ValueError("a kernel's outputs must have its values' shape and types")
     kept = [1 if axis in program.axes else length for axis, length in enumerate(shape)]
     outputs = outputs or [Layout.dense(output.dtype, kept, order) for output in program.outputs]
-    if program.edges:
+    if program.outputs[0].kind in ("histogram", "bincount"):
         plans, outputs = _histogram(program, layouts, shape, order)
     elif program.outputs[0].kind == "variance":
         plans = _variance(program, operands, outputs[0], shape, order)
@@ -148,6 +152,44 @@ def _bind(program: Program, given: Any, order: Any, outputs: Any) -> Bound:
     else:
         plans = [_walk(program, [*operands, *outputs], shape, order)]
     return bound_by(plans, layouts, outputs, [(axis, shape[axis]) for axis in order])
+
+
+class Box(NamedTuple):
+    """A part of a kernel's work, in which each of a program's operands lies within one array."""
+
+    program: Program
+    shape: tuple[int, ...]
+    operands: tuple[Layout, ...]
+    """Each has the shape that the operand has over all boxes, and the strides that it has in this one."""
+    places: tuple[tuple[int, int], ...]
+    """For each operand: the number of its array, and the offset there in bytes."""
+    start: tuple[int, ...]
+
+
+def bind_boxes(
+    boxes: Sequence[Box], arrays: Sequence[Layout], shape: Sequence[int], order: Sequence[int]
+) -> Bound:
+    """One kernel for boxes that cover a shape, and all store or fold into one output. The largest goes first."""
+    boxes = sorted(boxes, key=lambda box: -prod(box.shape))
+    (kind, _, dtype), axes = boxes[0].program.outputs[0], boxes[0].program.axes
+    output = Layout.dense(dtype, [1 if axis in axes else length for axis, length in enumerate(shape)], order)
+    walks, table = [], []
+    fastest = next((axis for axis in reversed(order) if shape[axis] > 1), None)
+    for program, lengths, operands, places, start in boxes:
+        if (
+            fastest is not None and lengths[fastest] == 1
+        ):  # Any stride will do, and the usual one saves compiling.
+            operands = tuple([_with_stride(x, fastest - len(shape), x.dtype.itemsize) for x in operands])
+        walks.append(_walk(program, [*operands, output], lengths, order, shape))
+        offset = sum(index * output.stride(axis, len(shape)) for axis, index in enumerate(start))
+        table += [walks[-1].ctypes.data, *chain(*places), len(arrays), offset]
+    head = plan("boxes", prod(shape), len(arrays) + 1, *_filling(kind, output), len(boxes), *table)
+    return bound_by([head, *walks], arrays, [output], ())
+
+
+def _with_stride(layout: Layout, axis: int, stride: int) -> Layout:
+    strides = [stride if n == axis else own for n, own in enumerate(layout.strides, -len(layout.strides))]
+    return layout._replace(strides=tuple(strides))
 
 
 def bound_by(
@@ -172,14 +214,28 @@ def _is_readable(layout: Layout) -> bool:
     return layout.dtype.name in DTYPES and layout.dtype.isnative and len(layout.shape) == len(layout.strides)
 
 
-def _walk(program: Program, arrays: Sequence[Layout], shape: Sequence[int], order: Sequence[int]) -> Array:
-    """The `Walk` of `walk.h`. Axes that continue each other in all arrays become one."""
+def _walk(
+    program: Program,
+    arrays: Sequence[Layout],
+    shape: Sequence[int],
+    order: Sequence[int],
+    whole: Sequence[int] = (),
+) -> Array:
+    """The `Walk` of `walk.h`. Axes that continue each other in all arrays become one.
+
+    A box of a `whole` keeps the axes of that, so that all boxes share their code. It adds to its outputs.
+    """
     lengths: list[int] = []
     strides: list[list[int]] = []
     reduced: list[bool] = []
-    for axis in reversed([axis for axis in order if shape[axis] != 1]):
+    for axis in reversed([axis for axis in order if (whole or shape)[axis] != 1]):
         own, is_reduced = [x.stride(axis, len(shape)) for x in arrays], axis in program.axes
-        if lengths and is_reduced == reduced[-1] and own == [lengths[-1] * stride for stride in strides[-1]]:
+        if (
+            lengths
+            and not whole
+            and is_reduced == reduced[-1]
+            and own == [lengths[-1] * stride for stride in strides[-1]]
+        ):
             lengths[-1] *= shape[axis]
         else:
             lengths, strides, reduced = [*lengths, shape[axis]], [*strides, own], [*reduced, is_reduced]
@@ -188,11 +244,11 @@ def _walk(program: Program, arrays: Sequence[Layout], shape: Sequence[int], orde
         line_axes, lengths, strides = 2, [lengths[0], 1, *lengths[1:]], [strides[0], *strides]
     fastest = strides[0] if strides else [x.dtype.itemsize for x in arrays]
     size, line = prod(shape), prod(lengths[:line_axes])
-    accesses = [_access(x, stride, size) for x, stride in zip(arrays, fastest, strict=True)]
+    accesses = [_access(x, stride, prod(whole or shape)) for x, stride in zip(arrays, fastest, strict=True)]
     operands = len(arrays) - len(program.outputs)
     for n in range(operands, len(arrays)):
         spacing = 0 if line_axes else 1 if fastest[n] == arrays[n].dtype.itemsize else loops.SCATTERED
-        accesses[n] = Access(arrays[n].dtype.name, spacing)
+        accesses[n] = Access(arrays[n].dtype.char, spacing)
     nest = Nest(program.steps, program.outputs, tuple(accesses), line_axes, takes_rows)
     while len(lengths) < nest.depth:
         lengths, strides = [*lengths, 1], [*strides, fastest]
@@ -212,11 +268,16 @@ def _walk(program: Program, arrays: Sequence[Layout], shape: Sequence[int], orde
         ]
     fills: list[int] = []
     for output, layout in zip(program.outputs, arrays[operands:], strict=True):
-        pattern = np.full(8, loops.neutral(output.kind, layout.dtype), layout.dtype).view(np.int64)[0]
-        fills += [0 if output.kind == "values" else layout.nbytes, int(pattern)]
+        fills += (0, 0) if whole else _filling(output.kind, layout)
     head = compiled(nest) if size else 0, len(program.outputs), len(lengths), nest.depth
     table = [*lengths, *aheads, *[stride for row in strides for stride in row], *fills]
     return plan("walk", size, len(arrays), *head, line * bool(line_axes), block, most_rows, *table)
+
+
+def _filling(kind: str, output: Layout) -> tuple[int, int]:
+    """How many of an output's bytes are filled before a walk, and the eight that they repeat."""
+    pattern = np.full(8, loops.neutral(kind, output.dtype), output.dtype).view(np.int64)[0]
+    return 0 if kind == "values" else output.nbytes, int(pattern)
 
 
 def _access(layout: Layout, stride: int, size: int) -> Access:
@@ -226,7 +287,7 @@ def _access(layout: Layout, stride: int, size: int) -> Access:
         spacing = loops.NUMBER
     elif rest or not 0 <= spacing * (1 + (dtype.kind == "c")) <= loops.WIDEST_SPACING:
         spacing = loops.SCATTERED
-    return Access(dtype.name, spacing, spacing > 0 and prod(layout.shape) == size)
+    return Access(dtype.char, spacing, spacing > 0 and prod(layout.shape) == size)
 
 
 def _variance(
@@ -269,18 +330,21 @@ def _histogram(
 ) -> tuple[list[Array], list[Layout]]:
     """The `Histogram` of `histogram.h`, whose walk stores the samples a batch at a time."""
     count, slots = program.operands - program.edges, program.outputs[0].slots
-    bins = [prod(edges.shape) - 1 for edges in layouts[count:]]
+    bins = [prod(edges.shape) - 1 for edges in layouts[count:]] or [program.groups]
     if any(x != Layout.dense(_DOUBLE, x.shape[:1], [0]) for x in layouts[count:]) or min(bins) < 1:
         raise ValueError("a histogram's edges are contiguous float64, with two or more on each axis")
     if prod(bins) > MOST_BINS:
         raise ValueError(f"a histogram has at most {MOST_BINS:,} bins")
     moved = [n - program.edges * (n >= count) for n in range(program.operands + len(program.steps))]
     steps = tuple(step._replace(arguments=tuple(moved[n] for n in step.arguments)) for step in program.steps)
-    samples = Program(count, steps, tuple(Output("values", (moved[slot],), "float64") for slot in slots))
+    outputs = [Output("values", (moved[slot],), "float64") for slot in slots]
+    if not program.edges:
+        outputs[0] = outputs[0]._replace(dtype="int64")
+    samples = Program(count, steps, tuple(outputs))
     walk = _walk(
-        samples, [*layouts[:count], *[Layout.dense(_DOUBLE, shape, order)] * len(slots)], shape, order
+        samples, [*layouts[:count], *[Layout.dense(x.dtype, shape, order) for x in outputs]], shape, order
     )
     histogram = plan(
-        "histogram", prod(shape), len(layouts) + 1, walk.ctypes.data, prod(bins), len(bins), *bins
+        "histogram", prod(shape), len(layouts) + 1, walk.ctypes.data, prod(bins), program.edges, *bins
     )
     return [histogram, walk], [Layout.dense(_DOUBLE, [1, *bins], range(len(bins) + 1))]

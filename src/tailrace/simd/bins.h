@@ -33,3 +33,11 @@ TARGET static void VARIANT(place_on_axis)(const Bins *axis, const double *values
     for (int n = 0; n < count; n++)
         places[n] = (places[n] * length + bins[n]) | (((values[n] >= low) & (values[n] <= high) & (places[n] >= 0)) - 1);
 }
+
+/* Labels are their own places. Returns whether they are all below `groups`. */
+TARGET static int VARIANT(place_labels)(const int64_t *labels, int count, int64_t groups, int *restrict places) {
+    int64_t highest = -1;
+    for (int n = 0; n < count; n++)
+        places[n] = (uint64_t)labels[n] < (uint64_t)groups ? labels[n] : -1, highest = Py_MAX(highest, labels[n]);
+    return highest < groups;
+}

@@ -16,13 +16,16 @@ typedef struct {
 } Bins;
 
 typedef void PlaceOnAxis(const Bins *, const double *, int, int *);
+typedef int PlaceLabels(const int64_t *, int, int64_t, int *);
 
-static PlaceOnAxis *place_on_axis; /* The one for this processor. */
+/* The loops for this processor. */
+static PlaceOnAxis *place_on_axis;
+static PlaceLabels *place_labels;
 
 typedef struct {
     Kernel kernel;
     const Walk *walk; /* Its outputs are the variables, and then perhaps the weights. */
-    int64_t all_bins, axes, bins[];
+    int64_t all_bins, axes, bins[]; /* Without axes, the one variable holds the numbers of the bins as int64. */
 } Histogram;
 
 typedef union {
@@ -38,6 +41,8 @@ typedef struct {
      * lie outside the edges. */
     _Alignas(CACHE_LINE_BYTES) double batches[][HISTOGRAM_BATCH];
 } Counting;
+
+INLINE int has_weights(const Histogram *histogram) { return histogram->walk->outputs > Py_MAX(1, histogram->axes); }
 
 INLINE int64_t counter_rows(const Histogram *histogram) {
     return histogram->all_bins <= FEW_BINS ? 1 + histogram->all_bins : 0;
@@ -92,9 +97,11 @@ static void count_batch(const Histogram *histogram, Counting *counting, Walking 
     int places[HISTOGRAM_BATCH] = {0};
     for (int axis = 0; axis < histogram->axes; axis++)
         place_on_axis(counting->axes + axis, counting->batches[axis], count, places);
+    if (!histogram->axes && !place_labels((const int64_t *)counting->batches[0], count, histogram->all_bins, places))
+        walking->flags |= KERNEL_GAVE_UP;
     for (int n = count; n % COUNTERS; n++)
         places[n] = -1;
-    const double *weights = walk->outputs > histogram->axes ? counting->batches[histogram->axes] : NULL;
+    const double *weights = has_weights(histogram) ? counting->batches[walk->outputs - 1] : NULL;
     Counter(*counters)[COUNTERS] = counters_of(histogram, counting) + 1;
     if (!counter_rows(histogram)) {
         for (int n = 0; n < count; n++)
@@ -125,11 +132,10 @@ static int finish_histogram(const Kernel *kernel, void *state) {
     Counting *counting = aligned(state);
     add_to_histogram(kernel, state, kernel->size, NULL);
     Counter(*counters)[COUNTERS] = counters_of(histogram, counting);
-    int has_weights = histogram->walk->outputs > histogram->axes;
     Modes modes = default_modes();
     for (int64_t row = 1; row < counter_rows(histogram); row++)
         for (int turn = 0; turn < COUNTERS; turn++)
-            counting->totals[row - 1] += has_weights ? counters[row][turn].weight : counters[row][turn].count;
+            counting->totals[row - 1] += has_weights(histogram) ? counters[row][turn].weight : counters[row][turn].count;
     restore_modes(modes);
     return ((Walking *)aligned(counters + counter_rows(histogram)))->flags;
 }

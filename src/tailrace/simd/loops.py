@@ -76,6 +76,8 @@ class _Loops(Code):
         self.variables: list[str] = []
         self._nest, count = nest, len(nest.arrays)
         self._operands = count - len(nest.outputs)
+        self._read = {slot for step in nest.steps for slot in step.arguments}
+        self._read |= {slot for output in nest.outputs for slot in output.slots}
         self._outputs = list(enumerate(nest.outputs, self._operands))
         self._counts = [self._entry("i64", "%counts", axis) for axis in range(nest.depth)]
         # The walk's table has one more row before the strides, which says how far ahead to fetch.
@@ -202,7 +204,7 @@ class _Loops(Code):
         """Adds the operands with these spacings, or else all, and the steps that can then be done."""
         values = dict(known)
         for n, access in enumerate(self._nest.arrays[: self._operands]):
-            if n not in values and (spacings is None or access.spacing in spacings):
+            if n in self._read and n not in values and (spacings is None or access.spacing in spacings):
                 values[n] = self._load(n, row[n], at, mask)
         for slot, (function, dtype, arguments) in enumerate(self._nest.steps, self._operands):
             if slot not in values and all(argument in values for argument in arguments):

@@ -36,6 +36,7 @@ typedef struct {
     void (*fold32)(const Fold *);
     void (*fold64)(const Fold *);
     PlaceOnAxis *place_on_axis;
+    PlaceLabels *place_labels;
     Pack *to_codes32, *to_codes64;
     Unpack *from_codes32, *from_codes64;
 } Loops;
@@ -80,7 +81,7 @@ static void choose_loops(long lanes) {
     loops = widest_loops(lanes);
     add_few_singles = widest_loops(Py_MIN(lanes, FEW_FEATURES))->add_rows32;
     add_singles = loops->add_rows32, add_doubles = loops->add_rows64;
-    place_on_axis = loops->place_on_axis;
+    place_on_axis = loops->place_on_axis, place_labels = loops->place_labels;
 }
 
 static const struct {
@@ -89,6 +90,7 @@ static const struct {
     int64_t (*state_bytes)(const Kernel *);
 } kinds[] = {
     {"walk", {begin_walk, add_to_walk, finish_walk}, walk_state_bytes},
+    {"boxes", {begin_boxes, add_to_boxes, finish_boxes}, boxes_state_bytes},
     {"variance", {begin_variance, add_to_variance, finish_variance}, variance_state_bytes},
     {"histogram", {begin_histogram, add_to_histogram, finish_histogram}, histogram_state_bytes},
     {"scatter", {begin_scatter, add_to_scatter, finish_scatter}, scatter_state_bytes},

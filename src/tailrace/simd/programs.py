@@ -31,7 +31,7 @@ OUTPUTS: dict[str, tuple[str, ...]] = {
     **dict.fromkeys(["min", "max"], ("bool", *INTEGERS, *REALS)),
     **dict.fromkeys(["nanmin", "nanmax"], REALS),
     "variance": ("float64", "complex128"),
-    "histogram": ("float64",),
+    **dict.fromkeys(["histogram", "bincount"], ("float64",)),
 }
 """The types that each kind of output may have."""
 MOST_OPERANDS, MOST_STEPS, MOST_OUTPUTS = 48, 128, 40
@@ -55,7 +55,8 @@ class Output(NamedTuple):
     """An array that a program fills from a slot's values, which are first converted to `dtype`.
 
     A variance stacks the count, the mean and the sum of squares about it. A histogram has a slot for each
-    variable, and then perhaps one for weights. Its array starts with an axis of length 1.
+    variable, and then perhaps one for weights. Its array starts with an axis of length 1. A bincount is
+    the same for one slot of labels. It passes over negative ones, and gives up at one that is too high.
     """
 
     kind: str
@@ -71,11 +72,13 @@ class Program(NamedTuple):
     """The axes that are reduced. They stay with length 1."""
     edges: int = 0
     """How many variables a histogram has. Their edges are its last operands, and are not broadcast."""
+    groups: int = 0
+    """How many labels a bincount has."""
 
 
 def check(program: Program) -> None:
     """Raises ValueError unless the program is well formed, whatever its operands."""
-    operands, steps, outputs, axes, edges = program
+    operands, steps, outputs, axes, edges, groups = program
     is_short = operands <= MOST_OPERANDS and len(steps) <= MOST_STEPS and len(outputs) <= MOST_OUTPUTS
     if not (is_short and outputs and 0 <= edges < operands):
         raise ValueError("a kernel's program is too long, or lacks operands or outputs")
@@ -89,11 +92,13 @@ def check(program: Program) -> None:
         if not (is_typed and len(step.arguments) == count and are_known(step.arguments, slot)):
             raise ValueError(f"a kernel cannot do {step}")
     for output in outputs:
-        is_alone = output.kind in ("variance", "histogram")
-        fits = edges > 0 and len(output.slots) - edges in (0, 1)
+        is_alone = output.kind in ("variance", "histogram", "bincount")
+        variables = {"histogram": edges, "bincount": int(groups > 0)}.get(output.kind)
         if not (
             output.dtype in OUTPUTS.get(output.kind, ())
-            and (fits if output.kind == "histogram" else len(output.slots) == 1 and not edges)
+            and len(output.slots)
+            in ((1,) if variables is None else (variables, variables + 1) * (variables > 0))
+            and (output.kind == "histogram" or not edges)
             and are_known(output.slots, operands + len(steps))
             and not (is_alone and len(outputs) > 1)
             and not (output.kind == "values" and axes)
@@ -129,5 +134,7 @@ def cost(program: Program) -> int:
         if function not in ("astype", "real", "imag")
     )
     for kind, slots, dtype in program.outputs:
-        total += {"variance": 4, "histogram": 30 * len(slots)}.get(kind, 2) * (1 + (dtype in COMPLEXES))
+        total += {"variance": 4, "histogram": 30 * len(slots), "bincount": 30}.get(kind, 2) * (
+            1 + (dtype in COMPLEXES)
+        )
     return total

@@ -43,7 +43,7 @@ static const Loops VARIANT(loops) = {
     VARIANT(survey32),  VARIANT(survey64),
     VARIANT(add_rows32), VARIANT(add_rows64), VARIANT(project),  VARIANT(decode),
     VARIANT(encode),    VARIANT(to_half32), VARIANT(to_half64), VARIANT(to_single),
-    VARIANT(fold32),    VARIANT(fold64),    VARIANT(place_on_axis),
+    VARIANT(fold32),    VARIANT(fold64),    VARIANT(place_on_axis), VARIANT(place_labels),
     VARIANT(to_codes32),    VARIANT(to_codes64),    VARIANT(from_codes32),  VARIANT(from_codes64),
 };
 

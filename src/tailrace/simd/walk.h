@@ -68,6 +68,14 @@ static int64_t walk_state_bytes(const Kernel *kernel) {
     return CACHE_LINE_BYTES + sizeof(Walking) + ((const Walk *)kernel)->outputs * RUNNING_BYTES;
 }
 
+static void fill_output(char *output, int64_t bytes, int64_t pattern) {
+    int64_t filled = 0;
+    for (; filled + 8 <= bytes; filled += 8)
+        memcpy(output + filled, &pattern, 8);
+    if (filled < bytes)
+        memcpy(output + filled, &pattern, bytes - filled);
+}
+
 static void begin_walk(const Kernel *kernel, void *state, char *const *arrays) {
     const Walk *walk = (const Walk *)kernel;
     Walking *walking = aligned(state);
@@ -75,14 +83,8 @@ static void begin_walk(const Kernel *kernel, void *state, char *const *arrays) {
     memcpy(walking->arrays, arrays, kernel->arrays * sizeof *arrays);
     memset(walking->running, 0, walk->outputs * RUNNING_BYTES);
     const int64_t *fill = walk->table + walk->axes + (1 + walk->axes) * kernel->arrays;
-    for (int64_t n = kernel->arrays - walk->outputs; n < kernel->arrays; n++, fill += 2) {
-        char *output = arrays[n];
-        int64_t bytes = fill[0], pattern = fill[1], filled = 0;
-        for (; filled + 8 <= bytes; filled += 8)
-            memcpy(output + filled, &pattern, 8);
-        if (filled < bytes)
-            memcpy(output + filled, &pattern, bytes - filled);
-    }
+    for (int64_t n = kernel->arrays - walk->outputs; n < kernel->arrays; n++, fill += 2)
+        fill_output(arrays[n], fill[0], fill[1]);
 }
 
 /* Calls the loop for the largest box that starts at the walk's place and has at most `room` elements. */
@@ -123,6 +125,58 @@ static void add_to_walk(const Kernel *kernel, void *state, int64_t end, const Fe
 static int finish_walk(const Kernel *kernel, void *state) {
     add_to_walk(kernel, state, kernel->size, NULL);
     return ((Walking *)aligned(state))->flags;
+}
+
+/* Several walks, one after the other, that each take a box of the same output. Only the first goes by stretches, and it
+ * cannot tell which elements have arrived. */
+typedef struct {
+    Kernel kernel;
+    int64_t filled_bytes, pattern, count;
+    int64_t table[]; /* For each box: its walk, and for each array of that, which of the kernel's it lies in and where. */
+} Boxes;
+
+typedef struct {
+    char *arrays[WALK_ARRAYS];
+    char walking[];
+} Boxing;
+
+INLINE const Kernel *walk_of_box(const int64_t *box) { return (const Kernel *)(intptr_t)*box; }
+
+static int64_t boxes_state_bytes(const Kernel *kernel) {
+    return CACHE_LINE_BYTES + sizeof(Boxing) + walk_of_box(((const Boxes *)kernel)->table)->state_bytes;
+}
+
+static void begin_box(const int64_t *box, Boxing *boxing) {
+    char *own[WALK_ARRAYS];
+    for (int64_t n = 0; n < walk_of_box(box)->arrays; n++)
+        own[n] = boxing->arrays[box[1 + 2 * n]] + box[2 + 2 * n];
+    begin_walk(walk_of_box(box), boxing->walking, own);
+}
+
+static void begin_boxes(const Kernel *kernel, void *state, char *const *arrays) {
+    const Boxes *boxes = (const Boxes *)kernel;
+    Boxing *boxing = aligned(state);
+    memcpy(boxing->arrays, arrays, kernel->arrays * sizeof *arrays);
+    fill_output(arrays[kernel->arrays - 1], boxes->filled_bytes, boxes->pattern);
+    begin_box(boxes->table, boxing);
+}
+
+static void add_to_boxes(const Kernel *kernel, void *state, int64_t end, const Fetch *fetch) {
+    const Kernel *first = walk_of_box(((const Boxes *)kernel)->table);
+    add_to_walk(first, ((Boxing *)aligned(state))->walking, (double)end / kernel->size * first->size, fetch);
+}
+
+static int finish_boxes(const Kernel *kernel, void *state) {
+    const Boxes *boxes = (const Boxes *)kernel;
+    Boxing *boxing = aligned(state);
+    const int64_t *box = boxes->table;
+    int flags = 0;
+    for (int64_t n = 0; n < boxes->count; n++, box += 1 + 2 * walk_of_box(box)->arrays) {
+        if (n)
+            begin_box(box, boxing);
+        flags |= finish_walk(walk_of_box(box), boxing->walking);
+    }
+    return flags;
 }
 
 /* A variance sums the distances from a rough mean, and their squares. That is the mean of the first values along the

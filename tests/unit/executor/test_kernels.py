@@ -342,7 +342,7 @@ def test_a_histogram_puts_the_values_beside_each_edge_where_numpy_does(dtype, ed
 @pytest.mark.parametrize(("shape", "axis"), [((7,), 0), ((9, 31, 17), 0), ((9, 31, 1), 1), ((2, 3, 300), 2)])
 @np.errstate(invalid="ignore")
 def test_a_gradient_equals_numpy_to_the_bit(rng, layout, dtype, shape, axis, monkeypatch):
-    monkeypatch.setattr("tailrace.executor.kernels.gradients.TILE_ELEMENTS", 0)
+    monkeypatch.setattr("tailrace.executor.kernels.gradients.FEW_ELEMENTS", 0)
     values, uneven = rng.normal(size=shape).astype(dtype), np.geomspace(1, 2, shape[axis])
     values.flat[3], values.flat[-1] = np.nan, np.inf
     spacings = 0.3, 2, uneven, uneven.astype("f4"), np.arange(shape[axis]) * 0.5, np.arange(shape[axis]) ** 2

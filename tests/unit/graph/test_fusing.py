@@ -198,7 +198,7 @@ def random_field(rng):
 
 
 def test_a_gradient_of_blocks_that_are_not_joined_has_numpys_bits(lanes, monkeypatch):
-    monkeypatch.setattr("tailrace.executor.kernels.gradients.TILE_ELEMENTS", 0)
+    monkeypatch.setattr("tailrace.executor.kernels.gradients.FEW_ELEMENTS", 0)
     for number in range(40):
         sim, axis, spacing = random_field(np.random.default_rng((lanes, number)))
         found, expected = (

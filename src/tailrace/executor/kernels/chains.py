@@ -48,12 +48,11 @@ class Chain:
         arrays = [*map(readable, operands)]
         if all(array.size <= FEW_ELEMENTS for array in arrays):
             return self._by_numpy(arrays)
-        return run(self._storing, arrays)
+        return run(self.program(), arrays)
 
     def fill(self, out: Array, *operands: Any) -> None:
         """Stores the values in an array of their type, or a narrower one. It may be one of the operands."""
-        program = self._storing if out.dtype == self.dtype else self.program(out.dtype)
-        run(program, [*map(readable, operands)], out)
+        run(self.program(out.dtype), [*map(readable, operands)], out)
 
     def reduce(self, reducer: Reducer, *operands: Any) -> Array:
         """Returns the reducer's partial result for the chain's values, without storing those."""
@@ -63,30 +62,27 @@ class Chain:
 
     def program(self, dtype: np.dtype[Any] | None = None) -> Program:
         """The program that stores the values."""
-        return self._ending("values", dtype or self.dtype)
+        if (key := dtype or self.dtype) not in self._programs:
+            self._programs[key] = self._ending("values", key)
+        return self._programs[key]  # type: ignore[no-any-return]
 
     def reducing(self, reducer: Reducer) -> Program | None:
         """The program whose output is the reducer's partial result, if there can be one."""
-        kind = "variance" if isinstance(reducer, Variance) else _KINDS.get(reducer.ufunc, "")
-        if reducer not in self._reducing:
+        if reducer not in self._programs:
+            kind = "variance" if isinstance(reducer, Variance) else _KINDS.get(reducer.ufunc, "")
             is_safe = reducer.dtype == bool or np.can_cast(self.dtype, reducer.dtype)
             fits = is_safe and reducer.dtype.name in programs.OUTPUTS.get(kind, ())
-            self._reducing[reducer] = self._ending(kind, reducer.dtype, reducer.axes) if fits else None
-        return self._reducing[reducer]
+            self._programs[reducer] = self._ending(kind, reducer.dtype, reducer.axes) if fits else None
+        return self._programs[reducer]  # type: ignore[no-any-return]
 
     def _ending(self, kind: str, dtype: np.dtype[Any], axes: tuple[int, ...] = ()) -> Program:
         steps = [programs.Step(function.__name__, own.name, slots) for (function, slots), own in self._typed]
         steps.append(programs.Step("astype", self.dtype.name, (self.operands + len(steps) - 1,)))
-        return Program(
-            self.operands, (*steps,), (Output(kind, (self.operands + len(self.steps),), dtype.name),), axes
-        )
+        output = Output(kind, (self.operands + len(self.steps),), dtype.name)
+        return Program(self.operands, (*steps,), (output,), axes)
 
     @cached_property
-    def _storing(self) -> Program:
-        return self.program()
-
-    @cached_property
-    def _reducing(self) -> dict[Reducer, Program | None]:
+    def _programs(self) -> dict[Any, Any]:
         return {}
 
     @cached_property
@@ -113,12 +109,16 @@ def identity(dtype: np.dtype[Any]) -> Chain:
 def run(program: Program, operands: Sequence[Array], out: Array | None = None) -> Array:
     """Returns a program's one output."""
     (out,), flags = binding.run(program, operands, out)
-    # NumPy meets the same trouble here, and reports it as `np.errstate` says.
+    report(flags)
+    return out
+
+
+def report(flags: int) -> None:
+    """NumPy meets the same trouble as a kernel has, and reports it as `np.errstate` says."""
     if flags & binding.OVERFLOWED:
         np.square(1e300)
     if flags & binding.UNDERFLOWED:
         np.square(1e-300)
-    return out
 
 
 def readable(operand: Any) -> Array:

@@ -1,16 +1,19 @@
 """`np.gradient` of one chunk, with the very bits that it gives for the whole array."""
 
-from collections.abc import Callable, Sequence
-from functools import partial
+from bisect import bisect_right
+from collections.abc import Callable
+from functools import lru_cache, partial
 from itertools import accumulate, pairwise
+from math import prod
 from typing import Any
 
 import numpy as np
 
 from tailrace.executor.kernels import ranges
-from tailrace.executor.kernels.chains import DOUBLE, DTYPES, SINGLE, Chain
+from tailrace.executor.kernels.chains import DTYPES, FEW_ELEMENTS, READABLE, Chain, report
 from tailrace.executor.kernels.reducers import Array
-from tailrace.executor.kernels.tiles import TILE_ELEMENTS
+from tailrace.executor.kernels.scanning import MOST_ARRAYS
+from tailrace.simd.binding import Bound, Box, Layout, bind_boxes, order_of
 
 _CENTRAL_DIFFERENCE = ((np.subtract, (0, 1)), (np.divide, (3, 2)))
 _WEIGHTED_SUM = (
@@ -22,43 +25,24 @@ _WEIGHTED_SUM = (
 def gradient(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any, *chunks: Array) -> Array:
     """The chunks lie end to end on the axis, from `start`. On each inner side, one plane is not kept.
 
-    Chains compute the inner planes, from the chunks where they lie.
+    One kernel computes all planes, from the chunks where they lie.
     NumPy keeps small arrays, for which it is quicker, and the types that a chain does not have.
     """
-    largest = max(chunks, key=np.size)
-    seams = [0, *accumulate(chunk.shape[axis] for chunk in chunks)]
-    count = seams[-1]
-
-    def planes(first: int, end: int) -> Array:
-        parts = [
-            _planes(chunk, axis, slice(max(first - low, 0), end - low))
-            for chunk, (low, high) in zip(chunks, pairwise(seams), strict=True)
-            if low < end and first < high
-        ]
-        return parts[0] if len(parts) == 1 else np.concatenate(parts, axis)
-
-    spacing = np.asarray(spacing)
+    spacing, dtype = np.asarray(spacing), chunks[0].dtype
     if spacing.ndim and spacing.dtype.kind in "iu":
         spacing = spacing.astype(float)
-    is_plain = {chunk.dtype for chunk in chunks} in ({SINGLE}, {DOUBLE})
-    is_plain &= spacing.dtype in DTYPES or spacing.dtype.kind in "iu"
-    if largest.size <= TILE_ELEMENTS or count < 3 or not is_plain:
-        return _by_numpy(axis, edge_order, start, kept, spacing, planes(0, count))
-    wanted = range(count)[kept]
-    shape = (*largest.shape[:axis], wanted[-1] + 1 - wanted[0], *largest.shape[axis + 1 :])
-    slopes = np.empty_like(largest, shape=shape)
-    # Between two cuts, the planes lie in one chunk, and so do their neighbours on either side.
-    cuts = {cut for seam in seams for cut in (seam - 1, seam, seam + 1) if wanted[0] < cut <= wanted[-1]}
-    for first, end in pairwise([wanted[0], *sorted(cuts), wanted[-1] + 1]):
-        out = _planes(slopes, axis, slice(first - wanted[0], end - wanted[0]))
-        if first == 0 or end == count:
-            low = min(first, count - 3)
-            own = slice(first - low, end - low)
-            out[...] = _by_numpy(axis, edge_order, start + low, own, spacing, planes(low, low + 3))
-        else:
-            neighbours = [planes(first + shift, end + shift) for shift in (-1, 0, 1)]
-            _fill(out, axis, neighbours, spacing, start + first)
-    return _planes(slopes, axis, slice(None, None, wanted.step))
+    is_plain = dtype in READABLE and dtype.kind in "fc" and all(chunk.dtype == dtype for chunk in chunks)
+    is_plain &= (spacing.dtype in DTYPES or spacing.dtype.kind in "iu") and len(chunks) < MOST_ARRAYS
+    count = sum(chunk.shape[axis] for chunk in chunks)
+    if max(chunk.size for chunk in chunks) <= FEW_ELEMENTS or count < 3 or not is_plain:
+        whole = chunks[0] if len(chunks) == 1 else np.concatenate(chunks, axis)
+        return _by_numpy(axis, edge_order, start, kept, spacing, whole)
+    wanted, distances = range(count)[kept], (spacing.dtype, spacing.shape, spacing.tobytes())
+    planes = range(wanted[0], wanted[-1] + 1)
+    kernel, weights = _kernel(axis, int(edge_order), start, planes, distances, *map(Layout.of, chunks))
+    (slopes,) = kernel.empty()
+    report(kernel.run(*chunks, weights, slopes))
+    return slopes if wanted.step == 1 else _planes(slopes, axis, slice(None, None, wanted.step))
 
 
 def in_range(
@@ -87,21 +71,84 @@ def _by_numpy(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any,
         return _planes(np.gradient(chunk, own, axis=axis, edge_order=edge_order), axis, kept)
 
 
-def _fill(out: Array, axis: int, neighbours: Sequence[Array], spacing: Array, start: int) -> None:
-    """Stores the slopes of the inner planes from `start` on, by NumPy's formulas and in its types."""
-    dtype = np.result_type(out, spacing) if spacing.ndim else out.dtype
+@lru_cache(256)
+def _kernel(
+    axis: int, edge_order: int, start: int, planes: range, distances: Any, *chunks: Layout
+) -> tuple[Bound, Array]:
+    """The kernel for some planes of the chunks, and its last operand: three rows with a number for each plane."""
+    spacing = np.frombuffer(distances[2], distances[0]).reshape(distances[1])
+    seams, largest = [0, *accumulate(x.shape[axis] for x in chunks)], max(chunks, key=lambda x: prod(x.shape))
+    own = largest.dtype
+    dtype = np.result_type(own, spacing) if spacing.ndim else own
+    programs = {
+        2: Chain(3, _CENTRAL_DIFFERENCE, dtype, (own, dtype)).program(own),
+        3: Chain(6, _WEIGHTED_SUM, dtype).program(own),
+    }
+    shape = (*largest.shape[:axis], len(planes), *largest.shape[axis + 1 :])
+    weights, boxes = np.zeros((3, len(planes))), []
+    line = Layout(
+        weights.dtype, (len(planes), *[1] * len(shape[axis + 1 :])), (weights.itemsize,) * len(shape[axis:])
+    )
+    # Between two cuts, the planes lie in one chunk, and so do their neighbours on either side.
+    cuts = {cut for seam in seams for cut in (seam - 1, seam, seam + 1) if planes.start < cut < planes.stop}
+    for first, end in pairwise([planes.start, *sorted(cuts), planes.stop]):
+        side = -1 if first == 0 else int(end == seams[-1])
+        shifts, numbers = _formula(side, edge_order, spacing, start + first, start + end)
+        operands, places, done = [], [], first - planes.start
+        for shift in shifts:
+            number = bisect_right(seams, first + shift) - 1
+            operands.append(chunks[number]._replace(shape=shape))
+            places.append((number, (first + shift - seams[number]) * chunks[number].strides[axis]))
+        for row, values in enumerate(numbers):
+            weights[row, done : end - planes.start] = values
+            operands.append(line)
+            places.append((len(chunks), row * weights.strides[0] + done * weights.itemsize))
+        lengths, corner = [*shape], [0] * len(shape)
+        lengths[axis], corner[axis] = end - first, done
+        boxes.append(Box(programs[len(shifts)], (*lengths,), (*operands,), (*places,), (*corner,)))
+    return bind_boxes(boxes, [*chunks, Layout.of(weights)], shape, order_of([largest])), weights
+
+
+@np.errstate(all="ignore")
+def _formula(
+    side: int, edge_order: int, spacing: Array, first: int, end: int
+) -> tuple[tuple[int, ...], list[Any]]:
+    """NumPy's formula for some inner planes, or for the plane on a `side`, which is -1 or 1.
+
+    Returns the shifts of two planes and what their difference is divided by, or three shifts and their weights.
+    """
+    shifts = {-1: (0, 1, 2), 0: (-1, 0, 1), 1: (-2, -1, 0)}[side]
+    pair = {-1: (1, 0), 0: (1, -1), 1: (0, -1)}[side]
     if not spacing.ndim or _is_even(spacing):
         distance = spacing[1] - spacing[0] if spacing.ndim else spacing.item()
-        Chain(3, _CENTRAL_DIFFERENCE, dtype, (out.dtype, dtype)).fill(
-            out, neighbours[2], neighbours[0], 2.0 * distance
+        if not side or edge_order == 1:
+            return pair, [distance if side else 2.0 * distance]
+        factors = np.array(
+            [-1.5, 2, -0.5] if side < 0 else [0.5, -2, 1.5], spacing.dtype if spacing.ndim else float
         )
-        return
-    distances = np.diff(spacing[start - 1 : start + out.shape[axis] + 1])
-    distances = distances.reshape(-1, *[1] * (out.ndim - 1 - axis))
+        return shifts, [*factors / distance]
+    distances = np.diff(spacing[first + shifts[0] : end + shifts[-1]])
     before, after = distances[:-1], distances[1:]
     both = before + after
-    weights = -after / (before * both), (after - before) / (before * after), before / (after * both)
-    Chain(6, _WEIGHTED_SUM, dtype).fill(out, *neighbours, *weights)
+    if not side:
+        return shifts, [
+            -after / (before * both),
+            (after - before) / (before * after),
+            before / (after * both),
+        ]
+    if edge_order == 1:
+        return pair, [before if side < 0 else after]
+    if side < 0:
+        return shifts, [
+            -(2.0 * before + after) / (before * both),
+            both / (before * after),
+            -before / (after * both),
+        ]
+    return shifts, [
+        after / (before * both),
+        -both / (before * after),
+        (2.0 * after + before) / (after * both),
+    ]
 
 
 def _is_even(coordinates: Array) -> bool:

@@ -1,6 +1,7 @@
 """Which elementwise operations a compiled `Chain` can do, and its steps for them."""
 
 from collections.abc import Sequence
+from functools import partial
 from math import prod
 from typing import Any
 
@@ -20,6 +21,7 @@ _ON_BOOLEANS: dict[Any, Any] = {
 }
 _POWERS = {2: np.square, 1: np.astype}
 _SYNONYMS: dict[Any, Any] = {np.fabs: np.absolute, np.positive: np.astype, spread: np.astype}
+_FILLINGS = (np.zeros_like, False), (np.ones_like, True)
 _KINDS = "biufc"
 
 
@@ -53,6 +55,10 @@ def _step(x: Elementwise) -> tuple[Any, np.dtype[Any], Sequence[Any]]:
     function, operands = x.function, x.operands
     if function is np.power and type(operands[1]) is int and operands[1] in _POWERS:
         return _POWERS[operands[1]], x.dtype, operands[:1]
+    if isinstance(function, partial) and len(operands) == 1 and function.args:
+        for filling, number in _FILLINGS:
+            if function.args[0] is filling:
+                return np.astype, x.dtype, [number]
     if is_cast(x) or _SYNONYMS.get(function) is np.astype:
         return np.astype, x.dtype, operands[:1]
     if function in _LOGIC or (function in _ON_BOOLEANS and x.dtype == _BOOL):
@@ -104,11 +110,11 @@ def _key(operand: Any) -> Any:
 
 
 def _outside_operands(members: Sequence[Elementwise]) -> list[Any]:
-    """Those of `spread` count too, although they give only their shapes."""
+    """They include the arrays that give only their shapes, as to `np.ones_like`."""
     operands, inside = {}, set(members)
     for x in members:
         _, dtype, arguments = _step(x)
-        for given in x.operands if x.function is spread else arguments:
+        for given in (*arguments, *[other for other in x.operands if isinstance(other, Expression)]):
             operand = _operand(given, dtype)
             operands[_key(operand)] = operand
     return [operand for key, operand in operands.items() if key not in inside]

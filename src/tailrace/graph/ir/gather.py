@@ -7,11 +7,12 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import remote_calls
+from tailrace.executor.kernels.samples.binning import Binning
 from tailrace.executor.kernels.samples.groups import ByLabel
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Derived, Passing
-from tailrace.graph.ir.lowering import gather
+from tailrace.graph.ir.lowering import deferred, gather
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import NOWHERE
 from tailrace.graph.templates.regions import Regions
@@ -86,9 +87,13 @@ class Grouped(Derived):
         else:
             uncut = [(0, length) for length in values.shape[: self._leading]]
             parts, counts, _ = lines.cut_at([*uncut, *values.edges[self._leading :]])
-        inputs = [
-            gather(graph, values, parts, lag),
-            gather(graph, labels, parts.like(parts.axes[self._leading :]), lag),
-        ]
-        partials = Groups(graph.add(CALL, (reducer.start,), inputs, nbytes.repeat(counts)), counts)
+        start: Callable[..., Any] = reducer.start
+        if reducer.groups and not self._leading and reducer.is_bincount(values.dtype, labels.dtype):
+            kernels, chunks = zip(*[deferred(graph, x, parts, lag) for x in (labels, values)], strict=True)
+            start = Binning(kernels, reducer.start, groups=reducer.groups, dtype=reducer.dtype).run
+            inputs = [*chunks[0], *chunks[1]]
+        else:
+            of_labels = parts.like(parts.axes[self._leading :])
+            inputs = [gather(graph, labels, of_labels, lag), gather(graph, values, parts, lag)]
+        partials = Groups(graph.add(CALL, (start,), inputs, nbytes.repeat(counts)), counts)
         return graph.add(CALL, (reducer.merge,), [graph.narrow(reducer.merge, partials, nbytes)], nbytes)

@@ -1,12 +1,13 @@
 """Runs a kernel whose inputs come in several chunks each, as a rank's piece and its neighbours' borders do.
 
-Joining them would copy the piece for each shift of a stencil. So the region is cut into boxes. In a large
-box, each input lies within one chunk and is read in place. Only small boxes, such as the rims, are joined.
+Joining them would copy the piece for each shift of a stencil. So the region is cut into boxes, in each of
+which every input lies within one chunk and is read in place. A chain takes all the boxes in one native call.
+Any other kernel is called for each, so its small boxes, such as the rims, are joined.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache, reduce
+from functools import cached_property, lru_cache, reduce
 from itertools import accumulate, islice, pairwise, product
 from math import prod
 from typing import Any, Literal, TypeAlias
@@ -14,6 +15,7 @@ from typing import Any, Literal, TypeAlias
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array, Reducer
+from tailrace.executor.kernels.scanning import Scan, Scannable, as_pass, in_boxes
 from tailrace.executor.kernels.tiles import Index, tiles
 from tailrace.graph.templates.regions import Edges, with_axis
 
@@ -21,6 +23,8 @@ SLAB_ELEMENTS = 1 << 15
 """A box of up to this size is joined, which costs less than running the kernel on each of its parts."""
 COPY_ELEMENTS = 1 << 18
 """Values are computed this many at a time, so that they are still in the cache when they go to the result."""
+MOST_BOXES, MOST_SCANS = 400, 256
+"""Planning more boxes for one call would take longer than it saves. So many plans are kept."""
 
 _Box: TypeAlias = tuple[range, ...]
 _Axes: TypeAlias = dict[int, tuple[int, bool]]
@@ -30,8 +34,9 @@ _Axes: TypeAlias = dict[int, tuple[int, bool]]
 class _Patches:
     """One input: a grid of chunks, given in C order."""
 
-    def __init__(self, counts: Sequence[int], axes: _Axes, unused: Iterator[Any]) -> None:
-        chunks = [np.asarray(chunk) for chunk in islice(unused, prod(counts))]
+    def __init__(self, counts: Sequence[int], axes: _Axes, unused: Iterator[tuple[int, Any]]) -> None:
+        numbered = [*islice(unused, prod(counts))]
+        self._first, chunks = numbered[0][0], [np.asarray(chunk) for _, chunk in numbered]
         edges = _edges(tuple(counts), tuple([chunk.shape for chunk in chunks]))
         self._chunks, self._own_edges = chunks, edges
         self._shape, self._axes = [axis[-1] for axis in edges], axes
@@ -52,11 +57,7 @@ class _Patches:
 
     def within(self, box: _Box) -> Array:
         """Returns the elements that a box of the expression reads, in the input's own orientation."""
-        wanted = [(0, length) for length in self._shape]
-        for n, (own, flipped) in self._axes.items():
-            start, stop, length = box[n].start, box[n].stop, self._shape[own]
-            wanted[own] = (length - stop, length - start) if flipped else (start, stop)
-        parts = _overlaps(self._own_edges, tuple(wanted))
+        parts = _overlaps(self._own_edges, wanted := self._wanted(box))
         if len(parts) == 1:
             number, source, _ = parts[0]
             return self._chunks[number][source]
@@ -64,6 +65,19 @@ class _Patches:
         for number, source, target in parts:
             joined[target] = self._chunks[number][source]
         return joined
+
+    def part(self, box: _Box) -> tuple[int, Array]:
+        """The same for a box within one chunk, with that one's number among the task's inputs."""
+        ((number, source, _),) = _overlaps(self._own_edges, self._wanted(box))
+        index: tuple[Any, ...] = (*source, ...)
+        return self._first + number, self._chunks[number][index]
+
+    def _wanted(self, box: _Box) -> tuple[tuple[int, int], ...]:
+        wanted = [(0, length) for length in self._shape]
+        for n, (own, flipped) in self._axes.items():
+            start, stop, length = box[n].start, box[n].stop, self._shape[own]
+            wanted[own] = (length - stop, length - start) if flipped else (start, stop)
+        return tuple(wanted)
 
 
 @lru_cache(1 << 10)
@@ -92,7 +106,7 @@ def _overlaps(edges: Edges, wanted: tuple[tuple[int, int], ...]) -> list[tuple[i
 
 
 @dataclass(frozen=True)
-class HaloKernel:
+class HaloKernel(Scannable):
     function: Callable[..., Array]
     """It takes each input whole, and returns an array that ends in the expression's axes."""
     axes: Sequence[_Axes]
@@ -100,9 +114,9 @@ class HaloKernel:
     reducer: Reducer | None
 
     def run(self, counts: Sequence[Sequence[int]], *chunks: Any) -> Array:
-        unused = iter(chunks)
-        inputs = [_Patches(grid, axes, unused) for grid, axes in zip(counts, self.axes, strict=True)]
-        edges = [sorted({edge for x in inputs for edge in x.edges.get(n, ())}) for n in range(self.ndim)]
+        if (scan := self._scan(counts, chunks)) and (value := scan.run(*chunks)) is not None:
+            return np.asarray(value)
+        inputs, edges = self._patches(counts, chunks)
         whole = tuple(range(max(axis, default=1)) for axis in edges)
         reduced = self.reducer.axes if self.reducer else ()
         strides = max(inputs, key=lambda x: x.largest.size).strides(self.ndim)
@@ -131,6 +145,41 @@ class HaloKernel:
             index: tuple[Any, ...] = (..., *[slice(span.start, span.stop) for span in place])
             result[index] = answer(place) if number else first
         return result
+
+    def scan(self, *arguments: Any) -> Scan | None:
+        return self._scan(arguments[0], arguments[1:]) if self.reducer else None
+
+    def _scan(self, counts: Sequence[Sequence[int]], chunks: Sequence[Any]) -> Scan | None:
+        arrays = [*map(np.asarray, chunks)]
+        if (key := (counts, *[(x.dtype, x.shape, x.strides) for x in arrays])) not in self._scans:
+            if len(self._scans) >= MOST_SCANS:
+                self._scans.clear()
+            self._scans[key] = self._planned(counts, arrays)
+        return self._scans[key]
+
+    def _planned(self, counts: Sequence[Sequence[int]], chunks: Sequence[Array]) -> Scan | None:
+        inputs, edges = self._patches(counts, chunks)
+        spans = [[range(*pair) for pair in pairwise(axis or (0, 1))] for axis in edges]
+        if not (found := as_pass(self.function)) or not 0 < prod(map(len, spans)) <= MOST_BOXES:
+            return None
+        shapes = [tuple([edges[n][-1] if n in axes else 1 for n in range(self.ndim)]) for axes in self.axes]
+        return in_boxes(
+            found, chunks, shapes, [(box, [x.part(box) for x in inputs]) for box in product(*spans)]
+        )
+
+    def _patches(
+        self, counts: Sequence[Sequence[int]], chunks: Sequence[Any]
+    ) -> tuple[list[_Patches], list[list[int]]]:
+        """The inputs, and on each axis of the expression the edges of all their chunks."""
+        unused = enumerate(chunks)
+        inputs = [_Patches(grid, axes, unused) for grid, axes in zip(counts, self.axes, strict=True)]
+        return inputs, [
+            sorted({edge for x in inputs for edge in x.edges.get(n, ())}) for n in range(self.ndim)
+        ]
+
+    @cached_property
+    def _scans(self) -> dict[Any, Scan | None]:
+        return {}
 
 
 def _size(box: _Box) -> int:

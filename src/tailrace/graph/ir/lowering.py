@@ -7,9 +7,10 @@ import numpy as np
 
 from tailrace.executor import templates
 from tailrace.executor.kernels import reducers
+from tailrace.executor.kernels.elementwise import Kernel
 from tailrace.executor.kernels.reducers import Reducer
 from tailrace.executor.program import CALL, PIECE
-from tailrace.graph.ir.expressions import Expression, Selection
+from tailrace.graph.ir.expressions import Elementwise, Expression, Selection
 from tailrace.graph.ir.fusing import kernel
 from tailrace.graph.ir.halo_kernel import HaloKernel
 from tailrace.graph.templates.groups import Groups, Tasks, side_by_side
@@ -68,6 +69,16 @@ def compute(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
         regions,
         lambda wanted: graph.calls[x](graph, wanted, lag, wanted.sizes() * x.dtype.itemsize),
     )
+
+
+def deferred(graph: Graph, x: Expression, regions: Regions, lag: int) -> tuple[Kernel, list[Tasks]]:
+    """A kernel that gives what `gather` does, and its inputs, so that a task can run it within its own pass."""
+    own = kernel(x)
+    if isinstance(x, Elementwise) and own.chain and len(x.cut(regions).regions) == len(regions):
+        parts = [view.in_field(regions).cut_at(view.field.chunk_edges).regions for view in x.views]
+        if all(len(part) == len(regions) for part in parts):
+            return own, [view.chunks(graph, part, lag) for view, part in zip(x.views, parts, strict=True)]
+    return Kernel((None,), (), (), (), 0, x.dtype), [gather(graph, x, regions, lag)]
 
 
 def compute_contiguous(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:

@@ -21,7 +21,12 @@ class ByLabel:
     dtype: np.dtype[Any]
     groups: int | None
 
-    def start(self, values: Array, labels: Array) -> Array:
+    def is_bincount(self, values: np.dtype[Any], labels: np.dtype[Any]) -> bool:
+        """Whether a kernel that adds up in float64 gives its totals."""
+        is_exact = self.dtype == np.float64 or values.kind == "b"
+        return self.ufunc is np.add and is_exact and np.can_cast(labels, np.int64)
+
+    def start(self, labels: Array, values: Array) -> Array:
         """The labels lie along the last axes of the values, which become one axis of groups."""
         highest = int(labels.max())
         if highest >= (most := self.groups or MOST_GROUPS):

@@ -130,6 +130,10 @@ class Histogram(Statistic):
 
     dtype: np.dtype[Any]
 
+    def is_plain(self, samples: Sequence[np.dtype[Any]], edges: Sequence[np.dtype[Any]]) -> bool:
+        """Whether one kernel can take samples and edges of these types as they are."""
+        return self.dtype.kind != "c" and not any(map(_would_round, edges, samples))
+
     def start(self, batches: Batches, *parameters: Array) -> Array:
         # Complex weights are added up as their two parts.
         totals = np.zeros([1 + (self.dtype.kind == "c"), *(len(edges) - 1 for edges in parameters)])
@@ -173,9 +177,13 @@ class BinCount(Statistic):
         return totals if weights is None else totals.astype(float, copy=False)
 
 
+def _would_round(edges: np.dtype[Any], values: np.dtype[Any]) -> bool:
+    return edges.kind in "iu" and values.kind in "iu" and values.itemsize == 8
+
+
 def _as_floats(edges: Array, values: Array) -> tuple[Array, Array]:
     """Edges and values with the same bins. Floats would round 64-bit integers, so NumPy finds their bins."""
-    if edges.dtype.kind in "iu" and values.dtype.kind in "iu" and values.itemsize == 8:
+    if _would_round(edges.dtype, values.dtype):
         values = np.searchsorted(edges, values, "right") - (values == edges[-1]) - 0.5
         edges = np.arange(len(edges))
     return np.require(edges, np.float64, ["C", "A"]), readable(values)

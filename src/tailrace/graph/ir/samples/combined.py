@@ -2,17 +2,19 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from tailrace.executor.kernels.samples import tallies
+from tailrace.executor.kernels.samples.binning import Binning
 from tailrace.executor.kernels.samples.rows import RowPass, padded_column
-from tailrace.executor.kernels.samples.statistics import Statistic, start_on_chunks
+from tailrace.executor.kernels.samples.statistics import Histogram, Statistic, start_on_chunks
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import Derived
-from tailrace.graph.ir.lowering import gather, whole
+from tailrace.graph.ir.lowering import deferred, gather, whole
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE, NOWHERE
 from tailrace.graph.templates.regions import Regions
@@ -59,6 +61,8 @@ class Combined(Derived):
         self.edges, self.dtype = tuple((0, length) for length in answer.shape), answer.dtype
         self.opaque, self._partial_bytes = answer.dtype.hasobject, answer.partial_bytes
         self.columns = answer.columns
+        types = [x.dtype for x in samples], [x.dtype for x in parameters]
+        self._is_binning = not start and isinstance(statistic, Histogram) and statistic.is_plain(*types)
 
     @property
     def form(self) -> tuple[Any, ...]:
@@ -69,12 +73,16 @@ class Combined(Derived):
         nbytes, parts = self._partial_bytes or answer_bytes, self._samples[0].all_parts()
         parameters = [whole(graph, x, lag) for x in self._parameters]
         shared = [*(whole(graph, x, lag) for x in self._numbers), *parameters]
-        chunks = [gather(graph, x, parts, lag) for x in self._samples]
+        start, merge, conclude = self._start, self._merge, self._conclude
+        if self._is_binning:
+            kernels, inputs = zip(*[deferred(graph, x, parts, lag) for x in self._samples], strict=True)
+            start, chunks = Binning(kernels, start, len(parameters)).run, [*chain(*inputs)]
+        else:
+            chunks = [gather(graph, x, parts, lag) for x in self._samples]
         # The size of a rank's particles is not known, so nothing else would keep the task beside them.
         # A constant or the time is known everywhere, and so gives the task no place.
         homes = graph.homes.where_pinned(chunks[0])
-        homes[homes == ANYWHERE] = NOWHERE
-        start, merge, conclude = self._start, self._merge, self._conclude
+        homes[(homes == ANYWHERE) | (len(chunks) > len(self._samples))] = NOWHERE
         if isinstance(start, RowPass):
             start, merge = partial(tallies.start, start), partial(tallies.merge, merge)
             conclude = partial(tallies.conclude, conclude)
