@@ -74,5 +74,12 @@ def fold(values: _Array, scales: _Array, places: _Array, transposed: bool, out: 
     short or strided last axis is slow.
     """
 
+def transform(given: _Array, out: _Array, roots: _Array, is_inverse: bool, scale: float, /) -> bool:
+    """Put in `out` the Fourier transform of each line along the last axis, times `scale`.
+
+    `roots` are the complex128 roots of unity for that length. Of a real line, `out` may take only the first half.
+    Returns False if a number is not finite or overflows, or if the length has a prime factor above 7.
+    """
+
 def limit_lanes(lanes: int, /) -> None:
     """Use the loops of a processor whose registers hold `lanes` floats at most, to test or time them."""

@@ -24,6 +24,7 @@
 #include "samples.h"
 #include "scatter.h"
 #include "stack.h"
+#include "fourier.h"
 
 typedef struct {
     void (*survey32)(Survey *, const char *, Py_ssize_t, const Streaming *);
@@ -37,6 +38,7 @@ typedef struct {
     void (*fold64)(const Fold *);
     PlaceOnAxis *place_on_axis;
     PlaceLabels *place_labels;
+    int (*transform)(const Transform *);
     Pack *to_codes32, *to_codes64;
     Unpack *from_codes32, *from_codes64;
 } Loops;
@@ -387,6 +389,47 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     return PyErr_Format(PyExc_ValueError, "fold takes aligned floats with two axes or more, and arrays that fit them");
 }
 
+static int can_transform(const Py_buffer *given, const Py_buffer *out, const Py_buffer *roots) {
+    int last = given->ndim - 1, is_complex = *given->format == 'Z';
+    const char *part = given->format + is_complex;
+    if (last < 1 || out->ndim != given->ndim || !given->len || (strcmp(part, "f") && strcmp(part, "d")))
+        return 0;
+    Py_ssize_t length = given->shape[last];
+    return *out->format == 'Z' && !strcmp(out->format + 1, part) && doubles(roots) == 2 * length &&
+           !memcmp(given->shape, out->shape, last * sizeof length) &&
+           (out->shape[last] == length || (!is_complex && out->shape[last] == length / 2 + 1));
+}
+
+static PyObject *transform(PyObject *module, PyObject *args) {
+    PyObject *arrays[2], *result = NULL;
+    Py_buffer given = {0}, out = {0}, roots;
+    Transform work = {&given, &out};
+    if (!PyArg_ParseTuple(args, "OOy*pd", arrays, arrays + 1, &roots, &work.is_inverse, &work.scale))
+        return NULL;
+    if (!PyObject_GetBuffer(arrays[0], &given, PyBUF_RECORDS_RO) && !PyObject_GetBuffer(arrays[1], &out, PyBUF_RECORDS)) {
+        Py_ssize_t length = doubles(&roots) / 2;
+        void *memory = NULL;
+        if (!can_transform(&given, &out, &roots))
+            PyErr_SetString(PyExc_ValueError, "transform takes lines of aligned floats, and arrays that fit them");
+        else if (!(memory = malloc((4 * (length + 1) + 1) * CACHE_LINE_BYTES)))
+            PyErr_NoMemory();
+        else {
+            int is_done;
+            work.roots = roots.buf, work.room = aligned(memory);
+            work.is_halved = length % 2 == 0 && out.shape[out.ndim - 1] < length;
+            Py_BEGIN_ALLOW_THREADS
+            Modes modes = default_modes();
+            is_done = loops->transform(&work);
+            is_done &= !(restore_modes(modes) & KERNEL_OVERFLOWED);
+            Py_END_ALLOW_THREADS
+            result = PyBool_FromLong(is_done);
+        }
+        free(memory);
+    }
+    PyBuffer_Release(&given), PyBuffer_Release(&out), PyBuffer_Release(&roots);
+    return result;
+}
+
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
     long lanes;
     if (!PyArg_ParseTuple(args, "l", &lanes))
@@ -404,6 +447,7 @@ static PyMethodDef methods[] = {
     {"project", project, METH_VARARGS, NULL},
     {"decode", decode, METH_VARARGS, NULL},
     {"encode", encode, METH_VARARGS, NULL},
+    {"transform", transform, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},

@@ -4,13 +4,15 @@ NumPy's temporaries can be ten times their input, as for a transform of float32.
 """
 
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import product
 from math import prod
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from tailrace.simd import fourier
 
 SLAB_ELEMENTS = 1 << 17
 """A slab has no more elements than this, unless a single line has."""
@@ -38,6 +40,12 @@ def by_slabs(function: Callable[[Any], NDArray[Any]], axes: Sequence[int], block
     for key in other_keys:
         whole[key] = function(block[key])
     return whole
+
+
+def transform(function: partial[NDArray[Any]], axes: Sequence[int], block: Any) -> NDArray[Any]:
+    """The same for a function of `np.fft` with its options."""
+    quick = fourier.transformed(function.func.__name__, function.keywords, axes, block)
+    return by_slabs(function, axes, block) if quick is None else quick
 
 
 def isin(values: Any, test_elements: Any, invert: bool = False, **options: Any) -> Any:
