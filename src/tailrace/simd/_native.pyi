@@ -77,7 +77,7 @@ def fold(values: _Array, scales: _Array, places: _Array, transposed: bool, out: 
 def transform(given: _Array, out: _Array, roots: _Array, is_inverse: bool, scale: float, /) -> bool:
     """Put in `out` the Fourier transform of each line along the last axis, times `scale`.
 
-    `roots` are the complex128 roots of unity for that length. Of a real line, `out` may take only the first half.
+    `roots` are the complex128 roots of unity for that length. Of a real line, `out` may take one half.
     Returns False if a number is not finite or overflows, or if the length has a prime factor above 7.
     """
 

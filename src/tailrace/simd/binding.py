@@ -169,7 +169,7 @@ class Box(NamedTuple):
 def bind_boxes(
     boxes: Sequence[Box], arrays: Sequence[Layout], shape: Sequence[int], order: Sequence[int]
 ) -> Bound:
-    """One kernel for boxes that cover a shape, and all store or fold into one output. The largest goes first."""
+    """One kernel for boxes that cover a shape, and store or fold into one output. The largest goes first."""
     boxes = sorted(boxes, key=lambda box: -prod(box.shape))
     (kind, _, dtype), axes = boxes[0].program.outputs[0], boxes[0].program.axes
     output = Layout.dense(dtype, [1 if axis in axes else length for axis, length in enumerate(shape)], order)

@@ -167,6 +167,12 @@ class Code:
                 return Value(real, (a if function == "real" else b,))
             case "absolute":
                 return Value(real, (self._magnitude(real, do("absolute", a), do("absolute", b)),))
+            case "squared_size":  # Infinity hides a NaN here too.
+                squares = [Value(real, (do("multiply", part, part),)) for part in (a, b)]
+                is_infinite = self._integer("or", BOOL, do("isinf", a), do("isinf", b))
+                return self.choose(
+                    is_infinite, self.constant(real, np.inf), self.apply("add", real, *squares)
+                )
             case "conjugate":
                 return Value(dtype, (a, do("negative", b)))
             case "multiply":  # NumPy's vector loops leave the first product of each part unrounded.

@@ -224,3 +224,65 @@ def test_a_trapezoid_rule_with_weights_has_numpys_sums_and_infinities(lanes):
 def test_saved_lags_of_integrals_keep_the_names_that_release_0_6_gave_them():
     integral = np.trapezoid(Simulation({"x": np.ones((3, 4, 5), "f4")})["x"], np.arange(5.0)).expression
     assert _outlines(fields_behind([integral]))[integral.field] == "9baf056f"
+
+
+COMPLEX_MATHS = [
+    lambda z, x, n: (z * x + 2j) * z.conj(),
+    lambda z, x, n: (z - z.real) / x,
+    lambda z, x, n: abs(z) ** 2 * x,
+    lambda z, x, n: np.where(n > 1, z.imag, np.clip(x, -0.5, n)),
+    lambda z, x, n: np.where(z != 0, np.ones_like(z) * np.reciprocal(x), -z),
+    lambda z, x, n: np.clip(x, max=0.3) * n + np.fmin(x, 0) ** 2.0,
+]
+
+
+@pytest.mark.parametrize("lanes", [16], indirect=True)
+@pytest.mark.parametrize("maths", COMPLEX_MATHS)
+@pytest.mark.parametrize("dtype", ["c8", "c16"])
+def test_complex_numbers_and_integers_are_one_chain_with_numpys_values(maths, dtype):
+    rng = np.random.default_rng(0)
+    z = np.empty((1, 30, 41), dtype)
+    z.real, z.imag, x = [
+        np.where(rng.random(z.shape) < 0.3, rng.choice(ODD_VALUES[:7], z.shape), rng.normal(size=z.shape))
+        for _ in range(3)
+    ]
+    z[0, 15:] = rng.normal(size=(15, 41)) + 0.3j
+    sim = Simulation(
+        {"z": z, "x": x.astype(z.real.dtype), "n": rng.integers(4, size=z.shape, dtype="i2")}, (2,)
+    )
+    found, expected = maths(*[sim[name] for name in "zxn"]), maths(*sim.arrays.values())
+    assert kernel(found.expression).chain
+    np.testing.assert_array_equal(sim.values(found), expected, strict=True)
+    wide = [array.astype(np.result_type(array, float)) for array in sim.arrays.values()]
+    for part in np.real, np.imag:
+        np.testing.assert_allclose(part(sim.values(found[..., None].sum(3))), part(maths(*wide)), 1e-6, 1e-6)
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_a_stencil_is_one_native_call_however_the_blocks_lie(order, monkeypatch):
+    monkeypatch.setattr("tailrace.graph.ir.halo_kernel._cut", None)
+    rng = np.random.default_rng(1)
+    values = rng.integers(-9, 9, (2, 24, 21, 40)).astype("f4")
+    sim = Simulation({"x": values}, ([8, 17], [10], [19]), order=order)
+
+    def stencil(x):
+        return (np.roll(x, 1, 3) - np.roll(x, -2, 1)[:, :, ::-1]) * np.roll(x, 1, 2) + np.arange(40) * x[
+            :, :1
+        ]
+
+    for ending in lambda y: y, lambda y: y.sum((1, 3)), lambda y: y.max(2), lambda y: (y > 9).sum((1, 2, 3)):
+        np.testing.assert_array_equal(sim.values(ending(stencil(sim["x"]))), ending(stencil(values)))
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_histograms_and_sums_by_label_compute_their_samples_as_they_count(order, monkeypatch):
+    monkeypatch.setattr(Chain, "__call__", None)
+    rng = np.random.default_rng(2)
+    x, labels = rng.integers(-9, 9, (1, 30, 50)).astype("f4"), rng.integers(-1, 7, (30, 50), "i4")
+    sim = Simulation({"x": x, "labels": labels}, (2, 3), static=["labels"], order=order)
+    counts, _ = np.histogram(sim["x"] * 2 + 1, 9, (-9, 9), weights=abs(sim["x"]))
+    np.testing.assert_array_equal(
+        sim.values(counts)[0], np.histogram(x * 2 + 1, 9, (-9, 9), weights=abs(x))[0]
+    )
+    sums = np.bincount(labels.ravel() + 1, (x * x).ravel())[1:]
+    np.testing.assert_array_equal(sim.values((sim["x"] ** 2).groupby(sim["labels"], groups=7).sum())[0], sums)

@@ -143,7 +143,11 @@ def test_each_function_gives_numpys_values(dtype):
         a, b = (
             np.append(x, random_values(np.random.default_rng(n), (999,), dtype)) for n, x in enumerate((a, b))
         )
-    names = [name for name, (_, kinds) in FUNCTIONS.items() if kind in kinds and name != "astype"]
+    names = [
+        name
+        for name, (_, kinds) in FUNCTIONS.items()
+        if kind in kinds and name not in ("astype", "squared_size")
+    ]
     steps = tuple(Step(name, dtype, (0, 1, 0)[: FUNCTIONS[name][0]]) for name in names)
     expected = [getattr(np, step.function)(*[(a, b)[n] for n in step.arguments]) for step in steps]
     outputs = tuple(Output("values", (2 + n,), values.dtype.name) for n, values in enumerate(expected))

@@ -7,7 +7,7 @@ NumPy's intermediate values stay in the processor's cache.
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, partial, reduce
+from functools import cached_property, reduce
 from itertools import islice
 from math import prod
 from typing import Any, NamedTuple
@@ -61,19 +61,14 @@ class Kernel:
             return self._run(registers, shape)
         largest = max(registers[: len(chunks)], key=np.size)
         result = np.empty_like(largest, self.dtype, shape=shape)
-        for tile, values in self._each(registers, tiles(shape, TILE_ELEMENTS, largest.strides)):
-            result[tile] = values
+        for tile, lengths in self._each(registers, tiles(shape, TILE_ELEMENTS, largest.strides)):
+            result[tile] = self._run(registers, lengths)
         return result
 
     def reduce(self, reducer: Reducer, *chunks: Any) -> Array:
         registers, shape = self.prepare(chunks)
-        if self.chain and self.chain[0].reducing(reducer):
-            chain, operands = self.chain
-            return chain.reduce(reducer, *[registers[n] for n in operands])
-        is_native = self.dtype in READABLE and identity(self.dtype).reducing(reducer)
-        start = partial(identity(self.dtype).reduce, reducer) if is_native else reducer.start
-        if prod(shape) <= TILE_ELEMENTS:
-            return start(self._run(registers, shape))
+        if (self.chain and self.chain[0].reducing(reducer)) or prod(shape) <= TILE_ELEMENTS:
+            return self._start(reducer, registers, shape)
         kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
         strides = max(registers[: len(chunks)], key=np.size).strides
         parts = tiles(shape, TILE_ELEMENTS, strides, reducer.axes * isinstance(reducer, Variance))
@@ -83,8 +78,8 @@ class Kernel:
 
         def merged(group: list[Index]) -> Array:
             partials = []
-            for _, values in self._each(registers.copy(), group):
-                partials.append(start(values))
+            for _, lengths in self._each(own := registers.copy(), group):
+                partials.append(self._start(reducer, own, lengths))
                 if len(partials) * partials[-1].size > MERGE_ELEMENTS:
                     partials = [reducer.merge(*partials)]
             return reducer.merge(*partials)
@@ -120,12 +115,24 @@ class Kernel:
         _perform(self.once, registers)
         return registers, shape
 
-    def _each(self, registers: list[Any], parts: list[Index]) -> Iterator[tuple[Index, Array]]:
+    def _each(self, registers: list[Any], parts: list[Index]) -> Iterator[tuple[Index, tuple[int, ...]]]:
+        """Puts each tile's inputs into the registers, and yields it with its shape."""
         arrays = [(n, array) for n, array in enumerate(registers[: len(self.arrangements)]) if array.size > 1]
         for tile in parts:
             for number, array in arrays:
                 registers[number] = array[_within(tile, array.shape)]
-            yield tile, self._run(registers, tuple([axis.stop - axis.start for axis in tile]))
+            yield tile, tuple([axis.stop - axis.start for axis in tile])
+
+    def _start(self, reducer: Reducer, registers: list[Any], shape: tuple[int, ...]) -> Array:
+        """The partial result for the registers' inputs. The values of a last chain are never stored."""
+        match self.tiled[-1:]:
+            case [Operation(Chain() as chain, operands, _)] if chain.reducing(reducer):
+                _perform(self.tiled[:-1], registers)
+                return chain.reduce(reducer, *[registers[n] for n in operands])
+        values = self._run(registers, shape)
+        if self.dtype in READABLE and identity(self.dtype).reducing(reducer):
+            return identity(self.dtype).reduce(reducer, values)
+        return reducer.start(values)
 
     def _run(self, registers: list[Any], shape: tuple[int, ...]) -> Array:
         _perform(self.tiled, registers)

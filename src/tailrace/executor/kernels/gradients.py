@@ -75,7 +75,7 @@ def _by_numpy(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any,
 def _kernel(
     axis: int, edge_order: int, start: int, planes: range, distances: Any, *chunks: Layout
 ) -> tuple[Bound, Array]:
-    """The kernel for some planes of the chunks, and its last operand: three rows with a number for each plane."""
+    """The kernel for some planes of the chunks, and its last operand, which has three numbers a plane."""
     spacing = np.frombuffer(distances[2], distances[0]).reshape(distances[1])
     seams, largest = [0, *accumulate(x.shape[axis] for x in chunks)], max(chunks, key=lambda x: prod(x.shape))
     own = largest.dtype
@@ -115,7 +115,7 @@ def _formula(
 ) -> tuple[tuple[int, ...], list[Any]]:
     """NumPy's formula for some inner planes, or for the plane on a `side`, which is -1 or 1.
 
-    Returns the shifts of two planes and what their difference is divided by, or three shifts and their weights.
+    Returns the shifts of two planes and the divisor of their difference, or three shifts and their weights.
     """
     shifts = {-1: (0, 1, 2), 0: (-1, 0, 1), 1: (-2, -1, 0)}[side]
     pair = {-1: (1, 0), 0: (1, -1), 1: (0, -1)}[side]

@@ -157,9 +157,9 @@ def in_boxes(
     shapes: Sequence[tuple[int, ...]],
     boxes: Sequence[tuple[Sequence[range], Sequence[tuple[int, Array]]]],
 ) -> Scan | None:
-    """The scan of a pass whose inputs come in several chunks each. Joined, they would be views of these shapes.
+    """The scan of a pass whose inputs come in several chunks each. Joined, they would have these shapes.
 
-    A box has its range on each axis, and for each input the number of a chunk and the part of that which it reads.
+    A box has its range on each axis, and for each input the number of a chunk and the part that it reads.
     """
     numbers = [n for n, number in enumerate(found.inputs) if number is None]
     if found.program.outputs[0].kind not in ("values", *FOLDS) or len(chunks) + len(numbers) > MOST_ARRAYS:

@@ -3,13 +3,15 @@
 from collections.abc import Sequence
 from functools import partial
 from math import prod
+from operator import is_not
 from typing import Any
 
 import numpy as np
 
+from tailrace.executor import nested
 from tailrace.executor.kernels.chains import FUNCTIONS, MOST_OPERANDS, MOST_STEPS, READABLE, Chain, Step
-from tailrace.graph.ir.expressions import Elementwise, Expression
-from tailrace.graph.ir.precision import is_cast, is_item, spread
+from tailrace.graph.ir.expressions import Elementwise, Expression, in_order
+from tailrace.graph.ir.precision import Choice, is_cast, is_item, spread
 
 _BOOL = np.dtype(bool)
 _LOGIC = (np.logical_and, np.logical_or, np.logical_xor, np.logical_not)
@@ -19,10 +21,30 @@ _ON_BOOLEANS: dict[Any, Any] = {
     np.bitwise_xor: np.logical_xor,
     np.invert: np.logical_not,
 }
-_POWERS = {2: np.square, 1: np.astype}
 _SYNONYMS: dict[Any, Any] = {np.fabs: np.absolute, np.positive: np.astype, spread: np.astype}
 _FILLINGS = (np.zeros_like, False), (np.ones_like, True)
+_LIMITS: dict[str, Any] = {"a_min": np.maximum, "min": np.maximum, "a_max": np.minimum, "max": np.minimum}
 _KINDS = "biufc"
+
+
+def spelt_out(root: Expression) -> Expression:
+    """The same values, with each `np.clip` of floats as the maximum and the minimum that it stands for."""
+    done: dict[Expression, Expression] = {}
+    for x in in_order(root):
+        operands = [
+            done.get(given, given) if isinstance(given, Expression) else given for given in x.operands
+        ]
+        if isinstance(x.function, Choice) and x.function.args[0] is np.clip and x.dtype.kind == "f":
+            value, options = nested.fill(x.function.args[1], *operands)
+            limits = [(_LIMITS.get(name), limit) for name, limit in options.items() if limit is not None]
+            is_plain = limits and all(ufunc and _is_readable(limit) for ufunc, limit in limits)
+            if is_plain and isinstance(value, Expression) and value.dtype == x.dtype and not is_item(value):
+                for ufunc, limit in sorted(limits, key=lambda pair: pair[0] is np.minimum):
+                    value = done[x] = Elementwise(ufunc, [value, limit], x.dtype)
+                continue
+        if any(map(is_not, operands, x.operands)):
+            done[x] = Elementwise(x.function, operands, x.dtype)
+    return done.get(root, root)
 
 
 def fits_a_chain(x: Elementwise) -> bool:
@@ -53,12 +75,19 @@ def chain_of(members: Sequence[Elementwise]) -> tuple[Chain, Sequence[Any]]:
 def _step(x: Elementwise) -> tuple[Any, np.dtype[Any], Sequence[Any]]:
     """The function that a chain has for an operation, the type that NumPy does it in, and its arguments."""
     function, operands = x.function, x.operands
-    if function is np.power and type(operands[1]) is int and operands[1] in _POWERS:
-        return _POWERS[operands[1]], x.dtype, operands[:1]
+    if (
+        function is np.power
+        and x.dtype.kind == "f"
+        and type(operands[1]) in (int, float)
+        and operands[1] == 2
+    ):
+        return np.square, x.dtype, operands[:1]
     if isinstance(function, partial) and len(operands) == 1 and function.args:
         for filling, number in _FILLINGS:
             if function.args[0] is filling:
                 return np.astype, x.dtype, [number]
+    if function is np.reciprocal and x.dtype.kind == "f":
+        return np.divide, x.dtype, [1.0, *operands]
     if is_cast(x) or _SYNONYMS.get(function) is np.astype:
         return np.astype, x.dtype, operands[:1]
     if function in _LOGIC or (function in _ON_BOOLEANS and x.dtype == _BOOL):

@@ -11,7 +11,7 @@ import numpy as np
 from tailrace.executor.kernels.chains import READABLE, Chain, Program, identity
 from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
 from tailrace.executor.kernels.reducers import Reducer
-from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for
+from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for, spelt_out
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
 
 
@@ -84,11 +84,11 @@ def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
 def _fused(root: Expression) -> Expression:
     """The same values, with each stretch of plain arithmetic as one `Chain`."""
     done: dict[Expression, Expression] = {}
-    groups = _groups([*in_order(root)])
+    groups = _groups([*in_order(root := spelt_out(root))])
     for last, members in groups.items():
         function, operands = last.function, last.operands
-        # A single ufunc gains from a chain only if it is the whole kernel, which may end in a reduction.
-        if fits_a_chain(last) and (len(members) > 1 or sum(prod(x.shape) > 1 for x in groups) == 1):
+        # A single ufunc gains from a chain only at the kernel's end, where a reduction may follow.
+        if fits_a_chain(last) and (len(members) > 1 or last is root):
             function, operands = chain_of(members)
         operands = [done.get(x, x) if isinstance(x, Expression) else x for x in operands]
         done[last] = Elementwise(function, operands, last.dtype)

@@ -72,7 +72,7 @@ def compute(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
 
 
 def deferred(graph: Graph, x: Expression, regions: Regions, lag: int) -> tuple[Kernel, list[Tasks]]:
-    """A kernel that gives what `gather` does, and its inputs, so that a task can run it within its own pass."""
+    """A kernel that gives what `gather` does, and its inputs, which a task can run within its own pass."""
     own = kernel(x)
     if isinstance(x, Elementwise) and own.chain and len(x.cut(regions).regions) == len(regions):
         parts = [view.in_field(regions).cut_at(view.field.chunk_edges).regions for view in x.views]

@@ -23,7 +23,7 @@ class Binning(Scannable):
     kernels: tuple[Kernel, ...]
     """They give real samples of one shape: the variables or the labels, and then perhaps the weights."""
     by_numpy: Callable[..., Array]
-    """It takes the samples and the edges. It is called if no kernel can do the work, or raises what is wrong."""
+    """It takes the samples and the edges. It does what no kernel can, and raises what is wrong."""
     edges: int = 0
     groups: int = 0
     dtype: np.dtype[Any] | None = None
