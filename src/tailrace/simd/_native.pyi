@@ -81,5 +81,12 @@ def transform(given: _Array, out: _Array, roots: _Array, is_inverse: bool, scale
     Returns False if a number is not finite or overflows, or if the length has a prime factor above 7.
     """
 
+def leading(matrix: _Array, values: _Array, vectors: _Array, /) -> bool:
+    """Fill in the largest eigenvalues of a float64 scatter matrix, and their vectors as rows.
+
+    The matrix has up to 256 rows and a largest diagonal entry near 1, and is overwritten.
+    Returns False if one of those values is too close to the next, or if a vector has not come out right.
+    """
+
 def limit_lanes(lanes: int, /) -> None:
     """Use the loops of a processor whose registers hold `lanes` floats at most, to test or time them."""

@@ -25,6 +25,7 @@
 #include "scatter.h"
 #include "stack.h"
 #include "fourier.h"
+#include "eigen.h"
 
 typedef struct {
     void (*survey32)(Survey *, const char *, Py_ssize_t, const Streaming *);
@@ -39,6 +40,7 @@ typedef struct {
     PlaceOnAxis *place_on_axis;
     PlaceLabels *place_labels;
     int (*transform)(const Transform *);
+    int (*leading)(double *, int, int, double *, double *);
     Pack *to_codes32, *to_codes64;
     Unpack *from_codes32, *from_codes64;
 } Loops;
@@ -430,6 +432,20 @@ static PyObject *transform(PyObject *module, PyObject *args) {
     return result;
 }
 
+static PyObject *leading(PyObject *module, PyObject *args) {
+    Py_buffer matrix, values, vectors;
+    if (!PyArg_ParseTuple(args, "w*w*w*", &matrix, &values, &vectors))
+        return NULL;
+    Py_ssize_t wanted = doubles(&values), size = doubles(&vectors) / Py_MAX(1, wanted);
+    int is_found = 0, fits = wanted && wanted < size && size <= MOST_EIGEN && doubles(&matrix) == size * size;
+    Py_BEGIN_ALLOW_THREADS
+    if (fits)
+        is_found = loops->leading(matrix.buf, size, wanted, values.buf, vectors.buf);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&matrix), PyBuffer_Release(&values), PyBuffer_Release(&vectors);
+    return fits ? PyBool_FromLong(is_found) : PyErr_Format(PyExc_ValueError, "leading takes a small square matrix");
+}
+
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
     long lanes;
     if (!PyArg_ParseTuple(args, "l", &lanes))
@@ -448,6 +464,7 @@ static PyMethodDef methods[] = {
     {"decode", decode, METH_VARARGS, NULL},
     {"encode", encode, METH_VARARGS, NULL},
     {"transform", transform, METH_VARARGS, NULL},
+    {"leading", leading, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},

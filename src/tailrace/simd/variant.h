@@ -33,6 +33,7 @@
 #include "basis.h"
 #include "bins.h"
 #include "fourier.h"
+#include "eigen.h"
 
 TARGET static void VARIANT(to_single)(char *to, const char *stretch, Py_ssize_t size) {
     typedef double __attribute__((may_alias, aligned(1))) Unaligned;
@@ -45,7 +46,7 @@ static const Loops VARIANT(loops) = {
     VARIANT(add_rows32), VARIANT(add_rows64), VARIANT(project),  VARIANT(decode),
     VARIANT(encode),    VARIANT(to_half32), VARIANT(to_half64), VARIANT(to_single),
     VARIANT(fold32),    VARIANT(fold64),    VARIANT(place_on_axis), VARIANT(place_labels),
-    VARIANT(transform),
+    VARIANT(transform), VARIANT(leading),
     VARIANT(to_codes32),    VARIANT(to_codes64),    VARIANT(from_codes32),  VARIANT(from_codes64),
 };
 

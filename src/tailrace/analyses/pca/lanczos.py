@@ -1,5 +1,6 @@
-"""The leading eigenvectors of a large scatter matrix, in a fraction of the time that all of them take."""
+"""The leading eigenvectors of a scatter matrix, in a fraction of the time that all of them take."""
 
+import math
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,10 @@ from tailrace.analyses.pca.spectrum import (
     has_unequal_scales,
     without_noise,
 )
+from tailrace.simd import _native
 
+MOST_DIRECT_FEATURES = 256
+"""Up to here a real matrix stays in the cache, where native code finds a few of its eigenvectors directly."""
 LEAST_FEATURES = 768
 FEATURES_A_VECTOR = 32
 """With fewer features than either of these asks for, LAPACK is as quick."""
@@ -33,6 +37,11 @@ def leading(scatter: NDArray[Any], samples: int, wanted: int) -> Eigenpairs:
 
 def _largest(scatter: NDArray[Any], samples: int, wanted: int) -> Eigenpairs:
     """The first `wanted` of what `decompose` gives."""
+    if 2 * wanted <= len(scatter) <= MOST_DIRECT_FEATURES and scatter.dtype == np.float64:
+        unit = math.ldexp(0.5, math.frexp(max(scatter.diagonal().tolist()))[1])
+        values, rows = np.empty(wanted), np.empty((wanted, len(scatter)))
+        if _native.leading(np.divide(scatter, unit, order="C"), values, rows):
+            return without_noise(values * unit, rows, samples)
     if len(scatter) >= max(LEAST_FEATURES, FEATURES_A_VECTOR * wanted):
         found = _iterate(scatter, wanted)
         if found and _misses_none(scatter, *found):
