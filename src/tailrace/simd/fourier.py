@@ -51,7 +51,7 @@ def transformed(
 
 
 @lru_cache(64)
-def _roots(length: int) -> NDArray[np.complex128]:
+def _roots(length: int) -> Any:
     """The roots of unity, clockwise. Longer floats round them correctly, and those on the axes are exact."""
     roots = np.exp(-8j * np.arctan(np.longdouble(1)) * np.arange(length) / length).astype(complex)
     return np.where(4 * np.arange(length) % length, roots, roots.round())

@@ -9,9 +9,6 @@ REALS, COMPLEXES = ("float32", "float64"), ("complex64", "complex128")
 INTEGERS = ("int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64")
 DTYPES = ("bool", *INTEGERS, *REALS, *COMPLEXES)
 COMPARISONS = ("less", "less_equal", "greater", "greater_equal", "equal", "not_equal")
-TESTS = (*COMPARISONS, "isnan", "isinf", "isfinite", "where")
-SQUARED_SIZE = "squared_size"
-"""The square of a complex number's `abs`, without the root in between."""
 FUNCTIONS: dict[str, tuple[int, str]] = {
     **dict.fromkeys(["add", "subtract", "multiply", "divide"], (2, "fc")),
     **dict.fromkeys(["square", "negative", "absolute", "conjugate", "real", "imag"], (1, "fc")),
@@ -22,11 +19,11 @@ FUNCTIONS: dict[str, tuple[int, str]] = {
     **dict.fromkeys(["logical_and", "logical_or", "logical_xor"], (2, "b")),
     "logical_not": (1, "b"),
     "sqrt": (1, "f"),
-    SQUARED_SIZE: (1, "c"),
+    "squared_size": (1, "c"),
     "where": (3, "biufc"),
     "astype": (1, "biufc"),
 }
-"""By NumPy's names: how many arguments each takes, and the kinds of type in which it can compute."""
+"""By NumPy's names, and ours for `abs(z) ** 2`: how many arguments each takes, and in which kinds of type."""
 FOLDS = {"sum": "add", "min": "minimum", "max": "maximum", "nanmin": "fmin", "nanmax": "fmax"}
 """The outputs that reduce with a function. For booleans, "min" is `all` and "max" is `any`."""
 OUTPUTS: dict[str, tuple[str, ...]] = {
@@ -42,7 +39,7 @@ MOST_OPERANDS, MOST_STEPS, MOST_OUTPUTS = 48, 128, 40
 """They keep the time to compile a program short."""
 
 _SLOW = {"divide": 4, "sqrt": 6}
-_COMPLEX_COSTS = {"multiply": 4, "square": 4, SQUARED_SIZE: 5, "absolute": 20, "divide": 12}
+_COMPLEX_COSTS = {"multiply": 4, "square": 4, "squared_size": 5, "absolute": 20, "divide": 12}
 _Key = TypeVar("_Key", bound=Hashable)
 
 

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from tailrace.executor.kernels.chains import squared_size
 from tailrace.executor.kernels.reducers import Fold
 from tailrace.executor.kernels.samples.moments import group_moments, scatter_kernel
 from tailrace.executor.kernels.scanning import as_scan
@@ -143,13 +144,11 @@ def test_each_function_gives_numpys_values(dtype):
         a, b = (
             np.append(x, random_values(np.random.default_rng(n), (999,), dtype)) for n, x in enumerate((a, b))
         )
-    names = [
-        name
-        for name, (_, kinds) in FUNCTIONS.items()
-        if kind in kinds and name not in ("astype", "squared_size")
-    ]
+    names = [name for name, (_, kinds) in FUNCTIONS.items() if kind in kinds and name != "astype"]
     steps = tuple(Step(name, dtype, (0, 1, 0)[: FUNCTIONS[name][0]]) for name in names)
-    expected = [getattr(np, step.function)(*[(a, b)[n] for n in step.arguments]) for step in steps]
+    expected = [
+        getattr(np, step.function, squared_size)(*[(a, b)[n] for n in step.arguments]) for step in steps
+    ]
     outputs = tuple(Output("values", (2 + n,), values.dtype.name) for n, values in enumerate(expected))
     for name, found, right in zip(
         names, binding.run(Program(2, steps, outputs), [a, b])[0], expected, strict=True

@@ -49,7 +49,7 @@ def pivots(rows: NDArray[Any]) -> NDArray[Any]:
     if not rows.size:
         return np.zeros(len(rows), rows.dtype)
     rows = rows.reshape(len(rows), -1)
-    return rows[np.arange(len(rows)), abs(rows).argmax(axis=1)]
+    return np.asarray(rows[np.arange(len(rows)), abs(rows).argmax(axis=1)])
 
 
 def merge_pivots(*parts: NDArray[Any]) -> NDArray[Any]:

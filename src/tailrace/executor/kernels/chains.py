@@ -12,8 +12,14 @@ from tailrace.simd import binding, programs
 from tailrace.simd.programs import Output
 from tailrace.simd.programs import Program as Program
 
+
+def squared_size(z: Any) -> Any:
+    """`abs(z) ** 2` without the root in between, which is closer and far quicker."""
+    return np.where(np.isinf(z), np.inf, z.real * z.real + z.imag * z.imag)
+
+
 FUNCTIONS: dict[Any, str] = {
-    getattr(np, name, name): kinds for name, (_, kinds) in programs.FUNCTIONS.items()
+    getattr(np, name, squared_size): kinds for name, (_, kinds) in programs.FUNCTIONS.items()
 }
 """What a step can do, and in which kinds of type."""
 DTYPES = SINGLE, DOUBLE = np.dtype(np.float32), np.dtype(np.float64)
@@ -80,10 +86,6 @@ class Chain:
     def _ending(self, kind: str, dtype: np.dtype[Any], axes: tuple[int, ...] = ()) -> Program:
         steps = [programs.Step(function.__name__, own.name, slots) for (function, slots), own in self._typed]
         steps.append(programs.Step("astype", self.dtype.name, (self.operands + len(steps) - 1,)))
-        if kind == "sum" and not any(
-            step.function in programs.TESTS or step.dtype == "bool" for step in steps
-        ):
-            _square_without_roots(steps, self.operands)
         output = Output(kind, (self.operands + len(self.steps),), dtype.name)
         return Program(self.operands, (*steps,), (output,), axes)
 
@@ -105,23 +107,6 @@ class Chain:
         result = np.empty(shape, self.dtype)
         result[...] = slots[-1]
         return result
-
-
-def _square_without_roots(steps: list[programs.Step], operands: int) -> None:
-    """Makes each `abs(z) ** 2` the sum of two squares, which is closer and far quicker.
-
-    Its last bit then differs from NumPy's, which a sum does not show, but a comparison would.
-    """
-    for slot, (function, dtype, arguments) in enumerate(steps, operands):
-        users = [n for n, step in enumerate(steps) if slot in step.arguments]
-        squares = (
-            programs.Step("square", "float64", (slot,)),
-            programs.Step("multiply", "float64", (slot, slot)),
-        )
-        if (function, dtype) == ("absolute", "complex128") and all(steps[n] in squares for n in users):
-            steps[slot - operands] = programs.Step(programs.SQUARED_SIZE, dtype, arguments)
-            for n in users:
-                steps[n] = programs.Step("astype", "float64", (slot,))
 
 
 @cache

@@ -121,7 +121,7 @@ def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
     """The field to compute in the place of each one behind the expressions.
 
     Of equal fields that is the first. A reduction normally does its own elementwise maths, tile by tile.
-    If several would repeat a slow operation, such as `abs` of a transform, they read its stored result.
+    If several would repeat a slow operation, such as `exp`, they read its stored result.
     """
     common = CommonSubexpressions(expressions)
     reductions = [field for field in dict.fromkeys(common.first.values()) if isinstance(field, Reduction)]
@@ -146,9 +146,8 @@ def _is_slow(x: Elementwise) -> bool:
 
     One with a float32 product behind it is left alone, as it may have to run in float64.
     """
-    is_magnitude = x.function is np.absolute and x.operands[0].dtype.kind == "c"
     is_current = not x.warmup.first and not any(view.field.stateful for view in x.views)
-    return (is_magnitude or x.function in _SLOW_UFUNCS) and is_current and precision.widen_products(x) is x
+    return x.function in _SLOW_UFUNCS and is_current and precision.widen_products(x) is x
 
 
 def _replaced(root: Expression, done: dict[Expression, Expression]) -> Expression:

@@ -9,7 +9,15 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.executor.kernels.chains import FUNCTIONS, MOST_OPERANDS, MOST_STEPS, READABLE, Chain, Step
+from tailrace.executor.kernels.chains import (
+    FUNCTIONS,
+    MOST_OPERANDS,
+    MOST_STEPS,
+    READABLE,
+    Chain,
+    Step,
+    squared_size,
+)
 from tailrace.graph.ir.expressions import Elementwise, Expression, in_order
 from tailrace.graph.ir.precision import Choice, is_cast, is_item, spread
 
@@ -24,6 +32,7 @@ _ON_BOOLEANS: dict[Any, Any] = {
 _SYNONYMS: dict[Any, Any] = {np.fabs: np.absolute, np.positive: np.astype, spread: np.astype}
 _FILLINGS = (np.zeros_like, False), (np.ones_like, True)
 _LIMITS: dict[str, Any] = {"a_min": np.maximum, "min": np.maximum, "a_max": np.minimum, "max": np.minimum}
+_ARITHMETIC = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative)
 _KINDS = "biufc"
 
 
@@ -36,7 +45,7 @@ def spelt_out(root: Expression) -> Expression:
         ]
         if isinstance(x.function, Choice) and x.function.args[0] is np.clip and x.dtype.kind == "f":
             value, options = nested.fill(x.function.args[1], *operands)
-            limits = [(_LIMITS.get(name), limit) for name, limit in options.items() if limit is not None]
+            limits = [(_LIMITS.get(name, 0), limit) for name, limit in options.items() if limit is not None]
             is_plain = limits and all(ufunc and _is_readable(limit) for ufunc, limit in limits)
             if is_plain and isinstance(value, Expression) and value.dtype == x.dtype and not is_item(value):
                 for ufunc, limit in sorted(limits, key=lambda pair: pair[0] is np.minimum):
@@ -45,6 +54,25 @@ def spelt_out(root: Expression) -> Expression:
         if any(map(is_not, operands, x.operands)):
             done[x] = Elementwise(x.function, operands, x.dtype)
     return done.get(root, root)
+
+
+def without_roots(x: Any, done: dict[Expression, Expression]) -> Any:
+    """For the terms of a sum: the same arithmetic, with `squared_size` for each complex128 `abs(z) ** 2`.
+
+    That differs from NumPy in the last bit, so a comparison or any other function still gets NumPy's value.
+    """
+    if not isinstance(x, Elementwise) or x.function not in _ARITHMETIC or x.dtype.kind not in "fc":
+        return x
+    if x not in done:
+        size, operands = x.operands[0], [without_roots(given, done) for given in x.operands]
+        is_size = isinstance(size, Elementwise) and size.function is np.absolute
+        if x.function is np.square and is_size and size.operands[0].dtype == np.complex128:
+            done[x] = Elementwise(squared_size, size.operands, x.dtype)
+        else:
+            done[x] = (
+                Elementwise(x.function, operands, x.dtype) if any(map(is_not, operands, x.operands)) else x
+            )
+    return done[x]
 
 
 def fits_a_chain(x: Elementwise) -> bool:

@@ -10,14 +10,17 @@ import numpy as np
 
 from tailrace.executor.kernels.chains import READABLE, Chain, Program, identity
 from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
-from tailrace.executor.kernels.reducers import Reducer
-from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for, spelt_out
+from tailrace.executor.kernels.reducers import Fold, Reducer
+from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for, spelt_out, without_roots
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
 
 
-def kernel(root: Expression) -> Kernel:
-    """Compiles an expression into a kernel, which takes an array for each view, in its field's layout."""
-    order = in_order(output := _fused(root))
+def kernel(root: Expression, reducer: Reducer | None = None) -> Kernel:
+    """Compiles an expression into a kernel, which takes an array for each view, in its field's layout.
+
+    If a `reducer` is given, the kernel serves only that one.
+    """
+    order = in_order(output := _fused(root, reducer))
     users = _users(order)
     numbers: dict[Expression, int] = {view: number for number, view in enumerate(root.views)}
     registers: list[Any] = []
@@ -41,11 +44,11 @@ def kernel(root: Expression) -> Kernel:
 
 
 def as_program(x: Expression, reducer: Reducer) -> tuple[Program, Sequence[Any]] | None:
-    """The program that `kernel(x).reduce` runs, if that is all that it does with arrays, and its operands.
+    """The program that the reducer's kernel runs, if that is all that it does with arrays, and its operands.
 
     Those are views, plain numbers, and expressions of one element.
     """
-    root = _fused(x)
+    root = _fused(x, reducer)
     if isinstance(root, Elementwise) and isinstance(root.function, Chain):
         chain, operands = root.function, root.operands
     else:
@@ -81,10 +84,12 @@ def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
     return Counter(x for operation in operations for x in operation.operands if isinstance(x, Expression))
 
 
-def _fused(root: Expression) -> Expression:
+def _fused(root: Expression, reducer: Reducer | None) -> Expression:
     """The same values, with each stretch of plain arithmetic as one `Chain`."""
     done: dict[Expression, Expression] = {}
-    groups = _groups([*in_order(root := spelt_out(root))])
+    is_summed = isinstance(reducer, Fold) and reducer.ufunc is np.add
+    root = spelt_out(without_roots(root, {}) if is_summed else root)
+    groups = _groups([*in_order(root)])
     for last, members in groups.items():
         function, operands = last.function, last.operands
         # A single ufunc gains from a chain only at the kernel's end, where a reduction may follow.
