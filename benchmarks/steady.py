@@ -6,7 +6,7 @@ lower jobs begin to skip steps. Every result is compared with NumPy's, so an acc
 counts twice fails the command.
 
 within_a_second   the share of all steps whose alert came that soon after the last put. A skip is a miss.
-worst_s           by fault, the latest alert from its start until its end, and from its end until the next one.
+worst_s           by fault, the latest alert while it lasts, and from its end until the next fault.
 steps             by job, how many it analysed.
 busy              the share of its cores' time that the whole benchmark took.
 """

@@ -12,7 +12,7 @@ and `World.release` script it.
 """
 
 import heapq
-from collections import deque
+from collections import Counter, deque
 from functools import partial
 from itertools import count, product
 from types import SimpleNamespace
@@ -38,7 +38,7 @@ from tailrace.protocol.state_machine import (
     Send,
     Use,
 )
-from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.timeouts import PULSES_PER_TICK, TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.messages import Assignment, Beat, Died, Probe, Stuck, TileCopy, Unanswered
 from tailrace.scheduler.leadership.stand_in import StandIn, WorkersStandIn
@@ -85,6 +85,9 @@ class Node:
         self.world, self.name, self.machine, self.host = world, name, machine, host
         self.alive, self.paused, self.powered = True, False, True
         self.ends, self.heard, self.accepted = {}, set(), count(1)
+        self.pulses = Counter()
+        self.is_busy = False
+        """Whether a pause holds only its event loop, so that its pulses go on."""
         self.flush_due = False
         self.skew_s = 0.0
         """How far its monotonic clock is ahead of the world's."""
@@ -241,6 +244,8 @@ class World:
         """Pairs of nodes: nothing gets from the first to the second."""
         self.walls, self._silenced = set(), set()
         """The cuts that answer with resets, and the ends of single links on which nothing arrives."""
+        self.lost_datagrams = set()
+        """Pairs of nodes: TCP gets from the first to the second, but no pulse does."""
         self.delivers_late = False
         """Whether a link that a cut has stalled may sleep on after it, for up to as long again."""
         self.held = set()
@@ -469,6 +474,8 @@ class World:
     def _tick(self, node):
         if node.alive:
             self.after(TICK_S, self._tick, node)
+            if node.is_busy or not node.paused:
+                self._send_pulses(node)
             if not node.paused:
                 self.tick(node)
 
@@ -476,8 +483,16 @@ class World:
         if isinstance(node.machine, Store) and node.machine.ticks % round(1 / TICK_S) == 0:
             self._probe_ranks(node)
         heard, node.heard = node.heard, set()
+        if isinstance(node.machine, Store):
+            node.machine.pulse_counts, node.pulses = node.pulses, Counter()
         node.machine.tick(heard)
         self.flush(node)
+
+    def _send_pulses(self, node):
+        """A whole tick's pulses arrive at once, or are lost."""
+        for watcher in filter(None, map(self.nodes.get, node.machine.pulse.addresses)):
+            if not (_between(self.cuts, node, watcher) or _between(self.lost_datagrams, node, watcher)):
+                watcher.pulses[node.machine.pulse.sender] += PULSES_PER_TICK
 
     def _are_apart(self, one, other):
         return _between(self.cuts, one, other) or _between(self.cuts, other, one)

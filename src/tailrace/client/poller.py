@@ -3,6 +3,8 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -19,8 +21,8 @@ from tailrace.protocol.state_machine import TICK_S, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 
-OVERDUE_S = 2 * TIMEOUTS.beat * TICK_S
-"""A coordinator answers within a heartbeat, so after two it may have been replaced."""
+OVERDUE_S = (TIMEOUTS.beat + 1) * TICK_S
+"""A coordinator answers within a heartbeat, so after this long it may have been replaced."""
 
 
 class Poller:
@@ -91,9 +93,9 @@ class Poller:
             asking = asyncio.create_task(self._directory.caller.ask(self._asked, poll, m.Records))
             try:
                 await asyncio.wait([asking], timeout=patience_s)
-                while not asking.done() and self._asked in self._coordinators():
-                    await self._relocate()
-                if asking.done() and not isinstance(asking.exception(), ClusterError):
+                if not asking.done() and await self._standby_takes_over(asking):
+                    self._avoided, ask_elsewhere = self._asked, False
+                elif asking.done() and not isinstance(asking.exception(), ClusterError):
                     answer, values = asking.result()
                     self._last_contact, ask_elsewhere = time.monotonic(), answer.ask_elsewhere
                     self._trouble = ""
@@ -119,6 +121,36 @@ class Poller:
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
                 late = f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s"
                 raise TimeoutError(f"{late}, waiting for {self._trouble}" if self._trouble else late)
+
+    async def _standby_takes_over(self, asking: asyncio.Task[Any]) -> bool:
+        """Waits for an overdue answer, or until the scheduler or the standby says that none will come.
+
+        It asks both, because the scheduler may have been lost with the coordinator.
+        """
+
+        async def ask_scheduler() -> None:
+            while self._asked in self._coordinators():
+                await self._relocate()
+
+        async def ask_standby() -> None:
+            look = m.Poll(self._pipeline.id, FOREVER, wait=False)
+            while True:
+                with suppress(ClusterError):
+                    if (standby := self._coordinators()[-1]) != self._asked:
+                        answer, _ = await self._directory.caller.ask(standby, look, m.Records)
+                        if answer.is_from_coordinator:
+                            return
+                await asyncio.sleep(TICK_S / 2)
+
+        questions = [asyncio.create_task(ask_scheduler()), asyncio.create_task(ask_standby())]
+        try:
+            done, _ = await asyncio.wait([asking, *questions], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for question in questions:
+                question.cancel()
+        for question in done.intersection(questions):
+            question.result()
+        return questions[1] in done and not asking.done()
 
     def _lacks_next_leg(self, answer: m.Records) -> bool:
         return lacks_next_leg(self._directory.placement, self._pipeline, answer)

@@ -15,6 +15,7 @@ from tailrace.net import channel, connection, frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
+from tailrace.net.pulses import PulseSender
 from tailrace.net.pump import Pump
 from tailrace.protocol.state_machine import (
     SCHEDULER,
@@ -77,6 +78,7 @@ class Shell(Generic[M]):
         self._damaged_on_closed_links = 0
         self._accepted = count(1)
         self._tasks: set[asyncio.Task[object]] = set()
+        self._pulses = PulseSender()
         self._flush_due = False
         self._timer: asyncio.TimerHandle | None = None
 
@@ -97,6 +99,7 @@ class Shell(Generic[M]):
         for opened in self.connections.values():
             opened.close()
         self.connections.clear()
+        self._pulses.close()
 
     def accept(self) -> Connection:
         return self.connect(next(self._accepted), self.token, dialled=False)
@@ -233,6 +236,9 @@ class Shell(Generic[M]):
             self.connections[link].heard = False
         with self._lock:
             self.machine.tick(heard)
+        if self.machine.pulse != self._pulses.pulse:
+            self._pulses.pulse = self.machine.pulse
+            self.spawn(self._pulses.follow())
         if self._unanswered and self.machine.ticks % TIMEOUTS.uneasy == 0:
             self._report_unanswered()
 

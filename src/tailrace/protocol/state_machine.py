@@ -59,6 +59,13 @@ class Ending(Enum):
     """This side gave up, after a timeout for instance."""
 
 
+class Pulse(NamedTuple):
+    """A sign of life, which goes out as a datagram several times in each tick."""
+
+    sender: str
+    addresses: tuple[str, ...]
+
+
 class Dial(NamedTuple):
     link: Link
     address: str
@@ -89,6 +96,8 @@ Action: TypeAlias = Dial | Send | Hangup | DeferredTask
 class Machine(ABC):
     def __init__(self) -> None:
         self.ticks = 0
+        self.pulse = Pulse("", ())
+        """The shell keeps sending it, also while the machine is busy."""
         self._actions: list[Action] = []
         self._hung_up: set[Link] = set()
         self._dialled = count(-1, -1)  # The shell numbers accepted links from 1 upwards.

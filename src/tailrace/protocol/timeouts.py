@@ -7,6 +7,11 @@ from dataclasses import astuple, dataclass
 
 ROUND_TRIPS = 3
 """Timeouts for a silent worker grow by this many of its round trips, as TCP needs to replace a packet."""
+PULSES_PER_TICK = 4
+DOUBTFUL_PULSES = 6
+"""The scheduler hears of a worker that has missed this many pulses in a row, and asks it for an echo."""
+STOPPED_PULSES = 11
+"""A worker that has missed this many, and has sent no echo, loses its work."""
 
 
 @dataclass(frozen=True)

@@ -129,7 +129,7 @@ class Scheduler(Machine):
         elif self.absences.owns(link):
             self.absences.answered(link, message)
         elif isinstance(message, m.Reach) and (worker := self.membership.find(message.member)):
-            self.membership.note(worker, message, self.ticks)
+            self._hear_reach(worker, message)
         elif worker := self.membership.workers.get(link):
             self._from_worker(worker, message, payload)
         else:
@@ -228,16 +228,30 @@ class Scheduler(Machine):
 
     def _ask_all(self, phase: Sealing) -> None:
         self._epoch = self.log.head.epoch
-        phase.ask_all(self._seal_message())
+        phase.ask_all(self._seal_message(), self.placement)
 
     def _seal_message(self) -> m.Seal:
         return m.Seal(self._epoch, self.placement.name, self._run_state.schedule.serial)
+
+    def _hear_reach(self, watcher: Worker, reach: m.Reach) -> None:
+        """Asks a worker for an echo as soon as its pulse is missed, and seals once that has stopped."""
+        for name in sorted(reach.missed_pulses.keys() - watcher.reach.missed_pulses.keys()):
+            if doubted := self.membership.find(name):
+                self.send(doubted.link, m.Echo())
+        is_urgent = reach.stopped - watcher.reach.stopped and isinstance(self.phase, Running)
+        self.membership.note(watcher, reach, self.ticks)
+        if is_urgent and (stopped := self.membership.stopped(self.placement)):
+            names = name_workers([member for member in self.placement.members if member.id in stopped])
+            self.membership.news.append(f"the epoch ends, because the pulse of {names} has stopped")
+            self.seal()
 
     def _from_worker(self, worker: Worker, message: Message, payload: Payload) -> None:
         name = worker.member.id
         match message, self.phase:
             case m.Fetched(document), _:
                 self.registry.documents[document] = payload
+            case m.Echo(), _:
+                worker.answered_at = self.ticks
             case m.Register(leaving=leaving), Running() as running:
                 worker.leaving = leaving
                 self._plan_seal(running)

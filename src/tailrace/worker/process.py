@@ -22,6 +22,7 @@ from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
 from tailrace.net.frames import INLINE
 from tailrace.net.locator import Locator
+from tailrace.net.pulses import PulseCounter
 from tailrace.net.pump import Pump, Turn
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
@@ -156,6 +157,7 @@ def serve(
         )
         shell = _StoreShell(Store(member), host or route, scheduler=scheduler, token=secrets.token_hex())
         shell.names, shell.run_stand_in = [own], run_stand_in
+        shell.pulse_counter = PulseCounter(listener)
         shell.start()
         shell.door.listen(listener)
         logger.info("listening at %s", own)
@@ -216,6 +218,7 @@ class _StoreShell(Shell[Store]):
         """Why the scheduler last could not take this worker on."""
         self.door = Door(self)
         self.run_stand_in: stand_in_process.Runner = stand_in_process.run
+        self.pulse_counter: PulseCounter | None = None
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
 
@@ -484,6 +487,7 @@ class _StoreShell(Shell[Store]):
         self._meter.tick()
         self.follow_contact()
         self.machine.hopeless_links = {link for link, made in self.connections.items() if made.is_hopeless}
+        self.machine.pulse_counts = self.pulse_counter.take() if self.pulse_counter else {}
         super().tick()
         if self.machine.ticks % TIMEOUTS.beat == 0 or not self.machine.timings.stages:
             self.machine.timings = self._step_timer.summary(self.machine.view)
@@ -512,6 +516,8 @@ class _StoreShell(Shell[Store]):
 
     def stop(self) -> None:
         self.door.close()
+        if self.pulse_counter:
+            self.pulse_counter.close()
         super().stop()
         self.pump.close()
         for executor in self._executors.values():

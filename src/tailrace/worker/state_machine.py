@@ -5,7 +5,7 @@ the new epoch does not build on, offers every item to its new holders, and resum
 committed state. A job comes or goes by `Amend`, which touches nothing of the other jobs.
 """
 
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from typing import get_args
 
 from tailrace.protocol.control.jobs import JobSpec, Timestamp
@@ -13,7 +13,7 @@ from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import TimingSummary
-from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
+from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload, Pulse
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import campaign_messages, differences, documents, states, tasks
 from tailrace.protocol.wire import messages as m
@@ -81,6 +81,8 @@ class Store(Machine):
         """Added to `ticks`, it gives a count that all workers share. The shell sets it by the wall clock."""
         self.hopeless_links: Set[Link] = frozenset()
         """The links on which every try comes damaged. The shell sets it before each tick."""
+        self.pulse_counts: Mapping[str, int] = {}
+        """By sender: the pulses that have come since the last tick. The shell sets it likewise."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
@@ -95,7 +97,7 @@ class Store(Machine):
         self._for_peers: dict[str, tuple[Message, Payload]] = {}
         """By its name, the `Difference` that began this epoch."""
         self._timestamps = Timestamps()
-        self._reachability = Reachability(self, member)
+        self._reachability = Reachability(self, member, self.view)
         self._peers = Peers(self, self._reachability, self.view)
         self._surveys = Surveys(self)
         self._replicas = Replicas(
@@ -254,7 +256,10 @@ class Store(Machine):
             has_scheduler=self._scheduler_link.is_answered,
             has_ranks=self.lobby.has_ranks or self._reachability.hears_ranks,
         )
-        self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks)
+        pulses, leader = self._reachability.pulses, self.stand_in.leading.leader
+        pulses.watch(self.pulse_counts, leader)
+        missed_pulses = pulses.missed(leader) if self.view.complete_in else 0
+        self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks, missed_pulses)
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
         self._peers.watch_damage(self.hopeless_links)
@@ -506,6 +511,7 @@ class Store(Machine):
             ending_run=self.view.placement.run if self._ranks.has_any_left else "",
             is_leaving=self.leaving,
             schedulers=self.view.placement.schedulers,
+            doubted=[*self._reachability.pulses.doubted()],
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:
@@ -546,6 +552,7 @@ class Store(Machine):
         self.timings = TimingSummary()
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view)
+        self.pulse = Pulse(self.member.id, self._reachability.pulses.watchers)
         is_root = view.me == placement.root and placement.schedulers
         self._scheduler_link.dial_reach_link(placement.schedulers[0] if is_root else None)
         self.departure.install(placement)

@@ -10,7 +10,7 @@ a worker that it has long been waiting for, whose stand-in can then take over.
 from collections.abc import Set
 from typing import Protocol
 
-from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
+from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload, Pulse
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Leading
 from tailrace.scheduler.leadership.log import Log
@@ -45,6 +45,7 @@ class Heartbeats(Machine):
         self._scheduler_ticks = ticks
         hosts = self._log.latest.roster.stand_in_hosts if self._hung_ticks < TIMEOUTS.hung_scheduler else []
         addresses = [host.address for host in hosts if host.id not in self._scheduler.unheard_workers]
+        self.pulse = Pulse(self._leading.leader, tuple(addresses))
         # An unheard worker's link stays open, or the worker would take its closing for a crash.
         for address in sorted(self._links.keys() - {host.address for host in hosts}):
             self.hangup(self._links.pop(address))

@@ -34,6 +34,8 @@ class Canvass:
         self.answers: dict[str, WorkerStats] = {}
         self.silent = {member.id for member in entry.roster.sample}
         """The workers that have neither answered nor refused."""
+        self.doubted: set[str] = set()
+        """Those whose pulses some worker misses."""
         self.quiet_ticks = 0
         self._machine = machine
         for link in self.calls:
@@ -48,7 +50,8 @@ class Canvass:
         if not self.calls or self.quiet_ticks >= TIMEOUTS.suspect_report:
             return True
         leader, hosts = self.entry.leader, self.entry.roster.stand_in_hosts
-        is_awaited = any(host.id in self.silent and host.stand_in != leader.address for host in hosts)
+        awaited = self.silent - self.doubted
+        is_awaited = any(host.id in awaited and host.stand_in != leader.address for host in hosts)
         return not (is_awaited or self.lacks_half)
 
     @property
@@ -61,6 +64,7 @@ class Canvass:
         self.silent.discard(called := self.calls.pop(link).id)
         if stats.member == called:
             self.answers[called], self.quiet_ticks = stats, 0
+            self.doubted.update(stats.doubted)
 
     def closed(self, link: Link, ending: Ending) -> None:
         called = self.calls.pop(link)
@@ -179,6 +183,8 @@ class WorkersStandIn(StandIn):
             return None  # Another has only just claimed the cluster.
         if any(stats.running and stats.heard_leader == entry.leader.id for stats in answers):
             return None
+        if self._vacancy.is_early and canvass.silent.isdisjoint(canvass.doubted):
+            return None  # The admitted steps go on without a scheduler, so only a lost worker is urgent.
         # Any scheduler among the silent workers would by then have begun an epoch without this one.
         is_left_over = (
             self._vacancy.is_abandoned and self._waited_ticks >= TIMEOUTS.minority + TIMEOUTS.failover

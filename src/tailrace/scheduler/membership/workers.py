@@ -8,9 +8,11 @@ from bisect import bisect_left, insort
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
+from tailrace.protocol.control.failure_groups import groups_by_id
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Link
-from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
+from tailrace.protocol.timeouts import PULSES_PER_TICK, ROUND_TRIPS, TIMEOUTS
 from tailrace.protocol.wire.messages import Reach, Report
 from tailrace.scheduler.membership.damaged_paths import DamagedPaths
 from tailrace.scheduler.membership.detours import Detours
@@ -35,6 +37,8 @@ class Worker:
     reach: Reach = field(default_factory=Reach)
     reach_at: int = 0
     """The tick at which `reach` came. Its silences go on until the worker says that they have ended."""
+    answered_at: int = -FOREVER
+    """The tick of its latest echo or report."""
 
 
 class Membership:
@@ -87,7 +91,7 @@ class Membership:
             if reach.has_able_stand_in:
                 self.able_stand_ins.add(worker.member.id)
             self._troubled.pop(worker.member.id, None)
-            if reach.silent or reach.round_trip_ticks or reach.install_ticks:
+            if reach.silent or reach.missed_pulses or reach.round_trip_ticks or reach.install_ticks:
                 self._troubled[worker.member.id] = worker
 
     def find(self, member_id: str) -> Worker | None:
@@ -144,6 +148,26 @@ class Membership:
                 ):
                     cuts.add((name, peer))
         return cuts
+
+    def stopped(self, placement: Placement) -> set[str]:
+        """The serving workers whose pulses have stopped, and that have not answered the scheduler since.
+
+        There are none unless one fault explains every missed pulse. Otherwise the cause may be a flood.
+        Nor does a pulse count where round trips are long, since the echo could not come in time.
+        """
+        doubted, stopped = set(), set()
+        for watcher in self._troubled.values():
+            for name, missed in watcher.reach.missed_pulses.items():
+                stopped_at, worker = watcher.reach_at - missed // PULSES_PER_TICK, self.find(name)
+                has_answered = worker is not None and worker.answered_at >= stopped_at
+                if watcher.reach.epoch == placement.epoch and not has_answered:
+                    doubted.add(name)
+                    if not (watcher.reach.round_trip_ticks or (worker and worker.reach.round_trip_ticks)):
+                        stopped |= {name} & watcher.reach.stopped
+        if len(doubted) < 2:
+            return stopped
+        groups = groups_by_id(placement.members)
+        return stopped if len({groups[name] for name in doubted}) == 1 < len(set(groups.values())) else set()
 
     def overdue(self, placement: Placement, ticks: int) -> list[Member]:
         """The serving workers that have been out of touch with each other for too long."""

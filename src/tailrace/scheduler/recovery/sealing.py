@@ -57,11 +57,14 @@ class Sealing:
         hosts = self._log.latest.roster.stand_in_hosts if self._quiet_ticks >= TIMEOUTS.stall else []
         return frozenset(host.id for host in self._missing(hosts))
 
-    def ask_all(self, seal: Seal) -> None:
+    def ask_all(self, seal: Seal, placement: Placement) -> None:
         """Forgets any reports so far, and seals every worker."""
+        stopped = self._membership.stopped(placement)
         for worker in self._membership.workers.values():
             worker.report = None
             self.ask(worker, seal)
+            if worker.member.id in stopped:
+                self._membership.unreported.discard(worker.link)
         self._reported_at = self._machine.ticks
 
     def ask(self, worker: Worker, seal: Seal) -> None:
@@ -70,7 +73,8 @@ class Sealing:
         self._machine.send(worker.link, seal)
 
     def hear(self, worker: Worker, report: Report) -> None:
-        worker.report, self._reported_at = report, self._machine.ticks
+        worker.report = report
+        worker.answered_at = self._reported_at = self._machine.ticks
         self._membership.note(worker, report.reach, self._machine.ticks)
         self._membership.unreported.discard(worker.link)
         self._absences.found(worker.member.id)
@@ -91,7 +95,7 @@ class Sealing:
         expected = {member.id for member in placement.members + self._log.latest.roster.members}
         expected -= self._absences.refusing
         expected |= {worker.member.id for worker in membership.workers.values()}
-        expected -= membership.departed | membership.reports().keys()
+        expected -= membership.departed | membership.reports().keys() | membership.stopped(placement)
         if expected and self._quiet_ticks >= TIMEOUTS.suspect_report:
             expected -= self._suspects(placement, "")
         allowance_ticks = membership.allowance_ticks(expected, self._machine.ticks)
@@ -179,7 +183,8 @@ class Sealing:
         """The workers that are missed by one which has served and has reported, or by one of the `others`."""
         witnesses = self._membership.reports().keys() & {member.id for member in placement.members}
         cuts = self._membership.cuts(placement, self._machine.ticks, TIMEOUTS.uneasy)
-        return {peer for name, peer in cuts if name in witnesses or name in others}
+        missed = {peer for name, peer in cuts if name in witnesses or name in others}
+        return missed | self._membership.stopped(placement)
 
     def _missing(self, members: list[Member]) -> list[Member]:
         find = self._membership.find

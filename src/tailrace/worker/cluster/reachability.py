@@ -12,6 +12,7 @@ from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
 from tailrace.protocol.wire.messages import Echo, Reach
+from tailrace.worker.cluster.pulses import Pulses
 from tailrace.worker.view import View
 
 NAMED_PEERS = 4
@@ -23,7 +24,8 @@ PROBE_PADDING = bytes(10_000)
 
 
 class Reachability:
-    def __init__(self, machine: Machine, member: Member) -> None:
+    def __init__(self, machine: Machine, member: Member, view: View) -> None:
+        self.pulses = Pulses(member, view)
         self.probes: dict[Link, str] = {}
         """An old probe stays beside the next, in case the path is merely slow."""
         self.garbled: dict[Link, str] = {}
@@ -76,6 +78,8 @@ class Reachability:
             min(TIMEOUTS.stall, _in_beats(self.install_ticks)),
             has_able_stand_in,
             sorted(set(self.garbled.values())),
+            self.pulses.doubted(),
+            self.pulses.view.epoch,
         )
 
     def seal(self) -> None:
@@ -84,6 +88,7 @@ class Reachability:
         self._silent_ticks |= {name: -TIMEOUTS.beat for name in self._silent_ticks if name in self._met}
 
     def install(self, view: View) -> None:
+        self.pulses.install(view)
         others = view.workers[view.me + 1 :] + view.workers[: view.me]
         self._peers = {member.id: member for member in others}
         benched = {member.id for member in view.placement.benched}

@@ -112,4 +112,5 @@ class SchedulerLink:
 
 def _gist(reach: Reach) -> object:
     cut = (reach.silent.keys(), reach.heard, reach.hears_ranks) if reach.silent else None
-    return cut, reach.round_trip_ticks, reach.install_ticks, reach.has_able_stand_in
+    pulses = reach.missed_pulses.keys(), reach.stopped
+    return cut, pulses, reach.round_trip_ticks, reach.install_ticks, reach.has_able_stand_in

@@ -5,7 +5,7 @@ Only a few workers keep one. If those are all lost with the scheduler, the other
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import STAND_IN, Ending, Link, Machine
-from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
+from tailrace.protocol.timeouts import DOUBTFUL_PULSES, PULSES_PER_TICK, ROUND_TRIPS, STOPPED_PULSES, TIMEOUTS
 from tailrace.protocol.wire.messages import CouldLead, Leading, Vacancy
 
 
@@ -20,7 +20,7 @@ class StandInLink:
         self._able_link: Link | None = None
         self._able_at = self._start_at = 0
         self._heartbeat_link: Link | None = None
-        self._silent_ticks = 0
+        self._silent_ticks = self._missed_pulses = 0
         self._has_ended = False
         self._stale_ticks = self._needed_until = 0
         self._is_abandoned = False
@@ -35,7 +35,8 @@ class StandInLink:
     @property
     def heard_leader(self) -> str:
         """The id of the scheduler whose heartbeats are coming, if any are."""
-        return "" if self._silent_ticks >= TIMEOUTS.uneasy or self._has_ended else self.leading.leader
+        is_silent = self._silent_ticks >= TIMEOUTS.uneasy or self._missed_pulses >= DOUBTFUL_PULSES
+        return "" if is_silent or self._has_ended else self.leading.leader
 
     @property
     def is_able(self) -> bool:
@@ -71,9 +72,10 @@ class StandInLink:
         if self._is_abandoned:
             self._abandoned_in = self._placement.epoch
 
-    def watch(self, placement: Placement, round_trip_ticks: int) -> None:
+    def watch(self, placement: Placement, round_trip_ticks: int, missed_pulses: int) -> None:
         self._placement, ticks = placement, self._machine.ticks
         self._silent_ticks += 1
+        self._missed_pulses = min(missed_pulses, self._silent_ticks * PULSES_PER_TICK)
         is_listed = self._member.stand_in in placement.schedulers and bool(self.leading.leader or self._link)
         is_wanted = is_listed or self._abandoned_in == placement.epoch
         if is_wanted and self._link is None and ticks >= self._start_at:
@@ -83,10 +85,11 @@ class StandInLink:
             self._link = None
         if self._has_ended or self._silent_ticks >= TIMEOUTS.suspect + ROUND_TRIPS * round_trip_ticks:
             self._report_vacancy()
+        elif self._missed_pulses >= STOPPED_PULSES:
+            self._report_vacancy(is_early=True)
 
-    def _report_vacancy(self) -> None:
+    def _report_vacancy(self, *, is_early: bool = False) -> None:
         if self._link is not None:
-            self._machine.send(
-                self._link,
-                Vacancy(self.leading.leader, self._has_ended, self._logged_epoch, self._is_abandoned),
-            )
+            leader, epoch = self.leading.leader, self._logged_epoch
+            vacancy = Vacancy(leader, self._has_ended, epoch, self._is_abandoned, is_early)
+            self._machine.send(self._link, vacancy)

@@ -206,7 +206,7 @@ class ResultStore:
         asked = poll.step if poll.step >= 0 else max(log.oldest, latest + poll.step * pipeline.steps.stride)
         step = max(first, asked)
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
-        answer.epoch = self._view.epoch
+        answer.epoch, answer.is_from_coordinator = self._view.epoch, pipeline.coordinators[0] == self._view.me
         if pipeline.ended or pipeline.draining:
             job = self._view.placement.job_with(pipeline)
             answer.aborted = job.aborted

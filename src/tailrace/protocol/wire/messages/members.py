@@ -8,6 +8,7 @@ from tailrace.protocol.control.jobs import FOREVER, Timestamp
 from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Message
+from tailrace.protocol.timeouts import STOPPED_PULSES
 
 
 class Register(Message):
@@ -54,6 +55,14 @@ class Reach(Message):
     """Whether it keeps a stand-in that can write the leadership log."""
     garbled: list[str] = []
     """The peers from which some link has, for a while, brought nothing but damaged bytes."""
+    missed_pulses: dict[str, int] = {}
+    """The workers whose pulses it misses, each with how many it has."""
+    epoch: int = 0
+    """The epoch in which those were due."""
+
+    @property
+    def stopped(self) -> set[str]:
+        return {name for name, missed in self.missed_pulses.items() if missed >= STOPPED_PULSES}
 
 
 class PackedRunState(NamedTuple):

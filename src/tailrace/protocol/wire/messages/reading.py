@@ -51,6 +51,8 @@ class Records(Message):
     """The worker's own, if there are records."""
     has_next_leg: bool = False
     """With `end`: the ranks have redistributed since, so the job's chain may go on in this `epoch`."""
+    is_from_coordinator: bool = False
+    """Whether the worker is the pipeline's coordinator, and not its standby."""
 
     def is_news(self, asked: int) -> bool:
         return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0
@@ -136,6 +138,8 @@ class WorkerStats(Message):
     """Whether it has been told to retire."""
     schedulers: list[str] = []
     """As in its placement."""
+    doubted: list[str] = []
+    """The ids of the workers whose pulses it misses."""
 
 
 class ProbeGroup(Message):

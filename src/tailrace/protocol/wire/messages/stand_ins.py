@@ -33,6 +33,8 @@ class Vacancy(Message):
     """The log must have this epoch, as the worker's placement shows."""
     is_abandoned: bool = False
     """Whether the worker has long been without its cluster, while ranks have been in touch with it."""
+    is_early: bool = False
+    """Whether only the scheduler's pulse shows it so far."""
 
 
 AboutStandIns: TypeAlias = Leading | CouldLead | Vacancy

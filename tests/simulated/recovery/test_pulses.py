@@ -1,0 +1,159 @@
+"""A stopped pulse moves work within half a second, and nothing else that is merely late does."""
+
+from itertools import count, pairwise, product
+
+import pytest
+
+from tailrace.client.poller import Poller
+from tailrace.protocol.wire.messages import Difference
+from tailrace.worker.cluster.pulses import WATCHERS, ring_from
+from tests.simulated.programs import Programs
+from tests.simulated.story import Story
+from tests.simulated.world import both_ways
+
+
+def settled_story(**options):
+    story = Story(**{"workers": 8, "machines": 4, "has_stand_ins": True} | options)
+    story.world.run(2)
+    return story
+
+
+def on_machine(story, name):
+    return [node for node in story.cluster.workers if node.machine.member.machine == name]
+
+
+def cut_off(story, nodes):
+    story.world.cuts |= both_ways(nodes, set(story.world.nodes.values()).difference(nodes))
+
+
+def goes_on_without(story, lost, within_s):
+    def has_gone_on():
+        views = [node.machine.view for node in story.cluster.workers if node not in lost]
+        return all(len(view.placement.members) == len(views) for view in views)
+
+    return story.world.run(within_s, has_gone_on)
+
+
+@pytest.mark.parametrize(("workers", "machines"), [(2, 1), (4, 2), (3, 3), (8, 4)])
+def test_a_paused_worker_loses_its_work_within_half_a_second(workers, machines):
+    story = settled_story(workers=workers, machines=machines)
+    (paused := story.primary(0)).paused = True
+    assert goes_on_without(story, [paused], 0.5)
+    story.world.resume(paused)
+    assert story.finish() == []
+    assert story.scheduler.membership.evictions == 1
+
+
+@pytest.mark.parametrize("machine", range(4))
+def test_so_does_a_machine_that_is_cut_off(machine):
+    story = settled_story()
+    cut_off(story, lost := on_machine(story, f"machine{machine}"))
+    assert goes_on_without(story, lost, 0.6)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("machine", range(4))
+def test_a_stand_in_takes_over_almost_as_soon_if_the_scheduler_is_on_that_machine(machine):
+    story = settled_story()
+    lost = on_machine(story, f"machine{machine}")
+    cut_off(story, [*lost, story.cluster.scheduler])
+    assert goes_on_without(story, lost, 0.8)
+    assert story.finish() == []
+
+
+def test_a_scheduler_that_pauses_for_a_second_is_not_replaced_while_every_worker_works():
+    story = settled_story()
+    story.cluster.scheduler.paused = True
+    story.world.run(1)
+    story.world.resume(story.cluster.scheduler)
+    story.world.run(3)
+    assert story.cluster.scheduler.machine is story.scheduler and not story.scheduler.is_deposed
+
+
+def stays_in_its_epoch(story, for_s):
+    epoch = story.scheduler.placement.epoch
+    return not story.world.run(for_s, lambda: story.cluster.scheduler.machine.placement.epoch != epoch)
+
+
+def test_a_worker_that_is_too_busy_to_speak_keeps_its_work():
+    story = settled_story()
+    (busy := story.primary(0)).paused = busy.is_busy = True
+    story.world.after(1, story.world.resume, busy)
+    assert stays_in_its_epoch(story, 5)
+
+
+def test_a_worker_that_answers_the_scheduler_keeps_its_work_although_its_pulses_are_lost():
+    story = settled_story()
+    story.world.lost_datagrams = set(product([story.primary(0)], story.cluster.workers))
+    assert stays_in_its_epoch(story, 5)
+
+
+def test_a_queue_in_front_of_every_machine_counts_against_nobody():
+    story = settled_story()
+    machines = [on_machine(story, f"machine{number}") for number in range(4)]
+    for nodes in machines:
+        cut_off(story, nodes)
+    story.world.after(0.9, story.world.heal, set(story.world.cuts))
+    assert stays_in_its_epoch(story, 5)
+
+
+def test_workers_that_stall_on_two_machines_at_once_are_given_the_heartbeats_time():
+    story = settled_story()
+    for node in story.cluster.workers[:2]:
+        node.paused = True
+        story.world.after(1, story.world.resume, node)
+    assert stays_in_its_epoch(story, 5)
+
+
+def test_no_second_worker_is_hurried_out_before_the_copies_are_in_their_places():
+    story = settled_story()
+    world, (first, second, slow) = story.world, story.cluster.workers[:3]
+
+    def stall_at_install(now, end, item):
+        if end.node is slow and isinstance(item, tuple) and isinstance(item[0], Difference):
+            slow.paused = slow.is_busy = True
+
+    world.trace = stall_at_install
+    world.kill(first)
+    world.run(0.3)
+    second.paused = True
+    world.after(0.7, world.resume, second)
+    world.after(0.8, world.resume, slow)
+    assert stays_in_its_epoch(story, 5)
+
+
+def test_where_no_datagram_passes_the_heartbeats_find_the_fault():
+    story = settled_story()
+    story.world.lost_datagrams = set(product(story.world.nodes.values(), repeat=2))
+    assert stays_in_its_epoch(story, 5)
+    (paused := story.primary(0)).paused = True
+    assert goes_on_without(story, [paused], 3)
+
+
+def test_each_worker_watches_exactly_those_that_send_to_it():
+    members = [node.machine.member for node in Story(workers=11, machines=3).cluster.workers]
+    rings = {member.id: ring_from(members, place) for place, member in enumerate(members)}
+    sent = {(sender, watcher.id) for sender, ring in rings.items() for watcher in ring[:WATCHERS]}
+    assert sent == {(sender.id, watcher) for watcher, ring in rings.items() for sender in ring[-WATCHERS:]}
+    assert all(rings[member.id][0].machine != member.machine for member in members)
+
+
+@pytest.mark.parametrize("with_scheduler", [False, True])
+def test_a_reader_follows_its_coordinators_loss_within_a_second(with_scheduler):
+    story = settled_story()
+    world, placement, programs = story.world, story.scheduler.placement, Programs(story.world)
+    pipeline, heard_at = placement.pipelines()[100], []
+
+    def read():
+        poller, step = Poller(programs.connect(20).directory, pipeline, None), story.simulation.position
+        while True:
+            step = programs.call(poller.records(step))[0].records[-1].watermark.step
+            heard_at.append(world.now)
+
+    with programs.running(count()):
+        programs.start(read)
+        world.run(2)
+        lost = on_machine(story, placement.members[pipeline.coordinators[0]].machine)
+        cut_off(story, lost + [story.cluster.scheduler] * with_scheduler)
+        world.run(4)
+    assert max(later - earlier for earlier, later in pairwise([*heard_at, world.now])) < 1
