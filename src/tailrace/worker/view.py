@@ -50,6 +50,8 @@ class View:
         """Whether the epoch is over, or there has been none. A sealed worker starts no work."""
         self.committed: dict[int, Watermark] = {}
         """By pipeline: the commits that the root has announced since it lost the scheduler."""
+        self._verdicts: dict[object, bool]
+        """What `is_obsolete` has found since the last change."""
         self.amend(placement, specs)
 
     def comes_right_after(self, before: "View") -> bool:
@@ -72,10 +74,10 @@ class View:
         return "".join(holders - {own}) if own in holders and holders == holders_in(before) else ""
 
     def follow(self, run_state: RunState) -> None:
-        self.run_state = run_state
+        self.run_state, self._verdicts = run_state, {}
 
     def commit(self, watermarks: dict[int, Watermark]) -> None:
-        self.committed = watermarks
+        self.committed, self._verdicts = watermarks, {}
 
     def cursor(self, pipeline: int) -> Cursor | None:
         """The pipeline's cursor, with its latest known watermark."""
@@ -98,7 +100,7 @@ class View:
 
     def amend(self, placement: Placement, specs: Mapping[int, JobSpec]) -> None:
         """Takes a placement that differs in its jobs alone."""
-        self.placement = placement
+        self.placement, self._verdicts = placement, {}
         self.pipelines = placement.pipelines()
         self.analyses = {
             pipeline.id: Analysis(pipeline, spec, job.static_step, specs[job.id].deadline_s, job.priority)
@@ -204,19 +206,21 @@ class View:
         return is_of_step and key.step not in self.run_state.schedule.admitted
 
     def obsolete(self, keys: list[Key]) -> list[Key]:
-        """Returns the keys that no lease covers.
-
-        The partition makes no difference, so it checks only one of the keys that are otherwise alike.
-        """
+        """Returns the keys that no lease covers."""
         alike = [*map(_ALL_BUT_PARTITION, keys)]
         expired = {form for form, key in dict(zip(alike, keys, strict=True)).items() if self.is_obsolete(key)}
         return [*compress(keys, map(expired.__contains__, alike))] if expired else []
 
     def is_obsolete(self, key: Key) -> bool:
-        """Whether no lease covers the item.
+        """Whether no lease covers the item. Its partition makes no difference, so a step is judged once.
 
         Once true it stays true, so a worker with an older run state only errs towards keeping.
         """
+        if (verdict := self._verdicts.get(form := _ALL_BUT_PARTITION(key))) is None:
+            verdict = self._verdicts[form] = self._has_no_lease(key)
+        return verdict
+
+    def _has_no_lease(self, key: Key) -> bool:
         match key.kind:
             case Kind.PIECE if self.is_draining(key):
                 cursors = (
