@@ -15,9 +15,9 @@ from tailrace.errors import ClusterError
 from tailrace.net import _sender, sockets
 from tailrace.net.connection import Connection
 from tailrace.net.frames import FrameReader
+from tailrace.net.stream import bulk
 from tailrace.net.stream.parsing import Reader
 from tailrace.net.stream.tags import LinkKeys
-from tailrace.net.system import bulk
 from tailrace.protocol.state_machine import Payload, Use
 
 USES = (Use.CONTROL_LINK, Use.BULK)

@@ -20,12 +20,11 @@ from tailrace.net.frames import FrameReader
 from tailrace.net.gateway import Gateway
 from tailrace.net.handshake import HandshakeReader, Purpose
 from tailrace.net.pump import Pump, Turn
-from tailrace.net.stream import segments
+from tailrace.net.stream import bulk, segments
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import Segments
 from tailrace.net.stream.tags import LinkKeys
 from tailrace.net.stream.tls import Tls
-from tailrace.net.system import bulk
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 
 CHECK_S = 0.5
