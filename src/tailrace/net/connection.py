@@ -327,7 +327,7 @@ class Connection(asyncio.BufferedProtocol):
         self._digest(self._reader.filled, nbytes)
 
     def _count(self, size_bytes: int) -> None:
-        self.heard = self.proven and not self.is_hopeless
+        self.heard = self.proven and not (self._segments and self._segments.is_hopeless)
         if not self.proven:
             self.greeted_at = perf_counter()
         self.traffic.bytes_in += size_bytes

@@ -35,6 +35,10 @@ class Pump:
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._finished_fd, self._collect)
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._jobs)
+
     def working_s(self) -> float:
         """For how long it has had bytes to read, in all."""
         return _receiver.working_s(self._threads)

@@ -54,11 +54,13 @@ from tailrace.protocol.wire.messages import (
     Attach,
     Beat,
     Copy,
+    CouldLead,
     Died,
     Dismissed,
     Got,
     Join,
     Kind,
+    Leading,
     Padding,
     Poll,
     Probe,
@@ -105,8 +107,11 @@ MAPPED_BYTES = 8 << 20
 _COMMONEST_SENDS = frozenset(
     [Got, Timestamp, ProgressReport, Routed, Records, tasks.Seat, tasks.Value, tasks.Retain]
 )
-_COMMONEST_ARRIVALS = frozenset([*_COMMONEST_SENDS, Blob, RankStatus, Poll, tasks.Outcome, tasks.Finished])
+_COMMONEST_ARRIVALS = frozenset(
+    [*_COMMONEST_SENDS, Blob, RankStatus, Poll, Leading, CouldLead, tasks.Outcome, tasks.Finished]
+)
 """The shell only passes these on, so they skip the checks for all the other kinds."""
+_PERIODIC = (Poll, Leading, CouldLead)
 _MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Ingredient | tasks.Table
 """An executor reads the payloads of these in the shared memory, if they lie there."""
 
@@ -216,6 +221,8 @@ class _StoreShell(Shell[Store]):
         """What the executors' present shares of the CPU were worked out from."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
+        self._has_stirred = True
+        """Whether anything but heartbeats and polls has come since it last looked after the worker."""
         self.door = Door(self)
         self.run_stand_in: stand_in_process.Runner = stand_in_process.run
         self.pulse_counter: PulseCounter | None = None
@@ -255,6 +262,13 @@ class _StoreShell(Shell[Store]):
         task_bytes = self._shares.task_bytes + len(self._executors) * memory.EXECUTOR_BASE_BYTES
         room_bytes = min(self._arena_room_bytes, self._shares.common_bytes - task_bytes)
         return room_bytes - max(0, self._private_bytes - self._started_bytes - self._shares.result_bytes)
+
+    @property
+    def _is_idle(self) -> bool:
+        is_receiving = self.pump.is_busy or self._intake.is_busy
+        if self._has_stirred or is_receiving or self._unstarted or not self.machine.is_between_steps:
+            return False
+        return all(executor.is_idle for executor in self._executors.values())
 
     async def hand_over(self, stop: asyncio.Event) -> str:
         """Waits until the store may leave, or `stop` is set again. Returns what went wrong, if anything."""
@@ -312,7 +326,9 @@ class _StoreShell(Shell[Store]):
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat:  # Whatever comes of it can wait for the next flush, or else the tick's.
             self.machine.deliver(link, message, payload)
-        elif type(message) is TileCopy:
+            return
+        self._has_stirred |= type(message) not in _PERIODIC
+        if type(message) is TileCopy:
             self._intake.end(link)
             super().received(link, message, payload)
         elif type(message) in _COMMONEST_ARRIVALS:
@@ -478,8 +494,14 @@ class _StoreShell(Shell[Store]):
         self.machine.phase_ticks = round(time.time() / TICK_S) - self.machine.ticks
 
     def tick(self) -> None:
+        """Each tick finds the caches cold. So between steps, most of this waits for the next heartbeat."""
         self.door.tick()
         self.set_phase()
+        self.machine.pulse_counts = self.pulse_counter.take() if self.pulse_counter else {}
+        if (self.machine.ticks + 1) % TIMEOUTS.beat and self._is_idle:
+            super().tick()
+            return
+        self._has_stirred = False
         for connection in self.connections.values():
             connection.count_pumped()
         self._intake.tick(self._link_timer.bytes_per_s)
@@ -487,14 +509,15 @@ class _StoreShell(Shell[Store]):
         self._meter.tick()
         self.follow_contact()
         self.machine.hopeless_links = {link for link, made in self.connections.items() if made.is_hopeless}
-        self.machine.pulse_counts = self.pulse_counter.take() if self.pulse_counter else {}
         super().tick()
         if self.machine.ticks % TIMEOUTS.beat == 0 or not self.machine.timings.stages:
             self.machine.timings = self._step_timer.summary(self.machine.view)
         self._deposits.release_abandoned()
-        self._arena.tick(self._arena_room_bytes)
+        resident_bytes = self._arena.resident_bytes
+        self._arena.tick(self._arena_room_bytes, self.machine.ticks)
         self._measure_store()
         self._arena.trim(self._idle_room_bytes)
+        self._has_stirred |= self._arena.resident_bytes < resident_bytes  # There may be more to give back.
         for link, executor in list(self._executors.items()):
             executor.watch()
             if executor.is_dead:

@@ -145,6 +145,13 @@ class Store(Machine):
         return not (self.view.serving or self._replicas.items or self._replicas.results)
 
     @property
+    def is_between_steps(self) -> bool:
+        """Whether all is well, and every step that the ranks are known to have put is committed."""
+        schedule = self.view.run_state.schedule
+        is_done = min(schedule.uncommitted, default=schedule.reached) >= schedule.reached
+        return is_done and self._is_steady and not self._scheduler_link.stale_ticks
+
+    @property
     def leaving(self) -> bool:
         return self.departure.is_wanted
 

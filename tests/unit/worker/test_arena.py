@@ -27,8 +27,8 @@ def arena():
 
 
 def rest(arena):
-    for _ in range(2 * IDLE_TICKS):
-        arena.tick(PLENTY_BYTES)
+    for ticks in range(1, 1 + 2 * IDLE_TICKS):
+        arena.tick(PLENTY_BYTES, ticks)
 
 
 def fill(arena, count):
@@ -54,7 +54,7 @@ def test_a_job_keeps_its_reserve_through_a_rest_and_gives_back_the_rest(arena):
 def test_the_reserve_gives_way_to_the_budget(arena):
     asyncio.run(arena.prepare([PIECE_BYTES], 1, 3 * PIECE_BYTES))
     assert arena.resident_bytes == 3 * PIECE_BYTES
-    arena.tick(2 * PIECE_BYTES)
+    arena.tick(2 * PIECE_BYTES, 1)
     assert arena.resident_bytes == 0
 
 
@@ -66,7 +66,7 @@ def test_large_steps_have_one_in_reserve(arena):
 def test_much_memory_is_given_back_over_several_ticks(arena):
     asyncio.run(arena.prepare([RELEASE_BYTES] * 2, 0, PLENTY_BYTES))
     for left in (1, 0):
-        arena.tick(0)
+        arena.tick(0, 1)
         assert arena.resident_bytes == left * RELEASE_BYTES
 
 

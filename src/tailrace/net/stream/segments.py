@@ -105,6 +105,7 @@ class Segments(Reader):
         """The bodies that the peer may yet ask for, oldest first."""
         self.granted = UNLIMITED
         """How many bytes of bodies the peer may send in all, if it is a rank."""
+        self.is_hopeless = False
         self.coming_bytes = 0
         """The size of the body that is coming, if its header has."""
         self.progress: Progress | None = None
@@ -126,10 +127,6 @@ class Segments(Reader):
     def damaged(self) -> int:
         """How many segments have been damaged, in either direction."""
         return self._damaged + self._round
-
-    @property
-    def is_hopeless(self) -> bool:
-        return self._failed_tries >= HOPELESS_TRIES
 
     @property
     def landed_bytes(self) -> int:
@@ -206,7 +203,7 @@ class Segments(Reader):
         self._bytes_to_confirm += OVERHEAD_BYTES * (received - self._received)
         self._bytes_to_confirm += received_bytes - self._received_bytes
         self._received, self._received_bytes = received, received_bytes
-        self.coming_bytes, self._failed_tries = coming_bytes, tries
+        self.coming_bytes, self._failed_tries, self.is_hopeless = coming_bytes, tries, tries >= HOPELESS_TRIES
         if confirmed != self._confirmed or its_damaged != self._round:
             self._note_answer(confirmed, its_damaged)
         if (body := self._large_body) is not None:  # Its tag is all that has been parsed.

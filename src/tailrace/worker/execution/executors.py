@@ -118,6 +118,10 @@ class Executor:
         return self._handle is None
 
     @property
+    def is_idle(self) -> bool:
+        return self._disconnected_ticks is None and not self.is_starting and self._activity.step() == IDLE
+
+    @property
     def is_dead(self) -> bool:
         """Whether the process has ended.
 

@@ -73,6 +73,10 @@ class Intake:
         """Whether a large piece has been completed since the last tick."""
         self._at_last_tick = (0, 0.0, working_s())
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._arrivals or self._unready) or self.grants.is_busy
+
     def totals(self) -> tuple[int, float]:
         """The bytes of pieces that have been read so far, and for how long any has been on its way."""
         size_bytes = self._ended_bytes + self._small_bytes

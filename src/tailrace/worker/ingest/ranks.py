@@ -125,6 +125,10 @@ class Ranks:
     def receive(self, link: Link, message: Message, payload: Payload, stale: bool) -> None:
         attach = self._bulk.get(link) or self._control_links.attached[link]
         session = self._sessions.get(attach.rank) if attach.run == self._view.placement.run else None
+        if type(message) is m.Beat and session and not session.gone:  # Most messages are these.
+            for lane in session.unmatched_beats if link == session.link else ():
+                session.unmatched_beats[lane] += 1
+            return
         if type(message) is m.EndMarkerCopy:
             self._control_links.note_end_marker(attach, message)
         match message:
@@ -153,8 +157,6 @@ class Ranks:
                 pass
             case _ if session.gone or self._outlives_run(message):
                 self._dismiss(session)
-            case m.Beat() if link == session.link:
-                session.unmatched_beats = {lane: count + 1 for lane, count in session.unmatched_beats.items()}
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
                 before, session.status = session.status, message
                 self.has_changed = True

@@ -66,7 +66,6 @@ class Arena:
         self._step_bytes = 0
         self._needless: Counter[Pool] = Counter()
         """How many idle buffers are still to be given back."""
-        self._ticks = 0
         self._populator = shared_pages.Populator()
 
     def close(self) -> None:
@@ -125,10 +124,9 @@ class Arena:
         offset -= self._origin
         return offset if 0 <= offset < len(self._all) else INLINE
 
-    def tick(self, budget_bytes: int) -> None:
+    def tick(self, budget_bytes: int, ticks: int) -> None:
         """Gives idle buffers back to the system: those not needed or wanted, and all if over budget."""
-        self._ticks += 1
-        if self._ticks % IDLE_TICKS == 0:
+        if ticks % IDLE_TICKS == 0:
             for size_bytes, pool in self._pools.items():
                 self._needless[pool] = min(
                     self._fewest_idle.get(size_bytes, 0), len(pool) - self._wanted[pool]
