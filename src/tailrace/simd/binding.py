@@ -114,9 +114,13 @@ def bind(
     layouts: Sequence[Layout],
     order: Sequence[int] | None = None,
     outputs: Sequence[Layout] | None = None,
+    any_strides: tuple[int, ...] = (),
 ) -> Bound:
-    """`order` has the axes from the slowest to the fastest. Only "values" can be given their `outputs`."""
-    return _bind(program, tuple(layouts), order and tuple(order), outputs and tuple(outputs))
+    """`order` has the axes from the slowest to the fastest. Only "values" can be given their `outputs`.
+
+    `any_strides` numbers some operands. The code is then slower, but the same whatever their strides.
+    """
+    return _bind(program, tuple(layouts), order and tuple(order), outputs and tuple(outputs), any_strides)
 
 
 def run(program: Program, operands: Sequence[Array], out: Array | None = None) -> tuple[list[Array], int]:
@@ -128,7 +132,7 @@ def run(program: Program, operands: Sequence[Array], out: Array | None = None) -
 
 
 @lru_cache(4096)
-def _bind(program: Program, given: Any, order: Any, outputs: Any) -> Bound:
+def _bind(program: Program, given: Any, order: Any, outputs: Any, any_strides: tuple[int, ...] = ()) -> Bound:
     check(program)
     layouts = [Layout(np.dtype(dtype), tuple(shape), tuple(strides)) for dtype, shape, strides in given]
     if len(layouts) != program.operands or not all(map(_is_readable, [*layouts, *(outputs or ())])):
@@ -147,10 +151,10 @@ def _bind(program: Program, given: Any, order: Any, outputs: Any) -> Bound:
     if program.outputs[0].kind in ("histogram", "bincount"):
         plans, outputs = _histogram(program, layouts, shape, order)
     elif program.outputs[0].kind == "variance":
-        plans = _variance(program, operands, outputs[0], shape, order)
+        plans = _variance(program, operands, outputs[0], shape, order, any_strides)
         outputs = [Layout.dense(outputs[0].dtype, [3, *kept], [0, *[axis + 1 for axis in order]])]
     else:
-        plans = [_walk(program, [*operands, *outputs], shape, order)]
+        plans = [_walk(program, [*operands, *outputs], shape, order, (), any_strides)]
     return bound_by(plans, layouts, outputs, [(axis, shape[axis]) for axis in order])
 
 
@@ -220,6 +224,7 @@ def _walk(
     shape: Sequence[int],
     order: Sequence[int],
     whole: Sequence[int] = (),
+    any_strides: Sequence[int] = (),
 ) -> Array:
     """The `Walk` of `walk.h`. Axes that continue each other in all arrays become one.
 
@@ -232,7 +237,7 @@ def _walk(
         own, is_reduced = [x.stride(axis, len(shape)) for x in arrays], axis in program.axes
         if (
             lengths
-            and not whole
+            and not (whole or any_strides)
             and is_reduced == reduced[-1]
             and own == [lengths[-1] * stride for stride in strides[-1]]
         ):
@@ -245,6 +250,9 @@ def _walk(
     fastest = strides[0] if strides else [x.dtype.itemsize for x in arrays]
     size, line = prod(shape), prod(lengths[:line_axes])
     accesses = [_access(x, stride, prod(whole or shape)) for x, stride in zip(arrays, fastest, strict=True)]
+    for n in any_strides:
+        if prod(arrays[n].shape) > 1:
+            accesses[n] = Access(arrays[n].dtype.name, loops.SCATTERED)
     operands = len(arrays) - len(program.outputs)
     for n in range(operands, len(arrays)):
         spacing = 0 if line_axes else 1 if fastest[n] == arrays[n].dtype.itemsize else loops.SCATTERED
@@ -263,9 +271,7 @@ def _walk(
     aheads = [_PREFETCH_BYTES] * len(arrays)
     if takes_rows:
         is_short = lengths[0] <= _TILE_ELEMENTS
-        aheads = [
-            most_rows * stride if is_short else _PREFETCH_BYTES // _FEWEST_ROWS for stride in strides[1]
-        ]
+        aheads = [most_rows * stride if is_short else _PREFETCH_BYTES // 2 for stride in strides[1]]
     fills: list[int] = []
     for output, layout in zip(program.outputs, arrays[operands:], strict=True):
         fills += (0, 0) if whole else _filling(output.kind, layout)
@@ -291,7 +297,12 @@ def _access(layout: Layout, stride: int, size: int) -> Access:
 
 
 def _variance(
-    program: Program, operands: Sequence[Layout], layer: Layout, shape: Sequence[int], order: Sequence[int]
+    program: Program,
+    operands: Sequence[Layout],
+    layer: Layout,
+    shape: Sequence[int],
+    order: Sequence[int],
+    any_strides: Sequence[int],
 ) -> list[Array]:
     """The `Variance` of `walk.h`: one walk finds a rough mean, and one sums the distances from that."""
     (_, (slot,), dtype), count = program.outputs[0], program.operands
@@ -300,7 +311,11 @@ def _variance(
     for axis in order[cut : cut + 1]:
         first[axis] = ceil(shape[axis] * _ROUGH_SHARE)
     rough = _walk(
-        program._replace(outputs=(Output("sum", (slot,), dtype),)), [*operands, layer], first, order
+        program._replace(outputs=(Output("sum", (slot,), dtype),)),
+        [*operands, layer],
+        first,
+        order,
+        any_strides=any_strides,
     )
     moved = [n + (n >= count) for n in range(count + len(program.steps))]
     steps = [step._replace(arguments=tuple(moved[n] for n in step.arguments)) for step in program.steps]
@@ -314,7 +329,11 @@ def _variance(
         steps.append(Step("square", dtype, (distance,)))
     sums = Output("sum", (distance,), dtype), Output("sum", (count + len(steps),), dtype)
     exact = _walk(
-        Program(count + 1, tuple(steps), sums, program.axes), [*operands, *[layer] * 3], shape, order
+        Program(count + 1, tuple(steps), sums, program.axes),
+        [*operands, *[layer] * 3],
+        shape,
+        order,
+        any_strides=any_strides,
     )
     spans, counts = (
         prod(shape[axis] for axis in order[:cut]),
@@ -326,7 +345,10 @@ def _variance(
 
 
 def _histogram(
-    program: Program, layouts: Sequence[Layout], shape: Sequence[int], order: Sequence[int]
+    program: Program,
+    layouts: Sequence[Layout],
+    shape: Sequence[int],
+    order: Sequence[int],
 ) -> tuple[list[Array], list[Layout]]:
     """The `Histogram` of `histogram.h`, whose walk stores the samples a batch at a time."""
     count, slots = program.operands - program.edges, program.outputs[0].slots

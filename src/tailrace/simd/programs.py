@@ -1,7 +1,7 @@
 """A program says what a kernel computes. It is plain data, so a rank can be sent one."""
 
-from collections.abc import Hashable, Iterable, Sequence
-from typing import NamedTuple, TypeVar
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -127,8 +127,27 @@ def fused(programs: Iterable[tuple[Program, Sequence[_Key]]]) -> tuple[Program, 
     return whole, keys
 
 
-def cost(program: Program) -> int:
-    """Roughly how many additions an element costs, apart from reading it."""
+def weighted_term(
+    output: Output, steps: Sequence[Step], operands: int, kinds: Mapping[int, str]
+) -> list[int]:
+    """The slots of a complex value and its real weight, if the output is the sum of such products.
+
+    `kinds` has NumPy's letter for each slot's type.
+    """
+    slot = output.slots[0]
+    while (
+        output.kind == "sum" and slot >= operands and (step := steps[slot - operands]).dtype == output.dtype
+    ):
+        if step.function != "astype":
+            factors = sorted(step.arguments, key=lambda slot: kinds[slot] != "c")
+            is_weighted = step.function == "multiply" and [kinds[slot] for slot in factors] == ["c", "f"]
+            return factors * is_weighted
+        (slot,) = step.arguments
+    return []
+
+
+def cost(program: Program, dtypes: Sequence[np.dtype[Any]]) -> int:
+    """Roughly how many additions an element costs, apart from reading it. `dtypes` are the operands'."""
     total = sum(
         _COMPLEX_COSTS.get(function, 2) if dtype in COMPLEXES else _SLOW.get(function, 1)
         for function, dtype, _ in program.steps
@@ -138,4 +157,6 @@ def cost(program: Program) -> int:
         total += {"variance": 4, "histogram": 30 * len(slots), "bincount": 30}.get(kind, 2) * (
             1 + (dtype in COMPLEXES)
         )
-    return total
+    kinds = dict(enumerate(np.dtype(x).kind for x in (*dtypes, *[step.dtype for step in program.steps])))
+    weighted = sum(bool(weighted_term(x, program.steps, program.operands, kinds)) for x in program.outputs)
+    return total - weighted * _COMPLEX_COSTS["multiply"] // 2
