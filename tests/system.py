@@ -6,6 +6,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -28,6 +29,11 @@ def eventually(
         assert waited_s < PATIENCE_S, f"waited {PATIENCE_S} s for {what}"
         time.sleep(0.05)
     return outcome
+
+
+def sums_on_workers():
+    """For stories about large pieces. While it lasts, a job that is compiled here asks no rank for a sum."""
+    return mock.patch("tailrace.protocol.wire.sum_costs.LEAST_SHRINKAGE", float("inf"))
 
 
 def lacking(what: str) -> None:

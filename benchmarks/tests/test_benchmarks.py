@@ -155,3 +155,9 @@ def test_the_checker_expects_only_a_lag_of_over_1_mib_to_warm_up_after_a_restart
 
 def test_redistribution_checks_its_average():
     assert "until ready" in benchmark("features.redistribution --processes 1 --legs 1")
+
+
+def test_moments_are_checked_and_summed_on_the_ranks():
+    assert "sent 0.59%" in benchmark(
+        "moments --languages Python --ranks 2 --megabytes 6 --steps 7 --period 0.2"
+    )

@@ -23,6 +23,7 @@ from tailrace.protocol.wire import messages as m
 from tests.checker.judge import RunningSum
 from tests.checker.records import Closed, Got, Put, RankLog, Reading
 from tests.simulated import particles
+from tests.system import sums_on_workers
 
 TURN_ROUNDS = 8
 """How many of the network's delays a put waits at most for its thread to connect."""
@@ -76,9 +77,11 @@ def _declaring(name, value):
         forget()
 
 
+@contextmanager
 def rows_by_rank(rows):
-    """Gives all ranks blocks of one length."""
-    return _declaring("length", lambda rank: rows)
+    """Gives all ranks blocks of one length. These stories are about large pieces, so no rank sums them."""
+    with _declaring("length", lambda rank: rows), sums_on_workers():
+        yield
 
 
 def in_floats():

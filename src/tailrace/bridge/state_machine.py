@@ -7,12 +7,14 @@ machine learns of the steps that have begun in `note_puts`, before it acts on an
 
 from collections.abc import Sequence, Set
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
 from tailrace.bridge.arrays.blocks import BlockKey, array_name
 from tailrace.bridge.arrays.buffers import Buffers, Promise, Reservation
 from tailrace.bridge.arrays.statics import Statics
+from tailrace.bridge.arrays.sums import Summing
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
@@ -515,7 +517,8 @@ class Rank(Machine):
                 self.session.links = Links(self, directions.run, self.join.rank)
                 self.outbox.unpark()
             else:
-                buffers = Buffers(self.blocks, self.join.buffer_bytes, self.handoff)
+                summing = Summing(partial(getattr, self.statics, "arrays"))
+                buffers = Buffers(self.blocks, self.join.buffer_bytes, self.handoff, summing)
                 self.session = RunSession(
                     self, self.join.rank, directions.run, buffers, self.outbox, self.statics
                 )

@@ -12,12 +12,13 @@ from numpy.typing import NDArray
 
 from tailrace.executor import outcomes
 from tailrace.executor.kernels.samples.tallies import with_tally
-from tailrace.executor.kernels.summaries import summarise
+from tailrace.executor.kernels.summaries import Summed, summarise
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.particles import ColumnRead, Filter, passing
-from tailrace.protocol.arrays.summaries import PACKED, BoxSummary, SummarySpec
+from tailrace.protocol.arrays.summaries import PACKED, BoxSummary, Reduced, SummarySpec
+from tailrace.protocol.arrays.sums import OperandOfSum, SumSpec
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Payload
 from tailrace.simd import _native
@@ -42,10 +43,10 @@ class PartIndex:
         return [held[n] for n in np.flatnonzero(overlap.all(axis=1))]
 
     @cached_property
-    def summaries(self) -> dict[tuple[str, Box, str, SummarySpec], tuple[int, int]]:
-        """The tile and the offset of each summary."""
+    def summaries(self) -> dict[tuple[str, Box, str, Reduced], tuple[int, Part]]:
+        """Each summary and each sum, with the number of its tile."""
         return {
-            (part.array, part.box, part.narrowed, part.summary): (tile, part.offset)
+            (part.array, part.box, part.narrowed, part.summary): (tile, part)
             for tile, held in enumerate(self.tiles)
             for part in held
             if part.summary
@@ -168,11 +169,35 @@ class SummaryReader:
         """The summary, if the rank has made it."""
         if (place := parts.summaries.get(self._wanted)) is None:
             return None
-        tile, offset = place
-        return BoxSummary.unpack(payloads[tile], offset, self._shape)
+        tile, part = place
+        return BoxSummary.unpack(payloads[tile], part.offset, self._shape)
 
     def read(self, parts: PartIndex, payloads: list[Payload]) -> BoxSummary:
         return self.view(parts, payloads) or summarise(self._elements.read(parts, payloads), self._spec)
+
+
+class SumReader(BoxReader):
+    """Reads the partial result of a sum if the rank has made it, and else the elements of its lead."""
+
+    def __init__(self, array: str, dtype: str, box: Box, narrowed: str, spec: SumSpec) -> None:
+        super().__init__(array, dtype, box, narrowed)
+        self._wanted = array, box, narrowed, spec
+        self._layouts = {order: spec.layout(box, order == "F") for order in "CF"}
+
+    def view(self, parts: PartIndex, payloads: list[Payload]) -> Any:
+        if (place := parts.summaries.get(self._wanted)) is None:
+            return super().view(parts, payloads)
+        tile, part = place
+        shape, dtype, strides = self._layouts[part.order]
+        return Summed(np.ndarray(shape, dtype, payloads[tile], part.offset, strides))
+
+
+class OperandReader(BoxReader):
+    """Reads a further operand of a sum. If the rank has made the sum, it gives an empty tuple."""
+
+    def view(self, parts: PartIndex, payloads: list[Payload]) -> Any:
+        values = super().view(parts, payloads)
+        return values if self._overlaps else ()
 
 
 class TooManyParticles(Exception):
@@ -239,7 +264,7 @@ def reader(
     dtype: str,
     box: Box,
     narrowed: str,
-    summary: tuple[Any, ...] | None,
+    summary: tuple[Any, ...] | SumSpec | OperandOfSum | None,
     lists: Digests,
     column: ColumnRead | None,
     is_shared: bool = False,
@@ -247,6 +272,10 @@ def reader(
     """The reader for the details of a PIECE task."""
     if column:
         return (SharedColumnReader if is_shared else ColumnReader)(array, column)
+    if isinstance(summary, SumSpec):
+        return SumReader(array, dtype, box, narrowed, summary)
+    if isinstance(summary, OperandOfSum):
+        return OperandReader(array, dtype, box, narrowed)
     if summary:
         return SummaryReader(array, dtype, box, narrowed, SummarySpec(*summary))
     if narrowed == PACKED:

@@ -41,7 +41,7 @@ CALL, ALWAYS, PIECE, TIMESTAMP, STEPS, RECALL, SAVE, PUBLISH, SHARD = range(9)
 CALL     (function, *constants), called with the constants and then the inputs, unless one is ABSENT
 ALWAYS   the same, but called with ABSENT inputs too
 PIECE    (array, dtype, box, narrowed, summary, lists, column, lag), as in `Read`, but with a plain tuple
-         for a summary. The lag of a static array is None.
+         for a `SummarySpec`. The lag of a static array is None.
 TIMESTAMP (lag,): the simulation's time at that step. ("before", lag): the latest other time before it, or NaN
          ("shift", lag): how far the simulation's window has moved at that step
 STEPS    (lag,): the step's number, and those of the accepted steps before it, back to that lag at least

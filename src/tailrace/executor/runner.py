@@ -23,6 +23,7 @@ from tailrace.executor.copies.opened import Opened
 from tailrace.executor.engine import scan
 from tailrace.executor.kernels.reducers import contiguous
 from tailrace.executor.kernels.scanning import Pending
+from tailrace.executor.kernels.summaries import Summed
 from tailrace.executor.own_code import noise
 from tailrace.executor.own_code.changes import Changes
 from tailrace.executor.program import (
@@ -605,7 +606,8 @@ class Runner:
         One that reads other tasks' values does not wait, since those would pile up.
         """
         inputs = [step.values[number] for number in task.inputs]
-        if task.function is None or task.function is contiguous or any(x is ABSENT for x in inputs):
+        is_passed_over = any(x is ABSENT or type(x) is Summed for x in inputs)
+        if task.function is None or task.function is contiguous or is_passed_over:
             return False
         with suppress(Exception):  # The ordinary call raises it again.
             task.binding = self._bindings.find(task.function, inputs)

@@ -15,12 +15,17 @@ Without levels, no summary is made.
 """
 
 def gather(
-    piece: memoryview, parts: list[tuple[NDArray[Any], int, int, _Reduction | None]], hold_gil: bool, /
+    piece: memoryview,
+    parts: list[tuple[NDArray[Any], int, int, _Reduction | None]],
+    hold_gil: bool,
+    kernels: list[tuple[int, list[NDArray[Any]], bytes, object]] = ...,
+    /,
 ) -> list[bool]:
     """Fill a piece in one pass over memory, and return for each part whether it is in Fortran order.
 
     A part is an array of any strides, the offsets at which its padding and it begin, and its reduction.
     The padding is cleared. `protocol/arrays/summaries.py` describes levels and summaries.
+    A kernel's entry has its address, its buffers, its `Places` as in `sums.h`, and what keeps it alive.
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
     """
 

@@ -405,7 +405,7 @@ static void lead(Move *survey, Move **moves, Py_ssize_t count) {
     }
 }
 
-static void gather_batch(const Loops *loops, char *piece, Move **moves, Py_ssize_t count) {
+static void gather_batch(const Loops *loops, char *piece, Move **moves, Py_ssize_t count, Sums *sums) {
     Axis axes[BATCH_PARTS][PyBUF_MAX_NDIM];
     for (Py_ssize_t n = 0; n < count; n++) begin_move(moves[n], piece, axes[n]);
     for (Py_ssize_t n = 0; n < count; n++)
@@ -420,8 +420,9 @@ static void gather_batch(const Loops *loops, char *piece, Move **moves, Py_ssize
             if (ahead) limit = Py_MIN(limit, (uintptr_t)ahead->from);
         }
         if (!last) break;
+        uintptr_t summed = advance_sums(sums, (uintptr_t)last->from);
         if (last->band.across && !last->real_bytes) copy_in_bands(last);
-        else advance(loops, last, limit);
+        else advance(loops, last, Py_MIN(limit, summed));
     }
 }
 
@@ -431,15 +432,17 @@ static int by_address(const void *a, const void *b) {
 }
 
 /* `order` has room for a pointer to each move. */
-static void gather_moves(const Loops *loops, char *piece, Move *moves, Move **order, Py_ssize_t count) {
+static void gather_moves(const Loops *loops, char *piece, Move *moves, Move **order, Py_ssize_t count, Sums sums) {
     /* A solver may flush subnormal numbers to zero, round another way, or trap on NaN and overflow. */
     fenv_t solvers;
     int computes = 0;
     for (Py_ssize_t n = 0; n < count; n++) order[n] = moves + n, computes |= moves[n].real_bytes;
     if (count > BATCH_PARTS) qsort(order, count, sizeof *order, by_address);
+    qsort(sums.first, sums.end - sums.first, sizeof(Sum), by_start);
     if (computes) fegetenv(&solvers), fesetenv(FE_DFL_ENV);
     for (Py_ssize_t first = 0; first < count; first += BATCH_PARTS)
-        gather_batch(loops, piece, order + first, Py_MIN(BATCH_PARTS, count - first));
+        gather_batch(loops, piece, order + first, Py_MIN(BATCH_PARTS, count - first), &sums);
+    advance_sums(&sums, UINTPTR_MAX);
     if (computes) fesetenv(&solvers);
     _mm_sfence(); /* Another thread sends the piece. */
 }

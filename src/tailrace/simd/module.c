@@ -45,6 +45,7 @@ typedef struct {
     Unpack *from_codes32, *from_codes64;
 } Loops;
 
+#include "sums.h"
 #include "gather.h"
 #include "compress.h"
 
@@ -179,15 +180,18 @@ static int read_reduction(PyObject *reduction, Move *move) {
 }
 
 static PyObject *gather(PyObject *module, PyObject *args) {
-    PyObject *parts, *array, *reduction;
+    PyObject *parts, *array, *reduction, *kernels = NULL;
     Py_buffer piece;
     int holds_gil;
-    if (!PyArg_ParseTuple(args, "w*O!p", &piece, &PyList_Type, &parts, &holds_gil))
+    if (!PyArg_ParseTuple(args, "w*O!p|O!", &piece, &PyList_Type, &parts, &holds_gil, &PyList_Type, &kernels))
         return NULL;
-    Py_ssize_t count = PyList_Size(parts), held = 0;
+    Py_ssize_t count = PyList_Size(parts), held = 0, sum_count = kernels ? PyList_Size(kernels) : 0;
     Move *moves = PyMem_Malloc(count * (sizeof(Move) + sizeof(Move *)));
-    if (!moves)
+    Sum *sums = PyMem_Calloc(sum_count, sizeof(Sum));
+    if (!moves || !sums)
         PyErr_NoMemory();
+    for (Py_ssize_t n = 0; n < sum_count && !PyErr_Occurred(); n++)
+        begin_sum(sums + n, PyList_GetItem(kernels, n), &piece);
     for (Move *move = moves; held < count && !PyErr_Occurred(); move++) {
         if (!PyArg_Parse(PyList_GetItem(parts, held), "(OnnO)", &array, &move->gap, &move->offset, &reduction) ||
             PyObject_GetBuffer(array, &move->source, PyBUF_STRIDES))
@@ -201,7 +205,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     PyObject *orders = PyErr_Occurred() ? NULL : PyList_New(count);
     if (orders) {
         PyThreadState *thread = holds_gil ? NULL : PyEval_SaveThread();
-        gather_moves(loops, piece.buf, moves, (Move **)(moves + count), count);
+        gather_moves(loops, piece.buf, moves, (Move **)(moves + count), count, (Sums){sums, sums + sum_count});
         if (thread)
             PyEval_RestoreThread(thread);
     }
@@ -212,6 +216,9 @@ static PyObject *gather(PyObject *module, PyObject *args) {
         PyMem_Free(moves[held].survey);
         PyMem_Free(moves[held].packing);
     }
+    while (sums && sum_count--)
+        PyMem_Free(sums[sum_count].state);
+    PyMem_Free(sums);
     PyMem_Free(moves);
     PyBuffer_Release(&piece);
     return orders;

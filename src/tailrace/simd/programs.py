@@ -157,6 +157,6 @@ def cost(program: Program, dtypes: Sequence[np.dtype[Any]]) -> int:
         total += {"variance": 4, "histogram": 30 * len(slots), "bincount": 30}.get(kind, 2) * (
             1 + (dtype in COMPLEXES)
         )
-    kinds = dict(enumerate(np.dtype(x).kind for x in (*dtypes, *[step.dtype for step in program.steps])))
+    kinds = dict(enumerate(x.kind for x in (*dtypes, *[np.dtype(step.dtype) for step in program.steps])))
     weighted = sum(bool(weighted_term(x, program.steps, program.operands, kinds)) for x in program.outputs)
     return total - weighted * _COMPLEX_COSTS["multiply"] // 2

@@ -121,7 +121,8 @@ class Meter:
             size_bytes += sizes_bytes[driver]
         step_s, core_wait_s, last_step_s, cost_s, unfinished_s = map(sum, zip(*times_s, strict=True))
         ranks, step_bytes = self._share_of(drivers[0].analysis)
-        if drivers[0].analysis.spec.reads_particles:  # No contract knows how many there are.
+        # No contract knows how many particles there are, or whether other jobs turn sums into elements.
+        if (spec := drivers[0].analysis.spec).reads_particles or spec.sum_programs:
             step_bytes = sum(drivers[0].tile_bytes.values())
         return ExecutorStats(
             step_s, cost_s, core_wait_s, last_step_s, unfinished_s, size_bytes, step_bytes, ranks

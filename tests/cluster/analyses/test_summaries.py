@@ -46,7 +46,7 @@ def test_what_is_sent_follows_the_jobs_and_the_results_do_not(cluster, client):
 
 def test_put_makes_no_pass_over_a_lent_block_for_a_summary(cluster, client, monkeypatch):
     in_put, gather = [], cutting._native.gather
-    monkeypatch.setattr(cutting._native, "gather", lambda *given: in_put.append(given[-1]) or gather(*given))
+    monkeypatch.setattr(cutting._native, "gather", lambda *given: in_put.append(given[2]) or gather(*given))
     block = tailrace.Block(PHI.shape[1:], (0, 0, 0), PHI.shape[1:], "float64")
     with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": block}) as bridge:
         job = client.submit({"alert": tailrace.alert(abs(client.array("phi")[:, :30]), above=3)})

@@ -14,6 +14,7 @@ import pytest
 import tailrace
 from tailrace.bridge.arrays.cutting import Cut
 from tests.cluster.playing import published, run, values
+from tests.system import sums_on_workers
 
 HOST = """
 import os, signal, sys, time, numpy, tailrace
@@ -31,6 +32,7 @@ def lone_rank(cluster, length, **options):
     return bridge, {"x": np.ones(length, "float32")}
 
 
+@sums_on_workers()
 def summed(client):
     return client.submit({"sum": client.array("x", timeout=30).sum(axis=1)})
 

@@ -9,8 +9,10 @@ import pytest
 
 import tailrace
 from tailrace.protocol.control import memory
+from tests.system import sums_on_workers
 
 
+@sums_on_workers()
 def submit_held_back(client, gate):
     """A job that finishes no step until the file `gate` exists."""
 

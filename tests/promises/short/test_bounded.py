@@ -6,6 +6,7 @@ import signal
 import socket
 import statistics
 import time
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -14,7 +15,7 @@ import tailrace
 from tests.checker import logs
 from tests.promises.harness.processes import send
 from tests.promises.harness.run import PERIOD_S, Run, assert_kept
-from tests.system import PATIENCE_S, eventually
+from tests.system import PATIENCE_S, eventually, sums_on_workers
 
 PR_SET_THP_DISABLE = 41
 
@@ -41,8 +42,10 @@ def test_overload_skips_whole_steps_for_everybody(running):
     assert {put.final for put in record.ranks[0].puts[first + 50 :]} == {"accepted", "skipped"}
 
 
-def test_put_never_waits_for_fresh_memory(stack):
+@pytest.mark.parametrize("where", [sums_on_workers, nullcontext])
+def test_put_never_waits_for_fresh_memory(stack, where):
     """Counts page faults, since a page is slow to come only on a machine that is short of them."""
+    stack.enter_context(where())
     prctl = ctypes.CDLL(None).prctl
     assert prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0) == 0
     stack.callback(prctl, PR_SET_THP_DISABLE, 0, 0, 0, 0)

@@ -30,6 +30,7 @@ CHANCES = {
     "maintenance": 0.3,
     "late-links": 0.6,
     "failing-log": 0.2,
+    "sums": 0.5,
 }
 """How likely a seed is to have each feature. tests/README.md says what they do."""
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
-from tailrace.protocol.wire import fragments
+from tailrace.protocol.wire import fragments, sum_costs
 from tailrace.protocol.wire.messages import Kind
 from tests.checker.judge import Violation
 from tests.simulated import particles
@@ -45,6 +45,10 @@ def play(seed, features=None, note=None, trace=None):
         )
         if "large-programs" in features:
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, INLINE_TRANSCRIPT_BYTES=0))
+        if "sums" in features:  # Blocks of a few elements then count as large enough for a sum to pay.
+            patches.enter_context(
+                mock.patch.multiple(sum_costs, LEAST_SHRINKAGE=0, percents=lambda *_: (20, 0))
+            )
         solver, analysts = Solver(seed, features, record), Analysts(seed, features, record, directory)
         for number, count in enumerate(filter(None, [on_first_day, runs - on_first_day])):
             day = Day(seed, features, number, solver, analysts, note, trace)

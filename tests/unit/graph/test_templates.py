@@ -134,7 +134,8 @@ def test_each_rank_summarises_its_staggered_block_as_a_whole():
 def test_reads_that_tile_a_block_are_joined_for_all_ranks_at_once(monkeypatch):
     monkeypatch.delattr(reading, "_joined")
     x = source("run", layout := layout_on((4, 4, 1)))
-    (spec,) = compile_job("job", {"sum": x[..., :7].sum(SPACE) + x[..., 7:].sum(SPACE)}, None).analyses
+    halves = np.exp(x[..., :7]).sum(SPACE), np.exp(x[..., 7:]).sum(SPACE)  # No rank can make these sums.
+    (spec,) = compile_job("job", {"sum": sum(halves)}, None).analyses
     assert [(rank, read.box) for rank, (read,) in spec.reads.items()] == layout.rank_boxes()
 
 

@@ -125,7 +125,10 @@ class Ranks:
 
 
 def among_ghosts(order):
-    return lambda block: np.asarray(np.pad(block, 2, constant_values=np.nan), order=order)[2:-2, 2:-2, 2:-2]
+    def inside(block):
+        return np.asarray(np.pad(block, 2, constant_values=np.nan), order=order)[(slice(2, -2),) * block.ndim]
+
+    return inside
 
 
 LAYOUTS = [np.ascontiguousarray, np.asfortranarray, among_ghosts("C"), among_ghosts("F")]

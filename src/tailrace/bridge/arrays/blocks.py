@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeAlias
 
+from numpy.typing import NDArray
+
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list, check_name
 
@@ -22,6 +24,7 @@ class Listed(NamedTuple):
 
 BlockKey: TypeAlias = str | Listed
 """A block that was declared by itself goes by its array's name."""
+Arrays: TypeAlias = Mapping[BlockKey, NDArray[Any]]
 
 
 def checked_declaration(arrays: Mapping[str, Any], rank: int, size: int) -> dict[str, Block | list[Block]]:

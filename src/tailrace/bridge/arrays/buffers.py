@@ -13,6 +13,7 @@ from mmap import PAGESIZE
 import numpy as np
 
 from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders, RankContract
+from tailrace.bridge.arrays.sums import Summing
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import OutboxEntry
 from tailrace.bridge.particles.cutting import Copied
@@ -23,7 +24,7 @@ from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
-from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
+from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots, programs_of
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.protocol.wire.tiles import Clause
 
@@ -106,7 +107,14 @@ class Promise:
 
 
 class Buffers:
-    def __init__(self, blocks: Declaration, budget_bytes: int | None, handoff: Handoff[Reservation]) -> None:
+    def __init__(
+        self,
+        blocks: Declaration,
+        budget_bytes: int | None,
+        handoff: Handoff[Reservation],
+        summing: Summing | None = None,
+    ) -> None:
+        self._summing = summing or Summing()
         self.clauses: list[Clause] = []
         """The latest clauses that the rank has received. A deferred task works `contract` out from them."""
         self.contract = RankContract(self.clauses, blocks)
@@ -284,6 +292,8 @@ class Buffers:
             self.deferred_task = self.deferred_task or self._grow
         elif self.particles.needs_buffer(self.slots):
             self.deferred_task = self.deferred_task or self.particles.add_buffer
+        elif self._summing.uncompiled and not self.deferred_task:
+            self.deferred_task, self.is_task_long = self._summing.compile_missing, True
 
     def _is_understocked(self) -> bool:
         return self.pool.size_bytes > 0 and self._stocked < self._least_stock
@@ -314,8 +324,9 @@ class Buffers:
     def _defer_layout(self, task: Callable[[], object], clauses: list[Clause]) -> None:
         if self.deferred_task is None:
             self.deferred_task = task
-            self.is_task_long = sum(len(clause.reads) for clause in clauses) > MANY_READS
+            reads = [read for clause in clauses for read in clause.reads]
+            self.is_task_long = len(reads) > MANY_READS or bool(programs_of(reads))  # Sums are compiled.
 
     def _work_out(self) -> None:
         """It changes nothing that is in use, so the rank can vote under the old contract meanwhile."""
-        self._next_contract = RankContract(self.clauses, self._blocks)
+        self._next_contract = RankContract(self.clauses, self._blocks, self._summing)

@@ -1,7 +1,8 @@
 """Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence, Set
+from functools import partial
 from itertools import compress
 from math import prod
 from typing import Any, NamedTuple, TypeAlias
@@ -9,18 +10,20 @@ from typing import Any, NamedTuple, TypeAlias
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from tailrace.bridge.arrays.blocks import BlockKey, blocks_of, first_blocks
+from tailrace.bridge.arrays.blocks import Arrays as Arrays
+from tailrace.bridge.arrays.blocks import BlockKey, array_name, blocks_of, first_blocks
+from tailrace.bridge.arrays.sums import PlacedSum, SumKernel, Summing
 from tailrace.bridge.particles.cutting import ParticleCut
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
-from tailrace.protocol.arrays.summaries import native_reduction
+from tailrace.protocol.arrays.summaries import SummarySpec, native_reduction
+from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.jobs import Part, Read
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
-Arrays: TypeAlias = Mapping[BlockKey, NDArray[Any]]
 Orders: TypeAlias = dict[int, bool]
 """By a part's offset in the piece: whether it lies there in Fortran order."""
 
@@ -57,6 +60,7 @@ class Cut:
         declared: Declaration,
         lists: index_lists.Table,
         clauses: Sequence[Clause] = (),
+        compile_sums: Callable[[list[PlacedSum]], Sequence[SumKernel]] = lambda _: (),
     ) -> None:
         self.arrays = {read.array for tile in every_tile for read in tile.reads}
         numbered = {number: tile for number, tile in enumerate(every_tile) if not tile.has_particles}
@@ -68,10 +72,10 @@ class Cut:
         """The bytes of all the tiles' elements and summaries."""
         self.distinct_bytes = tiles.read_bytes(tiles.counted_once(divided), blocks)
         """The contracted bytes, each counted once."""
-        self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.summary], blocks)
-        """The bytes of elements, with the separate copies that some pipelines get. Summaries do not count."""
+        self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.is_tiny], blocks)
+        """The bytes of elements and sums, with some pipelines' separate copies. Summaries do not count."""
         self.takes_slot = bool(self.bulk_bytes or self.particles)
-        self.has_summaries = any(read.summary for read in reads)
+        self.has_summaries = any(read.is_tiny for read in reads)
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
         self._lines: dict[BlockKey, dict[int, bool]] = {}
@@ -81,10 +85,9 @@ class Cut:
         """
         self.whole_blocks: dict[BlockKey, int] = {}
         """For each block that lies in the piece as one part: its offset."""
-        self.deferrable = {key for name in self.arrays for key in _deferrable(declared, name, divided)}
-        """The blocks that `put` can put off if lent: a pipeline gets all of one, or none gets any."""
         counts = Counter(pipeline for tile in every_tile for pipeline in tile.readers)
         self._extents: dict[int, _Extent] = {}
+        self._sums: list[PlacedSum] = []
         for number, tile in numbered.items():
             start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
             moves = self._lay_out(tile.reads, start, declared, lists)
@@ -94,7 +97,13 @@ class Cut:
             (move.block, move.selection, move.gap, move.offset, move.reduction)
             for extent in self._extents.values()
             for move in extent.moves
+            if not isinstance(move.in_c.summary, SumSpec)
         ]
+        self._kernels = compile_sums(self._sums) if self._sums else ()
+        summed = {key for kernel in self._kernels for key in kernel.changing}
+        self.arrays.update(map(array_name, summed))
+        self.deferrable = {key for name in self.arrays for key in _deferrable(declared, name, divided)}
+        """The blocks that `put` can put off if lent: a pipeline gets all of one, or none gets any."""
 
     def copy(
         self, arrays: Arrays, piece: memoryview, step: int, rank: int, *, hold_gil: bool = True
@@ -102,8 +111,12 @@ class Cut:
         """Fills the piece, and returns its tiles."""
         return self.tiles(self.fill(arrays, piece, hold_gil), piece, step, rank)
 
-    def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool) -> Orders:
-        """Copies these arrays' parts into the piece in one pass, except any that was computed in place."""
+    def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool, later: Arrays | None = None) -> Orders:
+        """Makes these arrays' parts of the piece in one pass, except any that was computed in place.
+
+        This is the one step from a caller's arrays to their elements, summaries and sums. Another call will
+        bring the `later` arrays, and make the sums that need no others.
+        """
         parts: list[Any] = []
         offsets = []
         for key, selection, gap, offset, reduction in self._copies:
@@ -111,7 +124,16 @@ class Cut:
                 source = arrays[key] if selection is None else arrays[key][selection]
                 parts.append((source, gap, offset, reduction))
                 offsets.append(offset)
-        orders = dict(zip(offsets, _native.gather(piece, parts, hold_gil), strict=True)) if parts else {}
+        orders: Orders = {}
+        calls: list[Any] = []
+        given = {**later, **arrays} if later else arrays
+        for kernel in self._kernels:
+            if given.keys() >= kernel.changing and not arrays.keys().isdisjoint(kernel.changing):
+                call, is_fortran = kernel.call(given)
+                calls.append(call)
+                orders |= dict.fromkeys(kernel.offsets, is_fortran)
+        if parts or calls:
+            orders.update(zip(offsets, _native.gather(piece, parts, hold_gil, calls), strict=True))
         for key, in_fortran_order in self._lines.items():
             if key in arrays and _is_fortrans(arrays[key]):
                 orders |= in_fortran_order
@@ -141,8 +163,11 @@ class Cut:
             offset = gap if follows else gap + -gap % ALIGN_BYTES
             index = index_lists.locate(read.box, read.lists, lists, block.box)
             selection = None if read.box == block.box else (*index, ...)
-            reduction = native_reduction(block.dtype, read.narrowed, read.summary)
-            if selection is None and reduction is None:
+            summary = read.summary if isinstance(read.summary, SummarySpec) else None
+            reduction = native_reduction(block.dtype, read.narrowed, summary)
+            if isinstance(read.summary, SumSpec):
+                self._sums.append(PlacedSum(read, gap, offset))
+            elif selection is None and reduction is None:
                 self.whole_blocks[key] = offset
             if not read.summary and _long_axes(read.box) < 2 <= _long_axes(block.box):
                 self._lines.setdefault(key, {})[offset] = True
@@ -196,8 +221,10 @@ def _deferrable(declared: Declaration, name: str, divided: Sequence[Tile]) -> se
 class RankContract:
     """One rank's share of all the running jobs."""
 
-    def __init__(self, clauses: list[Clause], declared: Declaration) -> None:
+    def __init__(self, clauses: list[Clause], declared: Declaration, summing: Summing | None = None) -> None:
         self.clauses = clauses
+        programs = {digest: packed for clause in clauses for digest, packed in clause.sum_programs.items()}
+        self._compile_sums = partial((summing or Summing()).kernels, declared=declared, packed=programs)
         self._declared = declared
         self._lists = {digest: packed for clause in clauses for digest, packed in clause.index_lists.items()}
         self._blocks = blocks = first_blocks(declared)
@@ -206,7 +233,7 @@ class RankContract:
             for name, block in blocks.items()
         }
         self._summarised = frozenset(
-            read.array for clause in clauses for read in clause.reads if read.summary
+            read.array for clause in clauses for read in clause.reads if read.is_tiny
         )
         self._cuts: dict[tuple[tuple[bool, ...], frozenset[str]], Cut] = {}
         self.largest = self._cut((True,) * len(clauses), frozenset())
@@ -243,5 +270,5 @@ class RankContract:
             chosen = pushdown.choose(requests, self._held, lent)
             clauses = [replace(clause, reads=chosen[clause.pipeline]) for clause in clauses]
             divided = tiles.divide(clauses, self._blocks)
-            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists, clauses)
+            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists, clauses, self._compile_sums)
         return self._cuts[asking, lent]

@@ -350,7 +350,7 @@ class Links:
 
 def _lanes_by_pipeline(clauses: Sequence[Clause]) -> dict[int, int]:
     """The highest priorities that read elements get a lane each, and the rest share lane 0."""
-    bulky = [clause for clause in clauses if not all(read.summary for read in clause.reads)]
+    bulky = [clause for clause in clauses if not all(read.is_tiny for read in clause.reads)]
     highest = sorted({clause.priority for clause in bulky})[-LANES:]
     return {clause.pipeline: highest.index(clause.priority) for clause in bulky if clause.priority in highest}
 

@@ -174,7 +174,13 @@ def _contracts(plan: Plan) -> list[str]:
         for analysis in plan.analyses
         for array, reading in analysis.arrays.items()
     ]
-    return aligned([("job", "analysis", *HEADINGS), *rows])
+    reasons = [
+        f"{analysis.job}, {analysis.name}, {array}: {reason}"
+        for analysis in plan.analyses
+        for array, reading in analysis.arrays.items()
+        for reason in reading.why
+    ]
+    return [*aligned([("job", "analysis", *HEADINGS), *rows]), *reasons]
 
 
 def _needs(plan: Plan, needs: Needs) -> list[str]:

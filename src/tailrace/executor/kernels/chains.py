@@ -11,6 +11,7 @@ from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.simd import binding, programs
 from tailrace.simd.programs import Output
 from tailrace.simd.programs import Program as Program
+from tailrace.simd.programs import cost as cost
 
 
 def squared_size(z: Any) -> Any:

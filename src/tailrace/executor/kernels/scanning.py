@@ -13,6 +13,7 @@ from tailrace.executor.kernels.chains import READABLE, readable, report
 from tailrace.executor.kernels.elementwise import Kernel, reduce_or_widen, same
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.samples.moments import Moments, group_moments, scatter_kernel
+from tailrace.executor.kernels.summaries import unless_summed
 from tailrace.simd.binding import (
     GAVE_UP,
     OVERFLOWED,
@@ -114,6 +115,8 @@ class Pending:
 def as_scan(function: Callable[..., Any], *inputs: Any) -> Scan | None:
     """The scan that gives what `function(*inputs)` does, or None if that is more than one native pass."""
     called, given = _unwrapped(function)
+    if called is unless_summed:
+        return as_scan(*given, *inputs)
     if called is group_moments and len(given) == 2 and len(inputs) == 1:
         return _scattering(inputs[0], *given)
     if getattr(called, "__name__", "") == "run" and isinstance(

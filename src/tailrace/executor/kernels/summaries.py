@@ -1,13 +1,27 @@
-"""What tasks do with a summary, and how a worker makes one that its rank has left to it."""
+"""What tasks do with a summary or a sum, and how a worker makes one that its rank has left to it."""
 
+from collections.abc import Callable
 from math import isnan, nan
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays.summaries import SUMMARY, BoxSummary, SummarySpec, native_reduction
 from tailrace.simd import _native
+
+
+class Summed(NamedTuple):
+    """What a task gets in place of its lead's elements, if the rank has made the task's partial result."""
+
+    partial: NDArray[Any]
+
+
+def unless_summed(start: Callable[..., Any], *chunks: Any) -> Any:
+    for chunk in chunks:
+        if type(chunk) is Summed:
+            return chunk.partial.copy("K")  # It may outlive the piece.
+    return start(*chunks)
 
 
 def summarise(values: NDArray[Any], spec: SummarySpec) -> BoxSummary:

@@ -38,8 +38,8 @@ class _Outline:
                     self._updates[slot] = tuple(inputs[n] for n in (place, *gates))
             elif kind == RECALL:
                 self.slots[number], details = (details[0], partition), (partition, details[1])
-            elif kind == PIECE and not details[4] and details[3] != PACKED:
-                # Whether a rank narrows it changes no value.
+            elif kind == PIECE and type(details[4]) is not tuple and details[3] != PACKED:
+                # Whether a rank narrows or sums it changes no value.
                 details = (*details[:3], *details[5:])
             self.tasks.append((number, (kind, repr(details)), inputs))
         self.classes = dict.fromkeys(self.slots, 0)

@@ -171,6 +171,8 @@ def _compile(
         runs_own_code=bool(applied) or any(trace and trace.has_foreign_calls for trace in traces),
         piece_lags=_lags_of(graph, is_needed, PIECE),
         time_lags=_lags_of(graph, is_needed, TIMESTAMP),
+        sum_programs={key: graph.sum_programs[key] for key in sorted(documents.programs_of(reads.forms))},
+        unsummed={array: list(reasons) for array, reasons in graph.unsummed.items()},
     )
 
 

@@ -6,6 +6,7 @@ from html import escape
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from rich.filesize import decimal
 
 from tailrace.graph.compile.traffic import Reader, Sent, Traffic, readers_of
@@ -14,6 +15,7 @@ from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.integers import rows_by_number
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Read, Steps
+from tailrace.protocol.wire.sum_costs import Verdict
 
 HEADINGS = ("array", "region", "steps", "sent", "ranks", "bytes", "share")
 _SIGNS = {
@@ -35,9 +37,11 @@ class Reading(Struct, frozen=True):
     region: str
     steps: str
     sent: str
-    """What leaves the ranks: elements, in a narrower type or their own, and summaries."""
+    """What leaves the ranks: elements, in a narrower type or their own, summaries and sums."""
     row_bytes: int | None = None
     """For particles, whose number is not known: the size of the columns that are sent. `nbytes` is then 0."""
+    why: tuple[str, ...] = ()
+    """For the job's reductions of the array: whether the ranks make them or the workers, and why."""
 
     @property
     def share(self) -> float:
@@ -77,8 +81,11 @@ class Contract:
     def _rows(self) -> Sequence[Sequence[str]]:
         return [HEADINGS, *((name, *reading.cells()) for name, reading in self.arrays.items())]
 
+    def _reasons(self) -> list[str]:
+        return [f"{name}: {reason}" for name, reading in self.arrays.items() for reason in reading.why]
+
     def __repr__(self) -> str:
-        return "\n".join([self._title(), *aligned(self._rows())])
+        return "\n".join([self._title(), *aligned(self._rows()), *self._reasons()])
 
     def _repr_html_(self) -> str:
         rows = (
@@ -86,7 +93,8 @@ class Contract:
             for n, row in enumerate(self._rows())
             for tag in ["td" if n else "th"]
         )
-        return f"<table><caption>{escape(self._title())}</caption><tr>{'</tr><tr>'.join(rows)}</tr></table>"
+        table = f"<table><caption>{escape(self._title())}</caption><tr>{'</tr><tr>'.join(rows)}</tr></table>"
+        return table + "".join(f"<p>{escape(reason)}</p>" for reason in self._reasons())
 
 
 def aligned(rows: Sequence[Sequence[str]]) -> list[str]:
@@ -102,11 +110,36 @@ def readings(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, Reading]:
         for array, extent in _extents(spec):
             extents[array].append(extent)
             steps[array][spec.steps] = None
-    sent = traffic.sent_for(readers)
+    sent, why = traffic.sent_for(readers), _reasons(traffic, readers)
     return {
-        name: _reading(traffic.layouts[name], boxes.hull(extents[name]), list(steps[name]), sent[name])
+        name: replace(
+            _reading(traffic.layouts[name], boxes.hull(extents[name]), list(steps[name]), sent[name]),
+            why=tuple(sorted(why[name])),
+        )
         for name in sorted(extents)
     }
+
+
+def _reasons(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, set[str]]:
+    """By array: the sentences of `Reading.why`. The dearest rank stands for all that share its outcome."""
+    reasons: dict[str, set[str]] = defaultdict(set)
+    found: dict[tuple[str, bool, bool], list[Verdict]] = defaultdict(list)
+    for read, verdict in traffic.verdicts_for(readers):
+        found[read.array, verdict.is_made, verdict.cost > 1].append(verdict)
+    for (array, is_made, is_dear), verdicts in found.items():
+        sums, cost, replaced = max(verdicts, key=lambda verdict: (verdict.cost, -verdict.replaced))
+        together = f"the {sums} reductions of all jobs" if sums > 1 else "the reduction"
+        if is_made:
+            reason = f"the ranks reduce it, since {together} should cost put {cost:.0%} of the copy"
+        elif is_dear:
+            reason = f"the workers reduce it, since {together} would cost put {cost:.0%} of the copy"
+        else:
+            reason = f"the workers reduce it, since {1 - replaced:.0%} of those elements are needed anyway"
+        reasons[array].add(reason)
+    for _, _, spec in readers:
+        for array, own in spec.unsummed.items():
+            reasons[array].update(f"the workers make a reduction, since {reason}" for reason in own)
+    return reasons
 
 
 def _extents(spec: AnalysisSpec) -> Iterator[tuple[str, boxes.Box]]:
@@ -144,9 +177,9 @@ def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sen
     region = f"{'part of ' * (count < boxes.size(hull))}[{', '.join(axes)}]"
     every_read = [read for kind in sent for read in kind.reads]
     forms = sorted({read.narrowed or "elements" for read in every_read if not read.summary})
-    forms += ["summaries"] * any(read.summary for read in every_read)
+    forms += sorted({"summaries" if read.is_tiny else "sums" for read in every_read if read.summary})
     senders, nbytes = sum(kind.ranks for kind in sent), sum(kind.size_bytes(layout.dtype) for kind in sent)
-    return Reading(nbytes, layout.nbytes, senders, region, when, " and ".join(forms))
+    return Reading(nbytes, layout.nbytes, senders, region, when, " and ".join(forms) or "nothing")
 
 
 def _reading_of_particles(layout: Layout, when: str, sent: list[Sent]) -> Reading:

@@ -77,7 +77,8 @@ def _asked(graph: Graph, pieces: Sequence[Template], is_needed: Integers) -> Box
     for template in pieces:
         array, _, box, narrowed, summary, lists, column, _ = template.details
         ranks, unused = graph.homes.partitions[template.rows], (UNUSED_SPAN,) * len(box)
-        lists, summary = lists or Varying.repeated((), len(ranks)), summary and SummarySpec(*summary)
+        lists = lists or Varying.repeated((), len(ranks))
+        summary = SummarySpec(*summary) if type(summary) is tuple else summary
         forms = [Read(array, unused, narrowed, summary, digests, column) for digests in lists.values]
         table = BoxTable(forms, ranks, lists.codes, as_table(box, len(ranks))).take(is_needed[template.rows])
         if not (tables and table.equals(tables[-1])):  # A lag reads the same again.
@@ -130,15 +131,17 @@ def _weights(spans: Integers) -> Integers:
 
 def _without_needless_summaries(table: BoxTable[Read]) -> BoxTable[Read]:
     """Drops the summaries of those boxes whose elements are read too."""
-    if (is_summary := _are_summaries(table)).all() or not is_summary.any():
+    is_summary, is_tiny = _are_summaries(table), table.by_form(lambda form: form.is_tiny)
+    if is_summary.all() or not is_tiny.any():
         return table
     plain = Varying.of(replace(form, summary=None) for form in table.forms).codes[table.form_numbers]
     _, groups = number_rows([table.partitions, plain, *table.spans.reshape(-1, len(plain))], len(plain))
-    return table.take(~is_summary | (np.bincount(groups, ~is_summary) == 0)[groups])
+    return table.take(~is_tiny | (np.bincount(groups, ~is_summary) == 0)[groups])
 
 
 def _unsettled_ranks(table: BoxTable[Read]) -> Integers:
-    """The ranks that have elements of some array beside another read of it."""
+    """The ranks that have elements of some array beside more of them, or beside a summary."""
+    table = table.take(table.by_form(lambda form: form.is_tiny or not form.summary))
     arrays = Varying.of((form.array, form.column) for form in table.forms).codes[table.form_numbers]
     firsts, groups = number_rows([table.partitions, arrays], len(arrays))
     has_elements = np.bincount(groups, ~_are_summaries(table)) > 0

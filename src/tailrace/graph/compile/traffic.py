@@ -12,6 +12,7 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import AnalysisSpec, Read
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.rank_kinds import RankKinds
+from tailrace.protocol.wire.sum_costs import Verdict
 
 
 class Reader(NamedTuple):
@@ -36,7 +37,7 @@ class Traffic:
     """The tiles of a step that all the readers ask for."""
 
     def __init__(self, readers: Sequence[Reader], layouts: Mapping[str, Layout]) -> None:
-        self.layouts = layouts
+        self.layouts, self._readers = layouts, readers
         ranks = 1 + max((int(layout.blocks.ranks[-1]) for layout in layouts.values()), default=0)
         self._kinds = RankKinds((spec for _, _, spec in readers), layouts, ranks)
         self._reads = {
@@ -66,6 +67,14 @@ class Traffic:
                 own = [read for read in reads if read.array == array]
                 sent[array].append(Sent(len(alike), own, partial(self._total, rank)))
         return sent
+
+    def verdicts_for(self, readers: Sequence[Reader]) -> Iterator[tuple[Read, Verdict]]:
+        """The sums that these pipelines ask of one rank of each kind, and what comes of them."""
+        for rank in self._kinds.alike:
+            asked = [read for _, _, spec in readers for read in spec.reads.get(rank, ())]
+            if documents.programs_of(asked):
+                verdicts = pushdown.verdicts_on_sums(self._readers, self.layouts, rank)
+                yield from ((read, verdicts[read]) for read in asked if read in verdicts)
 
     def _total(self, sample: int, read: Read, amount: int) -> int:
         return int(self._kinds.scaled(sample, read, amount).sum())

@@ -134,6 +134,10 @@ class Field(ABC):
     """Whether `build` answers a lag from state of its own, rather than from earlier pieces."""
     static = False
     reads_simulation = False
+    is_on_ranks = False
+    """Whether it is one of the simulation's arrays, with the very values that the ranks put."""
+    constant: Any = None
+    """Its values, if it is an analyst's own array."""
     weak = False
     """Whether it adopts the precision of the array that it meets, as a Python number does."""
     opaque = False

@@ -112,6 +112,9 @@ class Graph:
         """For a simulation array: the narrower type in which its pieces are read."""
         self.index_lists: dict[str, bytes] = {}
         """By digest: the lists that pieces are read by."""
+        self.sum_programs: dict[str, bytes] = {}
+        self.unsummed: dict[str, dict[str, None]] = defaultdict(dict)
+        """These two are as in `AnalysisSpec`."""
         self.calls: dict[Hashable, Callable[..., Tasks]] = {}
         """What makes each expression's tasks."""
         self._made: dict[Hashable, TasksByRegion] = defaultdict(TasksByRegion)

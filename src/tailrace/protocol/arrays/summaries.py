@@ -5,12 +5,13 @@ A summary is all that `alert`, `max` and `min` need to know of a box.
 
 import struct
 from math import ceil
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from tailrace.protocol.arrays.sums import OperandOfSum, SumSpec
 from tailrace.protocol.state_machine import Payload
 
 LEVELS = struct.Struct("<2d")
@@ -33,7 +34,7 @@ NARROWER = {
 """By an array's type: those that a rank can convert it to."""
 
 
-class SummarySpec(Struct, frozen=True, array_like=True, gc=False):
+class SummarySpec(Struct, frozen=True, array_like=True, gc=False, tag=0):
     """How a summary is to be made."""
 
     levels: bytes
@@ -42,6 +43,10 @@ class SummarySpec(Struct, frozen=True, array_like=True, gc=False):
     seeks_lowest: bool = False
     seeks_highest: bool = False
     """Whether an extreme's place is wanted. That of a NaN or an infinity is always found."""
+
+
+Reduced: TypeAlias = SummarySpec | SumSpec | OperandOfSum
+"""What a read can ask for in the place of its elements."""
 
 
 class BoxSummary(NamedTuple):

@@ -19,7 +19,7 @@ from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.particles import ColumnRead
 from tailrace.protocol.arrays.row_tallies import RowTally
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.arrays.summaries import SummarySpec
+from tailrace.protocol.arrays.summaries import Reduced, SummarySpec
 from tailrace.protocol.control.by_partition import (
     NO_AMOUNTS,
     Amounts,
@@ -78,12 +78,17 @@ class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     box: Box
     narrowed: str = ""
     """The narrower type that they are converted to, if any."""
-    summary: SummarySpec | None = None
-    """The summary that is then made of them and sent in their place, if any."""
+    summary: Reduced | None = None
+    """The summary or the sum that is then made of them and sent in their place, if any."""
     lists: Digests = ()
     """The lists of indices that pick the elements, if any. `index_lists` says what the box then means."""
     column: ColumnRead | None = None
     """What is read of particles. The box is then the rank's one cell."""
+
+    @property
+    def is_tiny(self) -> bool:
+        """Whether it is a summary of a few numbers, which takes no room to speak of. A sum may be large."""
+        return type(self.summary) is SummarySpec
 
 
 class Reads(ByPartition[list[Read]]):
@@ -388,6 +393,10 @@ class AnalysisSpec(Struct, frozen=True):
     """The lags at which it reads pieces and timestamps. A carried lag leases a step, but reads neither."""
     transcript_bytes: int = 0
     """In a job's first analysis: what two workers keep of a large transcript, beside the program's tables."""
+    sum_programs: dict[str, bytes] = {}
+    """By digest: the programs and constants of the sums that its reads name."""
+    unsummed: dict[str, list[str]] = {}
+    """By array: why no rank is asked to make some reductions of it."""
 
     @property
     def executors(self) -> int:
@@ -436,7 +445,7 @@ class Part(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     offset: int
     order: Literal["C", "F"]
     narrowed: str = ""
-    summary: SummarySpec | None = None
+    summary: Reduced | None = None
     lists: Digests = ()
     column: ColumnRead | None = None
     """These four are as in `Read`."""

@@ -13,7 +13,8 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition, SharedTables
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.particles import ColumnRead
-from tailrace.protocol.arrays.summaries import PACKED, SUMMARY, SummarySpec, elements_bytes
+from tailrace.protocol.arrays.summaries import PACKED, SUMMARY, Reduced, elements_bytes
+from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.by_partition import Packed
 from tailrace.protocol.control.jobs import MOST_STEPS, AnalysisSpec, JobSpec, Program, Read
 from tailrace.protocol.state_machine import Payload
@@ -91,7 +92,7 @@ class Form(NamedTuple):
 
     array: str
     narrowed: str
-    summary: SummarySpec | None
+    summary: Reduced | None
     lists: Digests
     column: ColumnRead | None
 
@@ -140,6 +141,7 @@ def outline(job: JobSpec) -> JobSpec:
             index_lists={
                 name: packed[-index_lists.DTYPE.itemsize :] for name, packed in analysis.index_lists.items()
             },
+            sum_programs={},
         )
         for analysis in job.analyses
     ]
@@ -147,8 +149,9 @@ def outline(job: JobSpec) -> JobSpec:
 
 
 def inline_bytes(analysis: AnalysisSpec) -> int:
-    """The size of the program and the index lists that the analysis has in its job's document."""
-    return analysis.program.nbytes + sum(map(len, analysis.index_lists.values()))
+    """The size of the programs and the index lists that the analysis has in its job's document."""
+    tables = *analysis.index_lists.values(), *analysis.sum_programs.values()
+    return analysis.program.nbytes + sum(map(len, tables))
 
 
 def union(reads: Iterable[Read]) -> list[Read]:
@@ -169,7 +172,11 @@ def sent_bytes(read: Read, dtype: str) -> int:
     """The size of what a rank sends for a read of an array of this type. For particles it is the grant."""
     if read.column:
         return read.column.granted_bytes
-    return SUMMARY.size if read.summary else elements_bytes(boxes.size(read.box), dtype, read.narrowed)
+    if isinstance(read.summary, SumSpec):
+        return read.summary.size_bytes(read.box)
+    if read.summary:
+        return SUMMARY.size * read.is_tiny
+    return elements_bytes(boxes.size(read.box), dtype, read.narrowed)
 
 
 def most_elements(found: Collection[boxes.Box], blocks: Sequence[boxes.Box]) -> int:
@@ -208,11 +215,13 @@ def bytes_by_rank(
 def bytes_by_form(reads: Iterable[Read], layouts: Mapping[str, Layout], rank: int) -> dict[Read, int]:
     """The same bound for each form among some reads of one rank. A form's largest read stands for it."""
     sizes = {}
-    for form, found in by_form(read for read in reads if not read.summary).items():
+    for form, found in by_form(read for read in reads if not read.is_tiny).items():
         layout, largest = layouts[form.array], form.read(max(found, key=boxes.size))
         blocks = layout.boxes_of(rank)
         if form.column:
             sizes[largest] = most_elements(found, blocks) * form.column.granted_bytes
+        elif form.summary:
+            sizes[largest] = sum(sent_bytes(form.read(box), layout.dtype) for box in found)
         elif form.narrowed == PACKED:  # Packed reads that overlap are each sent whole.
             parts = (part for block in blocks for part in boxes.within(found, block))
             sizes[largest] = sum(elements_bytes(boxes.size(part), layout.dtype, PACKED) for part in parts)
@@ -257,6 +266,11 @@ class ReadIndex:
 def lists_of(reads: Iterable[Read]) -> set[str]:
     """The digests of the index lists that the reads name."""
     return {digest for read in reads for digest in read.lists if digest}
+
+
+def programs_of(reads: Iterable[Read]) -> set[str]:
+    """The digests of the programs of the reads' sums."""
+    return {read.summary.digest for read in reads if isinstance(read.summary, SumSpec)}
 
 
 def buffer_slots(piece_bytes: int, buffer_bytes: int | None) -> int:

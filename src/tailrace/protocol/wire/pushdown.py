@@ -1,8 +1,8 @@
 """Which of the reductions that the pipelines ask of a rank it really makes.
 
-A pipeline's program runs on whatever comes: the summary, the narrowed elements or the filtered rows that it
-asked for, or else the plain elements, which the worker then reduces. So the choice can follow the other jobs,
-and never changes a result. The rank and the scheduler's plan of memory both make it here.
+A pipeline's program runs on whatever comes: the summary, the sum, the narrowed elements or the filtered rows
+that it asked for, or else the plain elements, which the worker then reduces. So the choice can follow the
+other jobs, and never changes a result. The rank and the scheduler's plan of memory both make it here.
 Packed elements are always sent as asked.
 """
 
@@ -21,7 +21,8 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.particles import Column, ColumnRead
 from tailrace.protocol.arrays.summaries import PACKED
 from tailrace.protocol.control.jobs import AnalysisSpec, Read, Reads
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import documents, sum_costs
+from tailrace.protocol.wire.sum_costs import Verdict
 
 MOST_PASSES = 3
 """The different summaries of an array cover no more than this many times a rank's elements of it."""
@@ -54,7 +55,9 @@ def choose(
     summary is left to the workers if its elements go there for a pipeline of its own priority or a higher
     one.
     """
-    ordered = sorted(requests, key=lambda request: (-request.priority, request.pipeline))
+    ordered = sorted(requests, key=_urgency)
+    if verdicts := _judge_sums(ordered, held):
+        ordered = [request._replace(reads=_as_judged(request.reads, verdicts)) for request in ordered]
     asked = dict.fromkeys(read for request in ordered for read in request.reads)
     sent = dict(zip(asked, _within_passes(asked, held), strict=True))
     widened = _not_worth_narrowing(sent.values(), held)
@@ -78,7 +81,7 @@ def choose(
 
 def in_place_of(read: Read, others: documents.ReadIndex) -> Read:
     """For a summary whose elements the other reads have: those elements. Otherwise `read`."""
-    for narrowed in dict.fromkeys((read.narrowed, "")) if read.summary else ():
+    for narrowed in dict.fromkeys((read.narrowed, "")) if read.is_tiny else ():
         if others.covers(elements := Read(read.array, read.box, narrowed)):
             return elements
     return read
@@ -105,6 +108,24 @@ def planned(
 
     It sends the most if all arrays are lent.
     """
+    requests, held = _requests_to(rank, pipelines, layouts)
+    if not held:
+        return {pipeline: reads for pipeline, _, reads in requests}
+    return choose(requests, held, held if all_lent else ())
+
+
+def verdicts_on_sums(
+    pipelines: Iterable[tuple[int, int, AnalysisSpec]], layouts: Mapping[str, Layout], rank: int
+) -> dict[Read, Verdict]:
+    """Takes the same as `planned`. Returns why the rank makes each sum, or does not."""
+    requests, held = _requests_to(rank, pipelines, layouts)
+    return _judge_sums(sorted(requests, key=_urgency), held)
+
+
+def _requests_to(
+    rank: int, pipelines: Iterable[tuple[int, int, AnalysisSpec]], layouts: Mapping[str, Layout]
+) -> tuple[list[PipelineReads], dict[str, Holding]]:
+    """Also returns what the rank holds of the arrays that it is asked to reduce."""
     requests = [
         PipelineReads(
             n, priority, [read for read in spec.reads.get(rank, ()) if not layouts[read.array].static]
@@ -113,13 +134,28 @@ def planned(
     ]
     asked = (read for request in requests for read in request.reads)
     reduced = {read.array for read in asked if read.summary or read.narrowed or read.column}
-    if not reduced:
-        return {pipeline: reads for pipeline, _, reads in requests}
-    held = {
+    return requests, {
         name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank), layouts[name].columns)
         for name in reduced
     }
-    return choose(requests, held, reduced if all_lent else ())
+
+
+def _urgency(request: PipelineReads) -> tuple[int, int]:
+    return -request.priority, request.pipeline
+
+
+def _judge_sums(ordered: Sequence[PipelineReads], held: Mapping[str, Holding]) -> dict[Read, Verdict]:
+    asked = dict.fromkeys(read for request in ordered for read in request.reads)
+    return sum_costs.judge(_within_passes(asked, held)) if documents.programs_of(asked) else {}
+
+
+def _as_judged(reads: list[Read], verdicts: Mapping[Read, Verdict]) -> list[Read]:
+    """One pipeline's reads, with the elements of all operands in place of each sum that is not made."""
+    kept = [read for read in reads if read.is_tiny or not read.summary]
+    made = [read for read in reads if read in verdicts and verdicts[read].is_made]
+    left = [read for read in reads if read in verdicts and not verdicts[read].is_made]
+    elements = [own for read in left for own in sum_costs.elements_for(read)]
+    return (documents.union([*kept, *elements]) if elements else kept) + made
 
 
 def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
@@ -137,9 +173,9 @@ def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[R
     room = {array: MOST_PASSES * sum(map(boxes.size, holding.blocks)) for array, holding in held.items()}
     forms = []
     for read in reads:
-        if read.summary:
+        if read.is_tiny:
             room[read.array] -= boxes.size(read.box)
-        forms.append(replace(read, summary=None) if read.summary and room[read.array] < 0 else read)
+        forms.append(replace(read, summary=None) if read.is_tiny and room[read.array] < 0 else read)
     return forms
 
 

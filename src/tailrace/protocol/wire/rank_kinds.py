@@ -19,6 +19,7 @@ from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.integers import Integers, hash_rows, in_runs, rows_by_number, starts_of
+from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.jobs import AnalysisSpec, Read, Reads
 from tailrace.protocol.wire.tiles import MINOR_SHARE
 
@@ -34,6 +35,8 @@ class _Outline(NamedTuple):
     first_reads: Integers
     """Where each rank's reads begin in `sizes`."""
     sizes: Integers
+    lengths: Integers
+    """By axis: those of the same reads."""
 
 
 class RankKinds:
@@ -65,12 +68,15 @@ class RankKinds:
         The read is one of the sample's, or a part of one, in any form.
         """
         alike = self.alike[sample]
-        if self._is_exact or read.summary or len(alike) == 1:
+        if self._is_exact or read.is_tiny or len(alike) == 1:
             return np.full(len(alike), amount)
         own = self._reads_of(sample)[read.array]
         box = read.box if read.box in own else max(own, key=partial(_likeness, read.box))
         outline, position = own[box]
-        sizes = outline.sizes[outline.first_reads[alike] + position]
+        rows = outline.first_reads[alike] + position
+        sizes = outline.sizes[rows]
+        if isinstance(read.summary, SumSpec):
+            sizes = outline.lengths[:, rows][read.summary.kept_axes()].prod(axis=0)
         return np.asarray(np.rint(sizes * (amount / sizes[0])), int)
 
     def by_rank(self, amounts: Iterable[Iterable[tuple[Read, int]]]) -> NDArray[np.float64]:
@@ -116,7 +122,9 @@ def _outline(reads: Reads, layouts: Mapping[str, Layout], ranks: int) -> _Outlin
             by_stretch += [margins * is_cut, strides * is_major]
         np.add.at(shifted, own.partitions, hash_rows(by_shift, len(names)))
         np.add.at(stretched, own.partitions, hash_rows(by_stretch, len(names)))
-    return _Outline(shifted, stretched, starts_of(counts), sizes[order])
+    starts, stops, strides = table.spans.transpose(1, 0, 2)
+    lengths = (stops - starts + strides - 1) // strides
+    return _Outline(shifted, stretched, starts_of(counts), sizes[order], lengths[:, order])
 
 
 @lru_cache(4)

@@ -5,8 +5,8 @@ far larger tile alive on its own gets a second copy of its few elements. So does
 long to work out, or would break into many boxes, as rows do where they cross columns.
 Packed elements are shared only as whole reads, since a value depends on the others in its group.
 
-Summaries have tiles of their own, unless all their readers wait for a tile of elements anyway. Particles
-always have their own, since those may have to wait for room.
+Summaries and sums have tiles of their own, unless all their readers wait for a tile of elements anyway.
+Particles always have their own, since those may have to wait for room.
 """
 
 from collections import Counter
@@ -46,6 +46,8 @@ class Clause(Struct, frozen=True, array_like=True):
     depth: int = 0
     index_lists: dict[str, bytes] = {}
     """By digest: the lists that its reads name, except those that an earlier clause has brought."""
+    sum_programs: dict[str, bytes] = {}
+    """Likewise for the programs of its sums."""
 
 
 class Tile(NamedTuple):

@@ -7,10 +7,10 @@ from collections.abc import Iterable
 import msgspec
 import numpy as np
 
-from tailrace.protocol.arrays import boxes, index_lists
+from tailrace.protocol.arrays import boxes, index_lists, sums
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.integers import rows_by_number
-from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED
+from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED, SummarySpec
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.by_partition import BoxTable
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
@@ -92,7 +92,13 @@ def _all_fit(analyses: list[AnalysisSpec], run: Run) -> bool:
         return all(_fits(analysis, run) for analysis in analyses) and all(
             _can_read(analysis.reads.table(), analysis.index_lists, run) for analysis in reading.values()
         )
-    except (zlib.error, ValueError, TypeError, IndexError):  # One of their packed tables is damaged.
+    except (
+        zlib.error,
+        ValueError,
+        TypeError,
+        LookupError,
+        ArithmeticError,
+    ):  # One of their packed tables is damaged.
         return False
 
 
@@ -130,6 +136,8 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
         and program.pages.keys() == program.uses.keys()
         and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
         and all(_is_index_list(digest, packed) for digest, packed in analysis.index_lists.items())
+        and documents.programs_of(analysis.reads.forms) == {*map(sums.digest, analysis.sum_programs.values())}
+        and all(digest == sums.digest(packed) for digest, packed in analysis.sum_programs.items())
     )
 
 
@@ -155,6 +163,7 @@ def _can_read(table: BoxTable[Read], lists: index_lists.Table, run: Run) -> bool
         _is_inside(read, run.layouts[read.array], rank)
         and _can_pick(read, lists, run.layouts[read.array], rank)
         and _can_reduce(read, run.layouts[read.array], rank)
+        and _can_sum(read, run, rank)
         and _has_columns(read, run.layouts[read.array])
         for rank, read in table.take(np.concatenate(doubtful)).placed()
     )
@@ -196,10 +205,37 @@ def _can_reduce(read: Read, layout: Layout, rank: int) -> bool:
         return False
     return read.summary is None or (
         not layout.static
-        and (read.narrowed or layout.dtype) in SUMMARISED
-        and len(read.summary.levels) == LEVELS.size
-        and any(_lies_in(read.box, block) for block in layout.blocks.boxes_meeting(rank, read.box))
+        and _lies_in_a_block(read.box, layout, rank)
+        and (
+            not isinstance(read.summary, SummarySpec)
+            or ((read.narrowed or layout.dtype) in SUMMARISED and len(read.summary.levels) == LEVELS.size)
+        )
     )
+
+
+def _can_sum(read: Read, run: Run, rank: int) -> bool:
+    """Whether the rank has all the operands of the read's sum, if it has one."""
+    if not isinstance(spec := read.summary, sums.SumSpec):
+        return True
+    lead = spec.operands[spec.lead]
+    return (
+        (lead.array, lead.box(spec.part(read.box)), lead.is_changing) == (read.array, read.box, True)
+        and all(
+            0 <= figure < MAX_FIGURE
+            for figure in (spec.work_percent, spec.start_percent, spec.size_bytes(read.box) - 1)
+        )
+        and all(
+            (layout := run.layouts[x.array]).static != x.is_changing
+            and x.item_bytes == np.dtype(layout.dtype).itemsize
+            and _lies_in_a_block(box, layout, rank)
+            and _can_reduce(Read(x.array, box, x.narrowed), layout, rank)
+            for x, box in spec.arrays(read.box)
+        )
+    )
+
+
+def _lies_in_a_block(box: boxes.Box, layout: Layout, rank: int) -> bool:
+    return any(_lies_in(box, block) for block in layout.blocks.boxes_meeting(rank, box))
 
 
 def _has_columns(read: Read, layout: Layout) -> bool:

@@ -119,7 +119,7 @@ class Demand(Tiling):
             for claim in claims
             for rank in self._kinds.alike
             for read in claim.spec.reads.get(rank, ())
-            if not (read.summary or run.layouts[read.array].static)
+            if not (read.is_tiny or run.layouts[read.array].static)
         )
         """Those, and the ones that get elements in place of summaries only where that suits the ranks."""
         tile_sizes = {
@@ -298,7 +298,7 @@ def _effort(run: Run, claims: Sequence[Claim], rank: int) -> _Effort:
     layouts = run.layouts
 
     def exactly(reads: Iterable[Read]) -> list[tuple[Read, int]]:
-        return [(read, tiles.read_bytes([read], layouts)) for read in reads if not read.summary]
+        return [(read, tiles.read_bytes([read], layouts)) for read in reads if not read.is_tiny]
 
     @cache
     def at_most(*reads: Read) -> _Sizes:

@@ -433,10 +433,10 @@ class Ranks:
         for pipeline, spec, static_step, _, priority in view.fed:
             if reads := spec.reads.get(rank):
                 lists = {key: spec.index_lists[key] for key in sorted(documents.lists_of(reads) - brought)}
-                brought.update(lists)
-                clauses.append(
-                    Clause(pipeline.id, static_step, pipeline.steps, reads, priority, pipeline.depth, lists)
-                )
+                sums = {key: spec.sum_programs[key] for key in sorted(documents.programs_of(reads) - brought)}
+                brought.update(lists, sums)
+                terms = static_step, pipeline.steps, reads, priority, pipeline.depth
+                clauses.append(Clause(pipeline.id, *terms, lists, sums))
         return m.Assignment(view.epoch, view.placement.revision, clauses, self._is_run_small())
 
     def _is_run_small(self) -> bool:

@@ -15,6 +15,7 @@ from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import Derived
 from tailrace.graph.ir.lowering import deferred, gather, whole
+from tailrace.graph.ir.sums import decline
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE, NOWHERE
 from tailrace.graph.templates.regions import Regions
@@ -75,6 +76,8 @@ class Combined(Derived):
         shared = [*(whole(graph, x, lag) for x in self._numbers), *parameters]
         start, merge, conclude = self._start, self._merge, self._conclude
         if self._is_binning:
+            views = [view for x in self._samples for view in x.views]
+            decline(graph, views, "a histogram would cost put several times as much as the copy")
             kernels, inputs = zip(*[deferred(graph, x, parts, lag) for x in self._samples], strict=True)
             start, chunks = Binning(kernels, start, len(parameters)).run, [*chain(*inputs)]
         else:

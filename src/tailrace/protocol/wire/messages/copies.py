@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from tailrace.protocol.arrays import particles
 from tailrace.protocol.arrays.shifts import Shift
+from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.jobs import Part, ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.room_votes import Refusal
@@ -81,7 +82,7 @@ class TileCopy(Copy):
     @property
     def is_summary(self) -> bool:
         """Whether it has only summaries, which are tiny and must not wait behind elements."""
-        return bool(self.parts) and all(part.summary for part in self.parts)
+        return bool(self.parts) and all(type(part.summary) is SummarySpec for part in self.parts)
 
     @property
     def particle_bytes(self) -> int:

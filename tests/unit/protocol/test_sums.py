@@ -1,0 +1,331 @@
+"""Ranks sum in place of workers where that is cheap, and no bit of a result shows who did."""
+
+import random
+from itertools import combinations
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import tailrace
+from tailrace.bridge.arrays.blocks import all_blocks, array_name
+from tailrace.bridge.arrays.cutting import RankContract
+from tailrace.bridge.arrays.sums import Summing
+from tailrace.graph import Contract, compile_job, source
+from tailrace.graph.compile.traffic import Traffic, readers_of
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.control.jobs import Reads, Timestamp
+from tailrace.protocol.wire import documents, pushdown, sum_costs, tasks
+from tailrace.protocol.wire.tiles import Clause
+from tailrace.scheduler.jobs.validation import open_job
+from tailrace.scheduler.placement.demand import Claim, Demand
+from tailrace.simd import compiler
+from tests.unit.harness import STATIC_STEP, _Run
+from tests.unit.protocol.test_pushdown import LAYOUTS, as_a_solver_sets_it, bits
+
+SHAPE = (6, 5, 7, 37)
+VELOCITY = (3, 4)
+WEIGHTS = np.random.default_rng(0).normal(size=SHAPE[2:])
+
+
+@pytest.fixture
+def at_any_cost():
+    with (
+        mock.patch.multiple(sum_costs, LEAST_SHRINKAGE=0, percents=lambda *_: (1, 0)),
+        mock.patch.object(sum_costs.Verdict, "is_made", True),
+    ):
+        yield
+
+
+class Plasma:
+    """Ranks with "f" and "g", "phi" without the last two axes, and static arrays of both shapes."""
+
+    def __init__(self, dtype="float64", shape=SHAPE, rows=(0, 2, 3, 6), columns=(0, 4, 7), ranks=4):
+        self.declared = [{} for _ in range(ranks)]
+        self.shapes = dict.fromkeys(["f", "g", "metric"], shape) | dict.fromkeys(["phi", "area"], shape[:2])
+        self.dtypes = dict.fromkeys(self.shapes, dtype) | {"metric": "float32", "area": "float64"}
+        for number, (row, column) in enumerate(np.ndindex(len(rows) - 1, len(columns) - 1)):
+            start = rows[row], 0, columns[column], 0
+            lengths = rows[row + 1] - rows[row], shape[1], columns[column + 1] - columns[column], shape[3]
+            for name, whole in self.shapes.items():
+                if len(whole) == 4 or not column:
+                    own = whole, start[: len(whole)], lengths[: len(whole)], self.dtypes[name]
+                    block = tailrace.Block(*own, static=name in ("metric", "area"))
+                    self.declared[number % ranks].setdefault(name, []).append(block)
+        self.layouts = assemble(self.declared)
+        self.arrays = {name: source("", layout) for name, layout in self.layouts.items()}
+
+    def contract(self, specs, rank=0, summing=None):
+        clauses = [
+            Clause(
+                n,
+                STATIC_STEP,
+                spec.steps,
+                spec.reads[rank],
+                0,
+                spec.depth,
+                spec.index_lists,
+                spec.sum_programs,
+            )
+            for n, spec in enumerate(specs)
+            if rank in spec.reads
+        ]
+        return RankContract(clauses, self.declared[rank], summing)
+
+    def draw(self, rng):
+        draws, step = np.random.default_rng(rng.randrange(1 << 32)), {}
+        for name, shape in self.shapes.items():
+            values = draws.normal(size=shape) * 10.0 ** draws.integers(-3, 3, shape)
+            if np.dtype(self.dtypes[name]).kind == "c":
+                values = values + 1j * draws.normal(size=shape)
+            values.flat[draws.integers(values.size)] = rng.choice([0, 0, 0, 1e-42, np.inf, np.nan])
+            step[name] = values.astype(self.dtypes[name])
+        return step
+
+    def blocks(self, rank, step, layouts):
+        return {
+            key: layouts[array_name(key)](step[array_name(key)][tuple(slice(*span) for span in block.box)])
+            for key, block in all_blocks(self.declared[rank]).items()
+        }
+
+    def results(self, specs, steps, layouts):
+        """The first step has the kernels for any strides, where the arrays have ghost cells."""
+        runs = [_Run(spec, [0, 1, 1, 0, 0], list(range(len(steps))), None) for spec in specs]
+        for rank in range(len(self.declared)):
+            first = self.blocks(rank, steps[0], layouts)
+            contract = self.contract(specs, rank, summing := Summing(first.copy))
+            for cut in contract.static.values():
+                ((copy, payload),) = cut.copy(first, memoryview(bytearray(cut.size_bytes)), STATIC_STEP, rank)
+                for run in runs:
+                    run.post(run.primaries[rank], tasks.Arrived(STATIC_STEP, rank, copy.parts, 0, 1), payload)
+            for number, step in enumerate(steps):
+                cut, own = contract.largest, self.blocks(rank, step, layouts)
+                piece = memoryview(bytearray(b"\xff" * cut.size_bytes))
+                no_compiler = mock.patch.object(compiler, "_compile", side_effect=AssertionError)
+                with no_compiler, as_a_solver_sets_it():
+                    tiles = cut.copy(own, piece, number, rank)
+                summing.compile_missing()
+                for copy, payload in tiles:
+                    for pipeline, count in zip(copy.key.readers, copy.counts, strict=True):
+                        arrived = tasks.Arrived(number, rank, copy.parts, copy.tile, count)
+                        runs[pipeline].post(runs[pipeline].primaries[rank], arrived, payload)
+        for run in runs:
+            for number in range(len(steps)):
+                run.tell_all(Timestamp(number, float(number)))
+        return [run.finish() for run in runs]
+
+
+def some_reduction(rng, arrays):
+    f, phi, area = arrays["f"], arrays["phi"][..., None, None], arrays["area"][..., None, None]
+    others = [arrays["g"], arrays["metric"], phi, area, WEIGHTS, WEIGHTS[0].astype("f4"), 3, 0.1]
+    x = f
+    for other in rng.sample(others, rng.choice([0, 1, 1, 2, 3])):
+        x = rng.choice([np.multiply, np.multiply, np.add, np.subtract])(*rng.sample([x, other], 2))
+    x = rng.choice(
+        [lambda x: x, lambda x: x, abs, lambda x: x * np.conj(x), lambda x: np.where(f.real > 0, x, 0)]
+    )(x)
+    x = x[
+        rng.choice(
+            [np.s_[:], np.s_[:], np.s_[:, 1:, ::2], np.s_[..., ::-3], np.s_[:, :, 2], np.s_[:, ::-1, None]]
+        )
+    ]
+    if rng.random() < 0.3:
+        x = x.transpose(0, *rng.sample(range(1, x.ndim), x.ndim - 1))
+    axes = tuple(sorted(rng.sample(range(1, x.ndim), rng.randrange(1, x.ndim))))
+    return rng.choice(
+        [
+            lambda: x.sum(axis=axes),
+            lambda: x.sum(axis=axes) - x.sum(axis=axes).lag(1),
+            lambda: x.mean(axis=axes),
+            lambda: x.var(axis=axes),
+            lambda: x.real.max(axis=axes),
+            lambda: np.nanmin(x.real, axis=axes),
+            lambda: (x.real > 1).sum(axis=axes),
+        ]
+    )()
+
+
+def reversed_in_memory(block):
+    return np.ascontiguousarray(block[..., ::-1])[..., ::-1]
+
+
+def among_components(block):
+    return np.stack([block] * 5, axis=-1)[..., 1]
+
+
+def with_axes_rolled(block):
+    return np.moveaxis(np.ascontiguousarray(np.moveaxis(block, 0, -1)), -1, 0)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_reductions_give_the_same_bits_on_ranks_and_on_workers(seed, at_any_cost):
+    rng = random.Random(seed)
+    dtype = rng.choice(["float32", "float64", "complex64", "complex128"])
+    plasma = Plasma(dtype, columns=rng.choice([(0, 4, 7), (0, 7)]), ranks=3)
+    analyses = {str(n): some_reduction(rng, plasma.arrays) for n in range(2)}
+    f = plasma.arrays["f"]
+    analyses |= {"n": (f * WEIGHTS).sum(axis=VELOCITY), "u": (WEIGHTS[0] * f).mean(axis=VELOCITY)}
+    specs, steps = compile_job("", analyses, None).analyses, [plasma.draw(rng) for _ in range(2)]
+    assert forms(plasma.contract(specs).largest)[-1] == {"sum"}
+    choices = [*LAYOUTS, reversed_in_memory, among_components, with_axes_rolled]
+    layouts = dict.fromkeys(plasma.shapes, rng.choice(LAYOUTS)) | {
+        rng.choice(["f", "g", "metric"]): rng.choice(choices)
+    }
+    with np.errstate(all="ignore"):
+        by_workers = plasma.results([pushdown.unreduced(spec) for spec in specs], steps, layouts)
+        for own, expected in zip(plasma.results(specs, steps, layouts), by_workers, strict=True):
+            assert own[-1].status == "ok", own[-1].reason
+            assert [bits(result.value) for result in own] == [bits(result.value) for result in expected]
+
+
+def forms(cut):
+    """For each pipeline: whether it is sent "elements", a "sum" or a "summary"."""
+    found = {}
+    for copy, _ in cut.tiles(dict.fromkeys(range(0, cut.size_bytes, 4), False), memoryview(b""), 0, 0):
+        for pipeline in copy.key.readers:
+            names = {"NoneType": "elements", "SumSpec": "sum", "SummarySpec": "summary"}
+            found.setdefault(pipeline, set()).update(
+                names[type(part.summary).__name__] for part in copy.parts
+            )
+    return [found[pipeline] for pipeline in sorted(found)]
+
+
+BLOCK = (32, 24, 32, 16)
+"""Large enough for a sum to pay."""
+LARGE_WEIGHTS = np.linspace(0, 1, 32 * 16).reshape(32, 16)
+
+
+@pytest.fixture
+def large():
+    return Plasma("float64", (2 * BLOCK[0], *BLOCK[1:]), (0, 32, 64), (0, 32), ranks=2)
+
+
+def moments(f, count=3):
+    return {f"moment {n}": (f * LARGE_WEIGHTS**n).sum(axis=VELOCITY) for n in range(count)}
+
+
+def outcome(plasma, analyses):
+    """What rank 0 sends for each analysis, and what the contract gives as the reasons."""
+    job = compile_job("", analyses, None)
+    contract = Contract(job, plasma.layouts)
+    assert all(reason in str(contract) for reason in contract.arrays["f"].why)
+    return forms(plasma.contract(job.analyses).largest), " ".join(contract.arrays["f"].why)
+
+
+def test_three_moments_are_one_loop_and_a_hundredth_of_the_bytes(large):
+    job = compile_job("", moments(large.arrays["f"]), None)
+    cut, contract = large.contract(job.analyses).largest, Contract(job, large.layouts)
+    assert len(cut._kernels) == 1 and cut.size_bytes == cut.bulk_bytes == 3 * 32 * 24 * 8
+    assert (contract.arrays["f"].sent, contract.nbytes) == ("sums", 2 * cut.nbytes)
+    assert "f: the ranks reduce it, since the 3 reductions of all jobs should cost put" in str(contract)
+
+
+def test_sums_that_together_cost_more_than_the_copy_are_all_left_to_the_workers(large):
+    sent, why = outcome(large, moments(large.arrays["f"], 12))
+    assert sent == 12 * [{"elements"}] and "the 12 reductions of all jobs would cost put" in why
+
+
+def test_elements_that_are_sent_anyway_replace_no_copy(large):
+    f = large.arrays["f"]
+    sent, why = outcome(large, moments(f) | {"change": tailrace.derivative(f).sum(axis=VELOCITY)})
+    assert sent == 4 * [{"elements"}] and "100% of those elements are needed anyway" in why
+    beside = {"line": f[:, 3, 4, 5], "alert": tailrace.alert(f), "phi": large.arrays["phi"]}
+    flux = {"flux": (f * large.arrays["phi"][..., None, None]).sum(axis=VELOCITY)}
+    assert outcome(large, flux | beside)[0] == [{"sum"}, {"elements"}, {"summary"}, {"elements"}]
+
+
+@pytest.mark.parametrize(
+    ("reduction", "reason"),
+    [
+        (lambda f: np.exp(f).sum(axis=VELOCITY), "more than one loop"),
+        (lambda f: f.map(lambda x: 2 * x, elementwise=True).sum(axis=VELOCITY), "more than one loop"),
+        (lambda f: (f * f.lag(1)).sum(axis=VELOCITY), "an earlier step"),
+        (lambda f: (f[..., 1:] - f[..., :-1]).sum(axis=VELOCITY), "as a stencil does"),
+        (lambda f: (f[:, :32] * f[:, 32:]).sum(axis=VELOCITY), "on the same rank"),
+        (lambda f: (f * f.max(axis=(1, 2, 3, 4), keepdims=True)).sum(axis=VELOCITY), "the workers compute"),
+        (lambda f: f[..., :2].sum(axis=4), "not much smaller"),
+        (lambda f: np.sqrt(np.sqrt(np.sqrt(f))).sum(axis=VELOCITY), "% of the copy"),
+        (lambda f: (f * np.ones(f.shape[1:])).sum(axis=VELOCITY), "its constants take over"),
+        (lambda f: np.histogram(f, 9, (0, 1))[0], "a histogram"),
+    ],
+)
+def test_the_contract_says_why_no_rank_is_asked(large, reduction, reason):
+    sent, why = outcome(large, {"x": reduction(large.arrays["f"])})
+    assert sent == [{"elements"}] and reason in why
+
+
+def some_company(rng, arrays):
+    f, g = (arrays[name][rng.choice([np.s_[:], np.s_[:], np.s_[:, :, :3], np.s_[:, :, 2:]])] for name in "fg")
+    g = g if g.shape == f.shape else 2
+    choices = [f * g, f * LARGE_WEIGHTS, f, f * f * g * LARGE_WEIGHTS + 1, g * f * f]
+    if rng.random() < 0.3:
+        return rng.choice([arrays["g"][:, :, 1], f[:, :, 0, 0], tailrace.alert(f, above=rng.random())])
+    return rng.choice(choices).sum(axis=VELOCITY)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_plan_counts_what_ranks_send_and_fewer_pipelines_never_send_elements_for_a_sum(large, seed):
+    rng = random.Random(seed)
+    job = compile_job("", {str(n): some_company(rng, large.arrays) for n in range(5)}, None)
+    readers = readers_of(job.analyses)
+    with mock.patch.object(Summing, "kernels", lambda *_, **__: []):
+        cut = large.contract(job.analyses).largest
+    run = documents.Run("", large.layouts, [""] * 2, [None] * 2, 0.2)
+    assert Demand(run, [Claim(*reader) for reader in readers]).whole[0] == cut.bulk_bytes
+    assert Traffic(readers, large.layouts).bytes_by_rank()[0] == cut.nbytes
+    for count in range(2, 6):
+        for some in combinations(readers, count):
+            fewer = pushdown.verdicts_on_sums(some[1:], large.layouts, 0)
+            more = pushdown.verdicts_on_sums(some, large.layouts, 0)
+            assert all(verdict.is_made or not more[read].is_made for read, verdict in fewer.items())
+
+
+def test_the_plan_scales_a_sum_by_the_axes_that_it_keeps():
+    """So many ranks differ that the plan works out only one, and stretches it."""
+    rows = np.cumsum([0, *range(30, 70)]).tolist()
+    plasma = Plasma("float64", (rows[-1], *BLOCK[1:]), rows, (0, 32), ranks=40)
+    f = plasma.arrays["f"]
+    for analysis, cells in (f.sum(axis=VELOCITY), np.diff(rows) * 24), (f.sum(axis=(1, 2, 3)), 40 * [16]):
+        traffic = Traffic(readers_of(compile_job("", {"x": analysis}, None).analyses), plasma.layouts)
+        np.testing.assert_array_equal(traffic.bytes_by_rank(), np.multiply(cells, 8))
+
+
+def test_a_sum_of_lent_arrays_waits_only_if_all_of_them_are_lent(large):
+    job = compile_job("", {"x": (large.arrays["f"] * large.arrays["g"]).sum(axis=VELOCITY)}, None)
+    cut = large.contract(job.analyses).largest
+    f, g = ({key: np.ones(BLOCK)} for key in sorted(cut.deferrable))
+    assert cut.arrays == {"f", "g"}
+    for now, later, is_made_at_once in (f, g, True), ({}, f | g, False):
+        piece = np.zeros(cut.size_bytes // 8)
+        assert bool(cut.fill(now, piece.data, True, later)) == is_made_at_once
+        assert bool(cut.fill(later, piece.data, False)) != is_made_at_once
+        np.testing.assert_array_equal(piece, 32 * 16)
+
+
+def test_a_sum_reaches_a_task_that_has_moved_to_the_coordinator():
+    plasma = Plasma("float64", BLOCK, (0, 32), (0, 32), ranks=1)
+    specs = compile_job("", moments(plasma.arrays["f"], 1), None).analyses
+    step = dict.fromkeys(("f", "g", "metric"), np.ones(BLOCK)) | dict.fromkeys(
+        ("phi", "area"), np.ones(BLOCK[:2])
+    )
+    ((result,),) = plasma.results(specs, [step], dict.fromkeys(step, np.asfortranarray))
+    assert forms(plasma.contract(specs).largest) == [{"sum"}]
+    np.testing.assert_array_equal(result.value, np.full(BLOCK[:2], 32.0 * 16), strict=True)
+
+
+def test_the_scheduler_refuses_a_sum_that_a_rank_could_not_make(large):
+    job = compile_job("", {"x": (large.arrays["f"] * large.arrays["g"]).sum(axis=VELOCITY)}, None)
+    (spec,), run = job.analyses, documents.Run("", large.layouts, [""] * 2, [None] * 2, 0.2)
+    lead = next(read for read in spec.reads[0] if documents.programs_of([read]))
+    f, g = lead.summary.operands
+    assert not isinstance(open_job(documents.pack(job), run), str)
+    damaged = [
+        replace(spec, sum_programs={}),
+        replace(spec, sum_programs=dict.fromkeys(spec.sum_programs, b"")),
+    ]
+    for other in replace(g, starts=(32, 0, 0, 0)), replace(g, array="absent"), replace(g, is_changing=False):
+        read = replace(lead, summary=replace(lead.summary, operands=(f, other)))
+        damaged.append(replace(spec, reads=Reads.of({0: [read]})))
+    for analysis in damaged:
+        assert "does not fit" in open_job(documents.pack(replace(job, analyses=[analysis])), run)
