@@ -88,6 +88,20 @@ def test_a_worker_that_answers_the_scheduler_keeps_its_work_although_its_pulses_
     assert stays_in_its_epoch(story, 5)
 
 
+def test_after_a_wrong_doubt_a_longer_stall_is_borne_for_a_while():
+    story = settled_story()
+    world, starved = story.world, story.primary(0)
+    world.lost_datagrams = set(product([starved], story.cluster.workers))
+    world.run(0.4)
+    world.lost_datagrams = set()
+    world.run(1)
+    starved.paused = True
+    world.after(0.8, world.resume, starved)
+    assert stays_in_its_epoch(story, 32)
+    starved.paused = True
+    assert goes_on_without(story, [starved], 0.5)
+
+
 def test_a_queue_in_front_of_every_machine_counts_against_nobody():
     story = settled_story()
     machines = [on_machine(story, f"machine{number}") for number in range(4)]

@@ -28,6 +28,8 @@ typedef struct {
 
 static void *run(void *argument) {
     Pulse *pulse = argument;
+    /* It may have been started by a batch thread, which waits longer for a core after each sleep. */
+    pthread_setschedparam(pthread_self(), SCHED_OTHER, &(struct sched_param){0});
     struct pollfd stop = {pulse->stop_fd, POLLIN, 0};
     do {
         for (int i = 0; i < pulse->count; i++) send(pulse->fds[i], pulse->datagram, pulse->size, MSG_DONTWAIT);

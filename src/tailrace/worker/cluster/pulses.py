@@ -6,7 +6,7 @@ the next few in a ring, in which neighbours lie in different failure groups.
 
 The clock for a missing pulse is those that do come from other machines. So a queue in front of this worker,
 or a cut around it, counts against nobody. Only pulses that have come before can be missed, so where datagrams
-do not pass, faults are left to the heartbeats.
+do not pass, faults are left to the heartbeats. So they are for a while after a doubt has proved wrong.
 """
 
 from collections.abc import Mapping
@@ -43,6 +43,8 @@ class Pulses:
         """The ids of the workers that this one watches, on its own machine and on others."""
         self._missed: dict[str, int] = {}
         """By the id of each sender that has been heard in this epoch: how many pulses it has missed since."""
+        self._wary_ticks = 0
+        """For how much longer it misses nobody, because a doubted pulse has come back."""
 
     def install(self, view: View) -> None:
         self.view = view
@@ -55,8 +57,11 @@ class Pulses:
         """`counts` has the pulses that have come since the last tick, by their senders' ids."""
         # A late tick counts for little more than one, so that a doubt always comes before a verdict.
         due = min(PULSES_PER_TICK + 1, max((counts.get(name, 0) for name in self._far), default=0))
+        self._wary_ticks = max(0, self._wary_ticks - 1)
         for name in (*self._near, *self._far, leader):
             if counts.get(name):
+                if name != leader and self._missed.get(name, 0) >= DOUBTFUL_PULSES:
+                    self._wary_ticks = TIMEOUTS.abandon
                 self._missed[name] = 0
             elif name in self._missed:
                 self._missed[name] += PULSES_PER_TICK if name in self._near else due
@@ -64,7 +69,7 @@ class Pulses:
                     del self._missed[name]
 
     def missed(self, name: str) -> int:
-        return self._missed.get(name, 0)
+        return 0 if self._wary_ticks else self._missed.get(name, 0)
 
     def doubted(self) -> dict[str, int]:
         """By id, the workers that have missed enough pulses for the scheduler to hear of it.
