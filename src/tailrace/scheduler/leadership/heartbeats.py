@@ -45,7 +45,7 @@ class Heartbeats(Machine):
         self._scheduler_ticks = ticks
         hosts = self._log.latest.roster.stand_in_hosts if self._hung_ticks < TIMEOUTS.hung_scheduler else []
         addresses = [host.address for host in hosts if host.id not in self._scheduler.unheard_workers]
-        self.pulse = Pulse(self._leading.leader, tuple(addresses))
+        self.pulse = Pulse(self._leading.leader, tuple(addresses) if self._log.latest.roster.run else ())
         # An unheard worker's link stays open, or the worker would take its closing for a crash.
         for address in sorted(self._links.keys() - {host.address for host in hosts}):
             self.hangup(self._links.pop(address))
