@@ -16,6 +16,6 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     inbox, helper = Inbox(store, memoryview(b"")), HelperTask()
     with suppress(ConnectionError):  # The store has hung up.
         while True:
-            for message, payload in inbox.take(wait=True):
+            for message, payload in inbox.take(None):
                 for output in helper.receive(message, payload):
                     send_frame(store, [output])

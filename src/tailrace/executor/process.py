@@ -22,6 +22,7 @@ import psutil
 from tailrace.executor import children, failures, packing
 from tailrace.executor.copies import tables
 from tailrace.executor.engine import scan
+from tailrace.executor.engine.landings import Landings
 from tailrace.executor.engine.seats import Seats
 from tailrace.executor.engine.timesheets import Clocks, Timesheet
 from tailrace.executor.kernels import guards
@@ -67,6 +68,7 @@ MOST_UNUSED_SHARE = 1 / 32
 NAME_PREFIX = "tr:"
 
 Answer = TypeVar("Answer", bound=Message)
+_Input: TypeAlias = tasks.Input | tasks.AboutSeats | tasks.Landing
 
 
 class MemoryLimit:
@@ -173,7 +175,7 @@ class _TaskLoop:
         self._outbox, self._inbox, self._activity, self._limit = outbox, inbox, activity, limit
         self.imports = ImportReads()
         """Those of a pipeline that runs apart. An engine imports nothing of an analyst's."""
-        self._seats = Seats(self._seat)
+        self._seats, self._landings = Seats(self._seat), Landings()
         self._outputs: list[tuple[Message, Payload]] = []
         self._is_engine = False
         self._gathered: set[int] = set()
@@ -235,14 +237,22 @@ class _TaskLoop:
 
     def _take_inputs(self, *, wait: bool) -> None:
         """Its return lets go of the payloads, which an idle executor would otherwise keep."""
-        inputs = self._inbox.take(wait=wait)
+        while not (inputs := self._inbox.take(self._landings.look_ms if wait else 0)):
+            if not wait or self._inbox.has_orders:
+                break
+            self._landings.advance()
         self._limit.follow()
         for message, payload in inputs:
             if type(message) is tasks.Arrived:
                 self._gathered.add(message.rank)
                 self._gathered_bytes += len(payload)
+                if message.landing:
+                    self._landings.confirm(message.landing)
             else:
                 self._gathered_bytes = GATHERED_BYTES
+            if isinstance(message, tasks.Landing):
+                self._follow(message, payload)
+                continue
             if type(message) is not tasks.Load:
                 self._seats.receive(message, payload)
                 continue
@@ -254,6 +264,13 @@ class _TaskLoop:
             self._emit(loaded, loaded.runner.take())
         self._send()
         self._outbox.rebuild()
+
+    def _follow(self, landing: tasks.Landing, payload: Payload) -> None:
+        """The store may name a seat that it has yet to load."""
+        tile, seated = landing.tile, self._seats.occupants
+        runners = [(seated[seat].runner, tiles) for seat, tiles in tile.seats if seat in seated]
+        starts = [start for runner, tiles in runners for start in runner.head_starts(tile, tiles, payload)]
+        self._landings.begin(tile.landing, self._inbox.word(landing.progress), payload, starts)
 
     def _work_on(self, turns: list[_Turn]) -> bool:
         """Runs rounds for about `BATCH_S` at most, or until a step has ended. Returns whether one has.
@@ -397,12 +414,19 @@ class Inbox:
         self._orders: list[tuple[tasks.Rebuild, list[Payload]]] = []
         self._reader = frames.FrameReader(self._add, shared=self._view, inbox_bytes=INBOX_BYTES)
 
-    def take(self, *, wait: bool) -> list[tuple[tasks.Input | tasks.AboutSeats, Payload]]:
-        """The frames that have arrived. With `wait`, there is at least one, or else an order."""
-        while self._poll.poll(None if wait and not (self._frames or self._orders) else 0):
+    def take(self, wait_ms: int | None) -> list[tuple[_Input, Payload]]:
+        """The frames that have arrived. It waits for so long, or with None for ever, for one or an order."""
+        while self._poll.poll(0 if self._frames or self._orders else wait_ms):
             self._read()
         taken, self._frames = self._frames, []
-        return cast(list[tuple[tasks.Input | tasks.AboutSeats, Payload]], taken)
+        return cast(list[tuple[_Input, Payload]], taken)
+
+    @property
+    def has_orders(self) -> bool:
+        return bool(self._orders)
+
+    def word(self, offset: int) -> memoryview:
+        return self._arena[offset : offset + 8].cast("q")
 
     def take_orders(self) -> list[tuple[tasks.Rebuild, list[Payload]]]:
         """The blobs to rebuild, each with its ingredients."""

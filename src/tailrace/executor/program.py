@@ -276,6 +276,36 @@ def load(
                 yield partition, _on_loan(record, program.borrowed) if program.borrowed else record
 
 
+class Reloader:
+    """Loads one pipeline's share of its program in each epoch.
+
+    A built-in program has no variables that a new load would reset. So only its new partitions are opened.
+    """
+
+    def __init__(self) -> None:
+        self._program = Program({}, {}, {})
+        self._records: dict[int, list[Record]] = {}
+
+    @property
+    def keeps_program(self) -> bool:
+        return self._program.is_built_in
+
+    def load(
+        self, packed: Payload, partitions: Sequence[int], tables: Mapping[int, Payload], copies: list[Opened]
+    ) -> list[tuple[int, Record]]:
+        old, new = self._program, msgpack.decode(packed, type=Program)
+        pairs = (old.pages, new.pages), (old.shared, new.shared), (old.borrowed, new.borrowed)
+        is_same = all(before.get(key, part) == part for before, now in pairs for key, part in now.items())
+        records = {n: self._records[n] for n in partitions if is_same and n in self._records}
+        for partition, record in load(
+            packed, [n for n in partitions if n not in records], None, tables, copies
+        ):
+            records.setdefault(partition, []).append(record)
+        if new.is_built_in:
+            self._program, self._records = new, records
+        return [(partition, record) for partition in partitions for record in records.get(partition, ())]
+
+
 def page_opener(
     program: Program,
     open_shared: Callable[[bytes], Any] | None = None,

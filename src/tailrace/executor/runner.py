@@ -21,6 +21,7 @@ import numpy as np
 from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.engine import scan
+from tailrace.executor.engine.landings import Starts
 from tailrace.executor.kernels.reducers import contiguous
 from tailrace.executor.kernels.scanning import Pending
 from tailrace.executor.kernels.summaries import Summed
@@ -193,6 +194,7 @@ class Runner:
     def __init__(self, stopwatch: Stopwatch | None = None, imports: ImportReads | None = None) -> None:
         self._stopwatch, self._reads = stopwatch, TaskReads()
         self.imports = imports or ImportReads()
+        self._reloader, self._bindings = program.Reloader(), scan.Bindings()
         self._emitted: Emitted = []
         self._tables: dict[int, Payload] = {}
         self._times: dict[int, float] = {}
@@ -264,6 +266,31 @@ class Runner:
     def spent_ticks(self, number: int) -> float:
         return self._steps[number].spent_ticks
 
+    def head_starts(self, tile: Arrived, tiles: int, payload: Payload) -> Starts:
+        """The passes that lack only this tile, which has yet to arrive."""
+        arrival, index, starts = (PIECE, tile.step, tile.rank), self._parts.get(tile.rank), Starts()
+        held = sorted((self._tiles.get(arrival, {}) | {tile.tile: (tile.parts, payload)}).items())
+        if len(held) < tiles or not index or index.tiles != [parts for _, (parts, _) in held]:
+            return starts
+        payloads = [data for _, (_, data) in held]
+        for number, tasks in self._waiting.get(arrival, ()):
+            if (step := self._steps.get(number)) is None:
+                continue
+            views = {task.number: task.details[0].view(index, payloads) for task in tasks}
+            for user in [user for piece in views for user in self._users.get(piece, ())]:
+                if user.function is contiguous and user.number in self._in_place:
+                    views[user.number] = views[user.inputs[0]]
+            users = {user.number: user for piece in views for user in self._users.get(piece, ())}
+            for user in users.values():
+                inputs = [views[n] if n in views else step.values.get(n) for n in user.inputs]
+                if (
+                    user.binding
+                    and user.waits_for_scan
+                    and (start := step.passes.head_start(user, user.binding, inputs))
+                ):
+                    starts.append((step.passes, start))
+        return starts
+
     def take_scanned(self, number: int, spent_ticks: float = 0) -> None:
         step = self._steps[number]
         step.spent_ticks += spent_ticks
@@ -316,7 +343,6 @@ class Runner:
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
         self._turns = count()
-        self._bindings = scan.Bindings()
         self._in_place: set[int] = set()
         """The tasks whose values have been views of the store's memory, and so cost none while they wait."""
         self._users: dict[int, list[_Task]] = defaultdict(list)
@@ -347,12 +373,14 @@ class Runner:
 
     def _install(self, load: Load, payload: Payload) -> None:
         self._reset(load)
+        if not self._reloader.keeps_program:
+            self._bindings = scan.Bindings()
         primaries = load.primaries
         partitions = [*range(len(primaries) - 1), COORDINATOR]
         own = [COORDINATOR] if load.is_caller else [n for n in partitions if primaries[n] == load.worker]
         tasks = {}
         try:
-            for partition, record in program.load(payload, own, tables=self._tables, copies=self._copies):
+            for partition, record in self._reloader.load(payload, own, self._tables, self._copies):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:

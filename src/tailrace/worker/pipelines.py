@@ -194,21 +194,21 @@ class Pipelines:
         """Tells the drivers that may need the item. A static piece, with a negative step, names none."""
         key = item.copy.key
         if isinstance(item.copy, m.TileCopy) and key.step >= 0:
-            self._add_tile(item.copy, item.payload)
+            for link, arrived in self.arrivals(item.copy, len(item.payload)).items():
+                self._services.machine.send(link, arrived, item.payload)
             return
         for driver in self.drivers.values():
             if driver.state_pipeline == key.pipeline or key.step < 0:
                 driver.added(item)
 
-    def _add_tile(self, copy: m.TileCopy, payload: Payload) -> None:
-        """Each executor gets one message, however many of its pipelines read the tile."""
+    def arrivals(self, copy: m.TileCopy, size_bytes: int) -> dict[Link, tasks.Arrived]:
+        """One message for each executor, however many of its pipelines read the tile."""
         key, seats = copy.key, dict[Link, list[tuple[int, int]]]()
         for pipeline, tiles in zip(key.readers, copy.counts, strict=True):
-            if (driver := self.drivers.get(pipeline)) and driver.takes(copy, len(payload)):
+            if (driver := self.drivers.get(pipeline)) and driver.takes(copy, size_bytes):
                 seats.setdefault(driver.link, []).append((driver.seat, tiles))
-        for link, readers in seats.items():
-            arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, seats=readers)
-            self._services.machine.send(link, arrived, payload)
+        tile = key.step, key.partition, copy.parts, copy.tile
+        return {link: tasks.Arrived(*tile, seats=readers) for link, readers in seats.items()}
 
     def replicated(self, key: m.Key) -> None:
         """A state or a shard is now on two workers."""

@@ -79,7 +79,7 @@ from tailrace.protocol.wire.messages import (
 )
 from tailrace.protocol.wire.states import Blob
 from tailrace.worker.cluster import stand_in_process
-from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
+from tailrace.worker.execution import cpu_shares, executors, landings, memory_shares, scratch, starting
 from tailrace.worker.execution.deposits import Deposits
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.execution.task_driver import TaskDriver
@@ -208,6 +208,7 @@ class _StoreShell(Shell[Store]):
         self.pump: Pump = Pump()
         self._intake = Intake(self.connections, working_s=self.pump.working_s)
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
+        self._landings = landings.Landings(self._arena, self.connections)
         self._deposits = Deposits(self._arena, self._make_room_and_take)
         self._executors: dict[Link, Executor] = {}
         self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
@@ -305,7 +306,10 @@ class _StoreShell(Shell[Store]):
                 return memoryview(bytearray(size_bytes))
             self.connections[link].turn = Turn(self.machine.view.priority_of(key), key.step)
             self._intake.begin(link, key, size_bytes)
-            return self._take_buffer(link, size_bytes)
+            buffer = self._take_buffer(link, size_bytes)
+            if size_bytes >= landings.LEAST_BYTES and key.step >= 0:
+                self._landings.begin(link, buffer, self.machine.pipelines.arrivals(message, size_bytes))
+            return buffer
         self.connections[link].turn = Turn()
         if isinstance(message, Blob | tasks.Rebuilt):
             return self._take_buffer(link, size_bytes)
@@ -330,6 +334,7 @@ class _StoreShell(Shell[Store]):
         self._has_stirred |= type(message) not in _PERIODIC
         if type(message) is TileCopy:
             self._intake.end(link)
+            self._landings.end(link, payload)
             super().received(link, message, payload)
         elif type(message) in _COMMONEST_ARRIVALS:
             super().received(link, message, payload)
@@ -446,7 +451,8 @@ class _StoreShell(Shell[Store]):
             and link in self._executors
             and isinstance(payload, memoryview)
         ):
-            to.send(message, payload, self._arena.offset(payload))
+            offset = self._arena.offset(payload)
+            to.send(self._landings.vouched(message, offset), payload, offset)
         elif type(message) in _COMMONEST_SENDS:
             to.send(message, payload)
         elif isinstance(message, Schedule):
@@ -472,6 +478,10 @@ class _StoreShell(Shell[Store]):
             to.send(replace(stats, memory_bytes=self._memory_bytes(), damaged_frames=self.damaged_frames))
         else:
             to.send(message, payload)
+
+    def flush(self) -> None:
+        super().flush()
+        self._landings.forget_landed()
 
     def hangup(self, link: Link) -> None:
         super().hangup(link)

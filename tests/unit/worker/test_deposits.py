@@ -47,7 +47,7 @@ def test_a_part_of_a_piece_does_not_keep_all_of_its_buffer():
     with own_end, stores_end:
         inbox = Inbox(own_end, memoryview(bytes(2 * SIZE_BYTES)))
         stores_end.sendall(frames.head(Arrived(0, 0, []), SIZE_BYTES, offset=64))
-        ((_, piece),) = inbox.take(wait=True)
+        ((_, piece),) = inbox.take(None)
     payloads = piece, piece[:-8], piece[8:], piece[: SIZE_BYTES // 2], bytes(piece)
     assert [*map(inbox.offset_of, payloads)] == [64, 64, INLINE, INLINE, INLINE]
 

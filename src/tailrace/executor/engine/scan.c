@@ -33,6 +33,9 @@ typedef struct {
     /* A bit for each of its piece's streams that it reads, and one that it does not read, or NULL. */
     unsigned reads;
     const Stream *other;
+    /* The part of its walk that is to be done. */
+    int64_t start, stop;
+    int finishes;
     int64_t flags, spent_ns;
 } Pass;
 
@@ -59,24 +62,31 @@ static int64_t now_ns(void) {
     return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
 }
 
-/* Where so many of the turns end, in a whole of this size. */
-static int64_t part_of(int64_t size, int64_t turn, int64_t turns) { return (int64_t)((double)size * turn / turns); }
+/* Where so many of the turns end, as a share of the pass' walk. */
+static double share_after(const Pass *pass, int64_t turn, int64_t turns) {
+    return (pass->start + (double)(pass->stop - pass->start) * turn / turns) / Py_MAX(1, pass->kernel->size);
+}
 
 static void scan_piece(Piece *piece) {
-    int64_t turns = piece->count > 1 ? piece->bytes / STRETCH_BYTES + 1 : 1, began_ns = now_ns();
+    double most = 0;
+    for (const Pass *pass = piece->passes; piece->count > 1 && pass < piece->passes + piece->count; pass++)
+        most = Py_MAX(most, share_after(pass, 1, 1) - share_after(pass, 0, 1));
+    int64_t turns = (int64_t)(most * piece->bytes) / STRETCH_BYTES + 1, began_ns = now_ns();
     for (int64_t turn = 1; turn <= turns; turn++)
         for (Py_ssize_t n = 0; n < piece->count; n++) {
             Pass *pass = !n ? piece->lead : piece->passes + n - (piece->passes + n <= piece->lead);
             const Kernel *kernel = pass->kernel;
-            if (turn == 1)
+            if (turn == 1 && !pass->start)
                 kernel->begin(kernel, pass->state, pass->arrays);
-            if (turn == turns)
+            int64_t end = pass->start + (int64_t)((double)(pass->stop - pass->start) * turn / turns);
+            if (turn == turns && pass->finishes)
                 pass->flags = kernel->finish(kernel, pass->state);
             else if (pass->other) {
-                Fetch next = {pass->other->start + part_of(pass->other->bytes, turn, turns), pass->other->bytes / turns};
-                kernel->add(kernel, pass->state, part_of(kernel->size, turn, turns), &next);
+                double share = share_after(pass, turn, turns), bytes = pass->other->bytes;
+                Fetch next = {pass->other->start + (int64_t)(share * bytes), (int64_t)(most * bytes) / turns};
+                kernel->add(kernel, pass->state, turn == turns ? pass->stop : end, &next);
             } else
-                kernel->add(kernel, pass->state, part_of(kernel->size, turn, turns), NULL);
+                kernel->add(kernel, pass->state, turn == turns ? pass->stop : end, NULL);
             int64_t ended_ns = now_ns();
             pass->spent_ns += ended_ns - began_ns;
             began_ns = ended_ns;
@@ -126,16 +136,20 @@ static int read_pass(PyObject *given, Piece *piece, Pass *pass) {
     unsigned long long address;
     const char *packed;
     Py_ssize_t packed_bytes;
-    PyObject *sources;
-    if (!PyArg_ParseTuple(given, "Ky#O!", &address, &packed, &packed_bytes, &PyList_Type, &sources))
+    PyObject *sources, *state = NULL;
+    long long start = 0, stop = -1;
+    if (!PyArg_ParseTuple(given, "Ky#O!|YLL", &address, &packed, &packed_bytes, &PyList_Type, &sources, &state, &start, &stop))
         return -1;
     const Kernel *kernel = pass->kernel = (const Kernel *)(uintptr_t)address;
     int64_t place[2];
     if (packed_bytes != kernel->arrays * (Py_ssize_t)sizeof place)
         return PyErr_SetString(PyExc_ValueError, "a pass needs a place for each of its kernel's arrays"), -1;
+    pass->start = start, pass->finishes = stop < 0, pass->stop = stop < 0 ? kernel->size : stop;
+    if (start < 0 || start > pass->stop || pass->stop > kernel->size || (state && PyByteArray_Size(state) < kernel->state_bytes))
+        return PyErr_SetString(PyExc_ValueError, "a pass must stay within its kernel's walk and state"), -1;
     if (!(pass->arrays = malloc(kernel->arrays * sizeof(char *) + kernel->state_bytes)))
         return PyErr_NoMemory(), -1;
-    pass->state = pass->arrays + kernel->arrays;
+    pass->state = state ? (void *)PyByteArray_AsString(state) : pass->arrays + kernel->arrays;
     for (int64_t n = 0; n < kernel->arrays; n++) {
         memcpy(place, packed + n * sizeof place, sizeof place);
         Py_buffer view;

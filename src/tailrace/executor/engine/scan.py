@@ -16,12 +16,11 @@ import numpy as np
 from tailrace.executor.engine import _scan
 from tailrace.executor.kernels.scanning import Pending, Scan, as_scan
 
-THREADS = min(8, len(os.sched_getaffinity(0)))
 THREAD_BYTES = 4 << 20
-"""A further thread is started for each so many bytes that the passes read."""
-BATCH_BYTES = 64 << 20
+"""A further thread is started for each so many bytes that the passes read, as far as there are cores."""
+BATCH_BYTES = 256 << 20
 OUTPUT_BYTES = 4 << 20
-"""A scan takes no further piece once each thread has the former to read, or all have the latter to write."""
+"""A scan takes no further piece once it has the former to read, or the latter to write."""
 LEADING_STATE_BYTES = 16 << 10
 """As in `scan.c`. A kernel with a larger state goes before the others."""
 MOST_BINDINGS = 1024
@@ -58,7 +57,8 @@ class Bindings:
     """Those of one program. Ranks whose pieces are alike share them."""
 
     def __init__(self) -> None:
-        self._known: dict[tuple[Any, ...], Binding | None] = {}
+        self._known: dict[tuple[Any, ...], tuple[object, Binding | None]] = {}
+        """Each entry keeps its function, whose id is in the key."""
 
     def find(self, function: Callable[..., Any], inputs: Sequence[Any]) -> Binding | None:
         if not all(type(x) is np.ndarray or isinstance(x, np.generic) for x in inputs):
@@ -67,11 +67,35 @@ class Bindings:
             if len(self._known) >= MOST_BINDINGS:  # The layouts of particles change with each step.
                 self._known.clear()
             scan = as_scan(function, *inputs)
-            self._known[key] = Binding(scan, inputs) if scan else None
-        return self._known[key]
+            self._known[key] = function, Binding(scan, inputs) if scan else None
+        return self._known[key][1]
+
+
+class HeadStart:
+    """A pass that is begun before its task is ready. See `landings`."""
+
+    def __init__(self, task: int, binding: Binding, sources: list[Any]) -> None:
+        self.task, self.binding, self.sources = task, binding, [*sources, np.ndarray(*binding.output)]
+        self.addresses, self.reached = _addresses(binding, sources), 0
+        self._state = bytearray(binding.scan.bound.state_bytes)
+
+    def until(self, end: int) -> tuple[Any, ...]:
+        """The native pass that takes its walk so far, or with -1 finishes it."""
+        start, self.reached = self.reached, end
+        return self.binding.address, self.binding.places, self.sources, self._state, start, end
+
+    def fits(self, binding: Binding, sources: list[Any]) -> bool:
+        return binding is self.binding and _addresses(binding, sources) == self.addresses
+
+
+def _addresses(binding: Binding, sources: list[Any]) -> dict[int, int]:
+    """By operand, for those that are not single numbers."""
+    places = enumerate(binding.scan.places)
+    return {operand: sources[place[0]].ctypes.data + place[1] for operand, place in places if place}
 
 
 class Bindable(Protocol):
+    number: int
     partition: int
     inputs: tuple[int, ...]
 
@@ -87,6 +111,8 @@ class Passes(Generic[Task]):
         self.waiting: dict[int, list[tuple[Task, Binding | Pending, list[Any]]]] = {}
         """By partition. The list has the task's inputs, and then its numbers."""
         self.done: list[tuple[Task, Any]] = []
+        self.head_starts: dict[int, HeadStart] = {}
+        """By task: those whose bytes have since been checked."""
         self._numbers: dict[object, list[Any]] = {}
 
     def add(self, task: Task, binding: Binding, inputs: list[Any]) -> bool:
@@ -94,6 +120,10 @@ class Passes(Generic[Task]):
         if sources := self._sources(task, binding, inputs):
             self.waiting.setdefault(task.partition, []).append((task, binding, sources))
         return bool(sources)
+
+    def head_start(self, task: Task, binding: Binding, inputs: list[Any]) -> HeadStart | None:
+        sources = self._sources(task, binding, inputs)
+        return HeadStart(task.number, binding, sources) if sources else None
 
     def add_pending(self, task: Task, pending: Pending) -> None:
         self.waiting.setdefault(task.partition, []).append((task, pending, pending.arrays))
@@ -149,16 +179,21 @@ def run(steps: Sequence[Passes[Any]]) -> None:
 
 def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[Any]], int]:
     """The arguments of the native scan. Its passes are also added to `taken`."""
-    pieces, read_bytes, output_bytes = [], 0, 0
+    pieces: list[list[Any]] = []
+    read_bytes = output_bytes = 0
     for number, partition in dict.fromkeys((step.step, key) for step in steps for key in step.waiting):
-        piece, largest_bytes = [], 0
+        piece, largest_bytes = list[Any](), 0
         for step in steps:
             passes = step.waiting.pop(partition, ()) if step.step == number else ()
             taken += [(step, *waiting) for waiting in passes]
-            for _, binding, sources in passes:
+            for task, binding, sources in passes:
                 if isinstance(binding, Pending):
                     piece.append((binding.bound.address, _in_order(len(sources)), sources))
                     largest_bytes = max(largest_bytes, binding.value.nbytes)
+                    continue
+                if (start := step.head_starts.pop(task.number, None)) and start.fits(binding, sources):
+                    sources.append(start.sources[-1])
+                    piece.append(start.until(-1))
                     continue
                 sources.append(np.ndarray(*binding.output))
                 piece.append((binding.address, binding.places, sources))
@@ -166,9 +201,10 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
                 output_bytes += binding.output_bytes
         pieces.append(piece)
         read_bytes += largest_bytes
-        if read_bytes >= THREADS * BATCH_BYTES or output_bytes >= OUTPUT_BYTES:
+        if read_bytes >= BATCH_BYTES or output_bytes >= OUTPUT_BYTES:
             break
-    return pieces, min(THREADS, read_bytes // THREAD_BYTES)
+    threads = min(len(pieces), read_bytes // THREAD_BYTES)
+    return pieces, min(threads, len(os.sched_getaffinity(0))) if threads > 1 else 1
 
 
 @cache

@@ -85,6 +85,16 @@ class Arrived(Message):
     """How many of them this analysis needs."""
     seats: list[tuple[int, int]] = []
     """If there are any, the tile is for all of these, whichever `Seat` came last. Each has its `tiles`."""
+    landing: int = 0
+    """The number of the `Landing` in which these very bytes have come, if there was one."""
+
+
+class Landing(Message):
+    """A tile that may soon arrive. Payload: its buffer, which is being filled with unchecked bytes."""
+
+    tile: Arrived
+    progress: int
+    """The offset in the shared memory of an int64: how many bytes have landed, or -1 if they are void."""
 
 
 class Carry(Message):
@@ -232,5 +242,5 @@ Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Fini
 AboutSeats: TypeAlias = Seat | Leave
 AboutRebuilding: TypeAlias = Ingredient | Rebuild | Rebuilt
 """These belong to no seat, and do not reach a runner."""
-AboutMemory: TypeAlias = Borrow | Lent | Repaid | Allocate | Allocated
+AboutMemory: TypeAlias = Landing | Borrow | Lent | Repaid | Allocate | Allocated
 """These pass between the two processes, and reach neither the runner nor the store's state machine."""

@@ -403,6 +403,8 @@ class TaskDriver:
         )
         if self._view.me == self._view.primary(0, self._pipeline):
             yield from (m.Key(m.Kind.TIMESTAMP, step, 0) for step in timed)
+        if step in self._finished and step not in self.overruns:  # It needs none of its pieces any more.
+            return
         for rank, reads in self._reads.items():
             static = {layouts[read.array].static for read in reads}
             if False in static:
