@@ -74,6 +74,8 @@ BATCH_BYTES = 4 << 20
 """One call of `work` stops at either limit, so that its caller soon hears of earlier steps' inputs."""
 LEAST_IN_PLACE = 0.75
 """A task waits for a scan only if this share of its inputs' bytes lies in the store's memory."""
+KEPT_VALUE_BYTES = 16 << 10
+"""No plan counts the values that are kept from step to step, so they must be small."""
 UNPLANNED_BYTES = 4 << 20
 """Later steps wait while uncommitted ones have emitted this much that no plan has made room for.
 
@@ -135,6 +137,8 @@ class _Task:
     """Whether it takes no time, whatever its size."""
     need: _Need | None = None
     static_view: Any = None
+    static_value: Any = None
+    """Of a pass over static pieces alone, which gives the same on every step."""
 
 
 @dataclass(slots=True)
@@ -297,8 +301,10 @@ class Runner:
         for task, value in step.passes.done:
             if value is scan.REDO:
                 step.ready.append(replace(task, function=None, binding=None))
-            else:
-                self._finish(step, task, value)
+                continue
+            if self._static.issuperset(task.inputs) and task.inputs and _is_small(value):
+                task.static_value = value.copy("K")
+            self._finish(step, task, value)
         step.passes.done, step.passes.spent_ns = [], 0
         if not (step.needs_turn or step.passes.waiting):
             self._runnable.remove(number)
@@ -343,6 +349,7 @@ class Runner:
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
         self._turns = count()
+        self._static: set[int] = set()
         self._in_place: set[int] = set()
         """The tasks whose values have been views of the store's memory, and so cost none while they wait."""
         self._users: dict[int, list[_Task]] = defaultdict(list)
@@ -418,6 +425,7 @@ class Runner:
             Counter(task.partition for task in tasks.values() if task.kind in (RECALL, SAVE))
         )
         self._saving_ranks = sum(task.kind == SAVE and task.partition >= 0 for task in tasks.values())
+        self._static = {task.number for task in tasks.values() if task.need and task.need[1] is None}
         self._usable = True
         self._emit(Loaded(load.epoch))
 
@@ -718,6 +726,9 @@ class Runner:
 
     def _release(self, step: _Step, task: _Task) -> None:
         """For a task that has all of its inputs."""
+        if task.static_value is not None:
+            self._finish(step, task, task.static_value.copy("K"))
+            return
         if task.binding:
             if task.waits_for_scan and step.passes.add(
                 task, task.binding, [step.values[number] for number in task.inputs]
@@ -844,6 +855,10 @@ def _rest_on(step: _Step, imports: bytes) -> None:
         if refusal := import_pins.refusal(step.imports, imports):
             raise ImportChangedError(refusal)
         step.imports = import_pins.merged(step.imports, imports)
+
+
+def _is_small(value: Any) -> bool:
+    return type(value) is np.ndarray and value.nbytes <= KEPT_VALUE_BYTES
 
 
 def _need_of(task: _Task) -> _Need:

@@ -4,6 +4,7 @@ import numpy as np
 import psutil
 
 import tailrace
+from tailrace.worker.execution import landings
 from tests.cluster.playing import published, run, values
 from tests.system import eventually
 
@@ -47,3 +48,16 @@ def test_a_killed_engine_costs_no_step_and_changes_no_bit(cluster, client):
         return found
 
     np.testing.assert_equal(results(is_killed=True), results(is_killed=False))
+
+
+def test_a_piece_that_is_scanned_as_it_lands_gives_the_same_bits(cluster, client):
+    """A first step has no kernels yet, and so no head start."""
+    step = np.random.default_rng(0).standard_normal((landings.LEAST_BYTES // 256, 64), np.float32)
+    with run(cluster, {"x": np.broadcast_to(step, (4, *step.shape))}, {"x": (1,)}) as ranks:
+        x = client.array("x")
+        job = client.submit({"level": x.std(axis=1), "rows": (x * x).sum(axis=2)})
+        for done in range(4):
+            ranks.put(1)
+            next(job.results("rows", start=done, timeout=60))
+    for first, *later in map(values, published(job).values()):
+        np.testing.assert_equal(later, [first] * 3)

@@ -1,12 +1,14 @@
 """One scan runs several pipelines' kernels, and changes no bit of what each gives alone."""
 
 import pickle
+from itertools import chain
 
 import numpy as np
 import pytest
 
 import tailrace
-from tailrace.executor.engine import _scan, scan
+from tailrace.executor import program
+from tailrace.executor.engine import _scan, landings, scan
 from tailrace.executor.runner import Runner
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.wire import tasks
@@ -35,19 +37,20 @@ def specs_of(sim):
     return [sim.compile(analysis(sim["x"], sim["g"])) for analysis in ANALYSES.values()]
 
 
-def in_company(sim, specs):
+def in_company(sim, specs, deliver=Runner.receive):
     """Each analysis' values, from runners that share their scans as in an engine."""
     runners, values = [Runner() for _ in specs], [[] for _ in specs]
     for runner, spec in zip(runners, specs, strict=True):
         runner.receive(tasks.Load(0, 0, [0] * (RANKS + 1), STATIC_STEP), spec.program.pack())
     for step in (STATIC_STEP, *range(STEPS)):
         for runner, spec in zip(runners, specs, strict=True):
-            for rank, reads in spec.reads.items():
-                parts, payload = sim.piece(reads, step)
-                runner.receive(tasks.Arrived(step, rank, parts), payload)
             if step >= 0:
                 runner.receive(Timestamp(step, step / 3))
                 runner.receive(tasks.Begin(step, [*range(step)][::-1][: spec.depth]))
+            for rank, reads in spec.reads.items():
+                parts, payload = sim.piece(reads, step)
+                if parts:
+                    deliver(runner, tasks.Arrived(step, rank, parts), payload)
         while busy := [runner for runner in runners if runner.next_step() is not None]:
             for runner in busy:
                 if runner.needs_turn(step):
@@ -103,3 +106,50 @@ def test_a_kernel_is_bound_once_for_all_ranks_and_steps(monkeypatch):
     monkeypatch.setattr(scan, "as_scan", lambda *given: bound.append(as_scan(*given)) or bound[-1])
     in_company(sim, specs_of(sim)[1:2])
     assert sum(found is not None for found in bound) == 1
+
+
+@pytest.mark.parametrize("fate", ["intact", "damaged", "moved"])
+def test_a_head_start_counts_only_for_the_very_bytes_that_passed_their_check(monkeypatch, fate):
+    """The bytes beyond the progress are wrong, and so are those behind it once a head start has read them."""
+    monkeypatch.setattr(landings, "LEAST_BYTES", 1)
+    sim = simulation()
+    specs = [sim.compile(ANALYSES[name](sim["x"], sim["g"])) for name in ("profile", "level", "over")]
+    expected, moved = in_company(sim, specs), []
+
+    def land(runner, arrived, payload):
+        following, buffer, progress = landings.Landings(), bytearray(b"\x7f" * len(payload)), [0]
+        following.begin(1, progress, buffer, runner.head_starts(arrived, 1, buffer))
+        for progress[0] in range(0, len(payload), len(payload) // 5):
+            buffer[: progress[0]] = payload[: progress[0]] if fate == "intact" else bytes(progress[0])
+            following.advance()
+        moved.append(following.look_ms == 0)
+        buffer[:] = payload
+        if moved[-1] and fate == "intact":
+            buffer[:1000] = bytes(1000)
+        if fate != "damaged":
+            following.confirm(1)
+        runner.receive(arrived, payload if fate == "moved" else buffer)
+
+    np.testing.assert_equal(in_company(sim, specs, land), expected)
+    assert sum(moved) == len(specs) * RANKS * (STEPS - 1)
+
+
+def test_a_pass_over_static_arrays_alone_runs_once(monkeypatch):
+    sim, passes, run = simulation(), [], _scan.run
+    spec = sim.compile(sim["x"].sum(axis=(2, 3)) / sim["g"].sum(axis=(1, 2)))
+    expected = called_plainly(monkeypatch, sim, [spec])
+    monkeypatch.setattr(_scan, "run", lambda pieces, n: passes.extend(chain(*pieces)) or run(pieces, n))
+    np.testing.assert_equal(in_company(sim, [spec]), expected)
+    assert sum(any(x.size > 100 and x.dtype == "f8" for x in own[2]) for own in passes) == RANKS
+
+
+def test_a_new_epoch_opens_only_the_new_partitions_of_a_built_in_program():
+    sim, reloader = simulation(), program.Reloader()
+    first, other = (sim.compile((factor * sim["x"]).sum(axis=1)).program for factor in (2, 3))
+    before = reloader.load(first.share([0]).pack(), [0], {}, [])
+    after = reloader.load(first.share([0, 1]).pack(), [0, 1], {}, [])
+    assert [partition for partition, _ in after] == [
+        partition for partition, _ in program.load(first.pack(), [0, 1])
+    ]
+    assert all(old is new for (_, old), (_, new) in zip(before, after, strict=False))
+    assert reloader.load(other.pack(), [0], {}, [])[0][1] is not before[0][1]
