@@ -268,7 +268,7 @@ class Keeper:
 
     def _look(self) -> None:
         """Asks the root worker, and the scheduler only if the root has news of the jobs or cannot tell."""
-        directory, stats = self._directory, None
+        directory, stats, described = self._directory, None, None
         self._termination.begin_look()
         with suppress(ClusterError):
             stats = loops.call(directory.probe_root()) if directory.placement.members else None
@@ -288,7 +288,8 @@ class Keeper:
         self._placement = placement
         self._find_recipes()
         self._progress.see(placement, stats, self._programs.values())
-        if not stats or stats.version == placement.version:  # Otherwise the progress is of other programs.
+        # If the placement has changed between the two answers, the next look has the progress that fits it.
+        if not (stats and described and stats.version != placement.version):
             pipelines = (pipeline for program in self._programs.values() for pipeline in program.pipelines)
             self._termination.follow(pipelines, self._progress)
 
