@@ -114,8 +114,8 @@ def read(address: Address) -> Contact:
         return msgspec.json.decode(Path(text).read_bytes(), type=Contact)
     except IsADirectoryError:
         raise ClusterError(
-            f"{text} is a folder. If it is a pool's, a simulation needs a name in TAILRACE_SIMULATION, "
-            "and an analyst needs `tailrace.Pool`"
+            f"the contact file {text} cannot be read: Is a directory. If it is a pool's, a simulation "
+            "needs a name in TAILRACE_SIMULATION, and an analyst needs `tailrace.Pool`"
         ) from None
     except OSError as error:
         raise ClusterError(f"the contact file {text} cannot be read: {error.strerror}") from None

@@ -21,7 +21,7 @@ REDUCTIONS = {
 
 
 def simulation(dtype="f8"):
-    data = RNG.uniform(-100, 100, (3, 4, 6, 5)).astype(dtype)
+    data = np.random.default_rng(1).uniform(-100, 100, (3, 4, 6, 5)).astype(dtype)
     if data.dtype.kind == "f":
         data[:, :, LABELS < 0] = data[1, 0, LABELS == 3] = np.nan
     return data, Simulation(
