@@ -13,6 +13,8 @@ if TYPE_CHECKING:
     from tailrace.analyses.averages import time_average as time_average
     from tailrace.analyses.derivatives import derivative as derivative
     from tailrace.analyses.pca.api import incremental_pca as incremental_pca
+    from tailrace.analyses.spectra import spectrum as spectrum
+    from tailrace.analyses.statistics import time_statistics as time_statistics
     from tailrace.bridge import Bridge as Bridge
     from tailrace.bridge.particles.declaration import Particles as Particles
     from tailrace.client import Capture as Capture
@@ -69,6 +71,8 @@ _MODULES = {
     "import_on_workers": "executor.copies.ownership",
     "noise": "executor.own_code.noise",
     "time_average": "analyses.averages",
+    "time_statistics": "analyses.statistics",
+    "spectrum": "analyses.spectra",
     "evaluate": "offline",
     "LocalCluster": "local",
     "Pool": "pool.api",

@@ -17,6 +17,16 @@ def require_numbers(analysis: str, x: object) -> None:
         )
 
 
+def require_flag(analysis: str, where: object) -> VirtualArray:
+    """Returns the one flag that `where` has for each step."""
+    if not isinstance(where, VirtualArray) or where.static or where.dtype != bool or where.ndim != 1:
+        raise TypeError(
+            f"the `where` of {analysis} is one virtual flag for each step, such as x.time > 300, "
+            f"not {where!r}. Reduce a field of flags with all or any"
+        )
+    return where
+
+
 def whole_number(name: str, value: object, least: int) -> int:
     if not isinstance(value, Integral) or int(value) < least:
         raise ValueError(f"{name} must be a whole number, {least} or more, not {value!r}")

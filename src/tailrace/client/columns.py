@@ -6,11 +6,12 @@ from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.client.result import Result
 from tailrace.protocol.arrays import shifts
-from tailrace.protocol.arrays.labels import Coordinates, Labels
+from tailrace.protocol.arrays.labels import FREQUENCY, Coordinates, Labels
 from tailrace.protocol.arrays.row_tables import RowTable
 
 ROW_LABELS = {
@@ -100,19 +101,31 @@ def fields_of(value: Any, labels: Mapping[str, Labels]) -> Iterator[ValueField]:
     """Nested keys are joined by dots. A value that has no parts is called `value`.
 
     Fields that would get one name are called as Python would reach them, such as `value[1]` and `value['1']`.
+    A spectrum's frequencies are no field, but the coordinates of the others, which are left out without them.
     """
     leaves = list(_leaves(value, (), None))
     keys = [".".join(map(str, path)) for path, _, _ in leaves]
     names = [f"value.{key}" if key in ROW_LABELS else key or "value" for key in keys]
     counts, given = Counter(names), set(names)
+    axes = {
+        key: leaf for key, (_, _, leaf) in zip(keys, leaves, strict=True) if _is_axis(key, labels.get(key))
+    }
     for (path, dims, leaf), key, name in zip(leaves, keys, names, strict=True):
-        unique = name
+        unique, own = name, labels.get(key, Labels(dims) if dims else None)
+        if own and (along := {dim: axes[dim] for dim in own.dims if dim in axes}):
+            if key in axes or any(np.isnan(values).any() for values in along.values()):
+                continue
+            own = replace(own, coords=own.coords | {dim: tuple(along[dim].tolist()) for dim in along})
         if counts[name] > 1:
             unique = "value" + "".join(f"[{key!r}]" for key in path)
             while unique in given:
                 unique += "_"
             given.add(unique)
-        yield ValueField(unique, leaf, labels.get(key, Labels(dims) if dims else None))
+        yield ValueField(unique, leaf, own)
+
+
+def _is_axis(key: str, labels: Labels | None) -> bool:
+    return key == FREQUENCY and labels == Labels((FREQUENCY,))
 
 
 def _leaves(

@@ -21,7 +21,9 @@ from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.state.public_calls import flattened
 
-WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
+WITH_STATE = dict.fromkeys(["scan", "time_average", "time_statistics", "spectrum"], tuple[str, ...]()) | {
+    "incremental_pca": ("components", "thin", "method")
+}
 """The calls that carry state, each with the parameters that only say what is published of it, or how."""
 LOOKING_BACK = {"lag", "window", "derivative"}
 RUN_IN_STEPS = {"apply", "map_blocks"}

@@ -242,6 +242,11 @@ def stack(gate: Any, *values: Any) -> NDArray[Any]:
     return np.stack(values)
 
 
+def beside(value: Any, _: Any) -> Any:
+    """A task's value is ABSENT if any of its arguments is."""
+    return value
+
+
 def tick(*gates: Any) -> np.bool_:
     """A value that exists whenever the gates do."""
     return np.True_

@@ -8,6 +8,8 @@ Coordinates: TypeAlias = tuple[float | int | str, ...]
 
 TIME_DIM = "time"
 """The name of a virtual array's first axis, which no spatial axis may have."""
+FREQUENCY = "frequency"
+"""A spectrum's first axis. Its coordinates depend on the times, so they are an item of the value."""
 MOST_COORDINATES = 1 << 16
 """The longest axis that can have coordinates. They pass through the scheduler, which takes no bulk data."""
 

@@ -1,0 +1,227 @@
+"""A time average with its variance, and an error that allows for the correlation between steps.
+
+The error comes from the means of 16 to 32 batches of equal duration, which merge in pairs as time goes on.
+journal/time-statistics.md compares the ways to estimate it.
+"""
+
+from operator import itemgetter
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.analyses import averages
+from tailrace.analyses.averages import Interval
+from tailrace.analyses.uniform import zeros
+from tailrace.executor.kernels.samples.moments import precise
+from tailrace.executor.packing import read_only
+from tailrace.graph import VirtualArray
+from tailrace.graph.api.array import built_in_scan
+from tailrace.graph.blockwise.calls import Chunking, called, mapped, regridded
+from tailrace.graph.blockwise.scans import Initial
+from tailrace.graph.ir.expressions import Expression
+from tailrace.protocol.control import clocks
+from tailrace.protocol.state.public_calls import public_call
+
+MOST_BATCHES = 32
+LEAST_BATCHES = MOST_BATCHES // 2
+FIRST_BATCH_INTERVALS = 4
+"""Shorter batches would only cost time, since not even white noise could be trusted with them."""
+CORRELATION_TIMES = 10
+"""The error is trusted once a batch lasts this many correlation times."""
+MOST_NEIGHBOURS_CORRELATION = 0.5
+"""Nor is it trusted while neighbouring batches are more alike than this, as during a slow drift."""
+ROUNDING = 1e-13
+"""Values whose spread is this share of their mean, or less, count as constant."""
+DOUBLE = np.dtype(np.float64)
+
+Array: TypeAlias = NDArray[Any]
+
+
+class _State(NamedTuple):
+    clock: Expression
+    """As `averages.next_interval` keeps it."""
+    batching: Expression
+    """A batch's duration, and the number of whole batches."""
+    previous: Expression
+    mean: Expression
+    variance: Expression
+    means_at_ends: Expression
+    """Along a first axis: the mean from the start to the end of each whole batch."""
+    spread: Expression
+    """The variance of the mean, times the duration. It is NaN while the batches are too few or too alike."""
+
+
+class _Batching(NamedTuple):
+    """What one interval does to the batches."""
+
+    duration: float
+    whole: int
+    stride: int
+    """Of the earlier ends, only the last of each so many stays."""
+    new_ends: list[float]
+    """For each batch that ends in the interval: the interval's share of all the time up to that end."""
+
+
+@public_call
+def time_statistics(
+    x: VirtualArray, where: VirtualArray | None = None, version: int | str | None = None
+) -> VirtualArray:
+    """Each element's `mean`, `variance`, `error` and `correlation_time` so far, and their `duration`.
+
+    `mean`, `where` and `version` are as in `time_average`. `error` is the mean's standard error. It and
+    `correlation_time` are NaN until the series is long and steady enough to trust them.
+    """
+    steps = averages.steps_to_average("time_statistics", x, where, version)
+    scanned = built_in_scan(_advance, _initial, (steps[0].rewritten(_on_a_grid), *steps[1:]))
+    mean, variance, spread, duration, batch_duration = (scanned[number] for number in range(5))
+    for own in mean, variance, spread:
+        own.place_on_cells_of(x)
+    is_constant = (variance <= (ROUNDING * abs(mean)) ** 2) & (batch_duration > 0)
+    correlation_time = spread / np.where(variance > 0, 2 * variance, np.nan)
+    is_trusted = (batch_duration >= CORRELATION_TIMES * correlation_time) & ~is_constant
+    error = np.sqrt(spread / np.where(duration > 0, duration, np.nan))
+    fields: dict[str, Any] = {
+        "mean": mean,
+        "variance": variance,
+        "error": np.where(is_trusted, error, np.where(is_constant, 0.0, np.nan)),
+        "correlation_time": np.where(is_trusted, correlation_time, np.nan),
+    }
+    labelled = {
+        name: field.altered(axes=x.axes, units=x.units if name in ("mean", "error") else None)
+        for name, field in fields.items()
+    }
+    return scanned.of_items(labelled | {"duration": duration})
+
+
+def _on_a_grid(x: Expression) -> Expression:
+    return regridded(x, x.edges)
+
+
+def _initial(first: tuple[Expression, ...]) -> _State:
+    step = first[0]
+    wide, real = Chunking.of(step, precise(step.dtype)), Chunking.of(step, DOUBLE)
+    state: Any = (
+        Initial.of(averages.FIRST_CLOCK),
+        Initial.of(np.zeros(2)),
+        *map(zeros, (Chunking.of(step), wide, real)),
+        zeros(Chunking.of_rows([MOST_BATCHES], wide.dtype, step.edges)),
+        zeros(real),
+    )
+    return _State(*state)
+
+
+@clocks.following
+def _advance(state: _State, now: tuple[Expression, ...]) -> tuple[_State, tuple[Expression, ...]]:
+    step, *time_and_flag = now
+    step = mapped(read_only, step, like=Chunking.of(step))
+    interval = called(averages.next_interval, state.clock, *time_and_flag)
+    batching, share = called(_next_batching, state.batching, interval), called(itemgetter(1), interval)
+
+    def updated(function: Any, before: Expression, *arguments: Expression) -> Expression:
+        return mapped(function, *arguments, like=Chunking.of(before))
+
+    pair = state.previous, step
+    means_at_ends = updated(
+        _with_new_ends, state.means_at_ends, state.means_at_ends, state.mean, *pair, batching
+    )
+    after = _State(
+        updated(itemgetter(0), state.clock, interval),
+        updated(_to_store, state.batching, batching),
+        step,
+        updated(_next_mean, state.mean, state.mean, *pair, share),
+        updated(_next_variance, state.variance, state.variance, state.mean, *pair, share),
+        means_at_ends,
+        updated(_next_spread, state.spread, state.spread, means_at_ends, batching),
+    )
+    number = Chunking((), DOUBLE)
+    durations = mapped(_duration, interval, like=number), mapped(_batch_duration, batching, like=number)
+    return after, (after.mean, after.variance, after.spread, *durations)
+
+
+def _next_batching(stored: Array, interval: Interval) -> _Batching:
+    duration, count, stride = float(stored[0]), int(stored[1]), 1
+    if not (interval.share and interval.share > 0):
+        return _Batching(duration, count, stride, [])
+    total = interval.duration
+    duration = duration or FIRST_BATCH_INTERVALS * total
+    while total >= MOST_BATCHES * duration:
+        duration, count, stride = 2 * duration, count // 2, 2 * stride
+    ends = duration * np.arange(count + 1, int(total / duration) + 1)
+    return _Batching(duration, count + len(ends), stride, (1 - total * (1 - interval.share) / ends).tolist())
+
+
+def _to_store(batching: _Batching) -> Array:
+    return np.array([batching.duration, batching.whole])
+
+
+def _duration(interval: Interval) -> Array:
+    return np.array(interval.duration)
+
+
+def _batch_duration(batching: _Batching) -> Array:
+    return np.array(batching.duration if batching.whole >= LEAST_BATCHES else 0.0)
+
+
+def _next_mean(mean: Array, previous: Array, step: Array, share: float | None) -> Array:
+    out = np.empty_like(step, mean.dtype)
+    if pending := averages.add_counted_intervals(out, mean, (previous, step), (share,)):
+        pending.run()
+    return out
+
+
+def _squared(values: Array) -> Array:
+    return np.asarray(values.real**2 + values.imag**2 if values.dtype.kind == "c" else values * values)
+
+
+def _next_variance(variance: Array, mean: Array, previous: Array, step: Array, share: float | None) -> Array:
+    """It merges the interval's two ends, each with half of its weight, into what has come before."""
+    if share == 0:
+        return variance
+    if share is None or np.isnan(share):
+        return np.broadcast_to(0.0 if share is None else np.nan, step.shape)
+    half = np.subtract(step, previous, dtype=mean.dtype) / 2
+    own = _squared(half)
+    if share == 1:
+        return own
+    half += previous
+    half -= mean
+    merged = _squared(half)
+    merged *= share
+    merged += variance
+    merged *= 1 - share
+    own *= share
+    merged += own
+    return merged
+
+
+def _with_new_ends(means: Array, mean: Array, previous: Array, step: Array, batching: _Batching) -> Array:
+    """On most steps it returns the very array that it was given, which then goes to no second worker."""
+    if not batching.new_ends and batching.stride == 1:
+        return means
+    after = np.zeros(means.shape, means.dtype)
+    kept = batching.whole - len(batching.new_ends)
+    after[:kept] = means[batching.stride - 1 :: batching.stride][:kept]
+    for number, share in enumerate(batching.new_ends, kept):
+        after[number] = _next_mean(mean, previous, step, min(share, 1))
+    return read_only(after)
+
+
+def _next_spread(spread: Array, means: Array, batching: _Batching) -> Array:
+    """The batches' variance, widened for what correlation is left between neighbours and for their number."""
+    count = batching.whole
+    if count < LEAST_BATCHES:
+        return np.broadcast_to(np.nan, spread.shape)
+    if not batching.new_ends and batching.stride == 1:
+        return spread
+    squares, products, before = np.zeros(spread.shape), np.zeros(spread.shape), 0.0
+    for number in range(count):
+        deviation = (number + 1) * means[number] - number * means[max(0, number - 1)] - means[count - 1]
+        squares += _squared(deviation)
+        products += (deviation * np.conj(before)).real
+        before = deviation
+    with np.errstate(invalid="ignore", divide="ignore"):
+        likeness = np.maximum(0, products / squares)
+        widening = (1 + likeness) / (1 - likeness) * (1 + 2.5 / (count - 1))
+    estimate = batching.duration * squares / (count - 1) * np.where(squares > 0, widening, 1)
+    return read_only(np.where(likeness > MOST_NEIGHBOURS_CORRELATION, np.nan, estimate))
