@@ -226,9 +226,12 @@ class Books:
         present = (holder for holder in self.holders.values() if not holder.pipeline.draining)
         steps = {step for holder in present for step in holder.lagged_steps + holder.open_steps}
         free = plan.lendable - plan.reserved - 3 * halted_load
-        if self._cut_for or ((free < 0) & (halted_load > 0)).any():
+        if ((free < 0) & (halted_load > 0)).any():
             return False
-        return 2 * len(steps) <= plan.steps_in(free, AFTER_LOSS)
+        # A step that ranks have cut for earlier jobs may take more than a new one.
+        prices = [plan.price(tiling.pipelines, tiling) for tiling in {plan.demand, *self._cut_for.values()}]
+        fitting = free // np.maximum(1, np.max(prices, axis=0))
+        return 2 * len(steps) <= max(0, int(fitting[AFTER_LOSS, plan.loads.working].min()))
 
     @cached_property
     def _halted_load(self) -> Load:
