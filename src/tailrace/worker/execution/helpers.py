@@ -27,6 +27,8 @@ from tailrace.worker.view import Analysis, View
 TRIES = 2
 TRIES_FOR_A_STATE = 10
 """Giving up costs a state that cannot be replaced. But its own unpickling may be what kills the process."""
+SMALL_STATE_BYTES = 1 << 20
+"""A worker resumes up to this much of a state in less time than it takes to start a process."""
 ABANDONED_SAVE_TICKS = 300
 """A save is ended and forgotten once no analyst has asked about it for this long."""
 
@@ -56,6 +58,8 @@ class _Compiling(_HelperProcess):
 @dataclass
 class _Resuming(_HelperProcess):
     order: cm.Resume
+    queue: int | None
+    """As `HelperManager._queue_of`."""
     seeds: dict[int, Payload] = field(default_factory=dict)
     """By partition: the states that are ready, but wait for the run's first time to confirm their origin."""
 
@@ -130,7 +134,7 @@ class HelperManager:
         for key, helper in list(self._helpers.items()):
             if isinstance(helper, _Compiling) and helper.fragments and (job := self._unstarted_job(helper)):
                 self._upload(helper, job)
-            elif key not in orders:
+            elif key not in orders and not self._is_about_to_pass_on(helper):
                 self._end(self._helpers.pop(key))
             elif isinstance(helper, _Resuming) and not (helper.outcome and helper.outcome[0].error):
                 self._hand_over(helper)
@@ -148,7 +152,9 @@ class HelperManager:
             if key not in self._helpers and (isinstance(order, cm.Compile) or self._has_room_for(order)):
                 link = self._launch(order)
                 self._helpers[key] = (
-                    _Compiling(link, order) if isinstance(order, cm.Compile) else _Resuming(link, order)
+                    _Compiling(link, order)
+                    if isinstance(order, cm.Compile)
+                    else _Resuming(link, order, self._queue_of(order))
                 )
 
     def watch(self) -> None:
@@ -237,6 +243,9 @@ class HelperManager:
         One is always under way, and none waits for a lower priority's.
         """
         view, priority = self._view, self._view.analyses[order.pipeline].priority
+        if (queue := self._queue_of(order)) is not None:
+            resuming = (own for own in self._helpers.values() if isinstance(own, _Resuming))
+            return all(helper.outcome or helper.queue != queue for helper in resuming)
         shares = memory.divide(view.workers[view.me].memory_limit_bytes)
         most_processes = shares.task_bytes // (memory.EXECUTOR_BASE_BYTES + memory.EXECUTOR_COPIED_BYTES)
         under_way = sum(
@@ -245,6 +254,36 @@ class HelperManager:
             if isinstance(helper, _Resuming) and not helper.outcome
         )
         return under_way < max(1, most_processes - len(view.analyses))
+
+    def _queue_of(self, order: cm.Resume) -> int | None:
+        """Small states of built-in analyses that are in memory share a process for each priority.
+
+        Returns that priority. Any other state may take long or run an analyst's code, so it gets None.
+        """
+        analysis = self._view.analyses[order.pipeline]
+        is_small = analysis.spec.state_bytes.largest * len(order.partitions) <= SMALL_STATE_BYTES
+        return (
+            analysis.priority
+            if is_small and order.origin.held and analysis.spec.program.is_built_in
+            else None
+        )
+
+    def _is_about_to_pass_on(self, helper: _HelperProcess) -> bool:
+        """Whether it has a queue, and has given all of its seeds, so that its `Done` is on its way."""
+        if not isinstance(helper, _Resuming) or helper.queue is None or helper.outcome:
+            return False
+        return helper.order.pipeline in self._seeded and helper is self._resumer(helper.order.pipeline)
+
+    def _pass_on(self, helper: _Resuming) -> bool:
+        """Gives the process that has resumed a state the next one of its queue, if there is one."""
+        for key, order in (
+            self._resumptions() if helper.queue is not None and not self._view.is_sealed else ()
+        ):
+            if key not in self._helpers and self._queue_of(order) == helper.queue:
+                self._machine.send(helper.link, order)
+                self._helpers[key] = _Resuming(helper.link, order, helper.queue)
+                return True
+        return False
 
     def _launch(self, order: cm.Order) -> Link:
         link = self._machine.dial(cm.HELPER)
@@ -256,8 +295,9 @@ class HelperManager:
             self._machine.hangup(helper.link)
 
     def _finish(self, helper: _HelperProcess, outcome: cm.Done | cm.Compiled, payload: Payload) -> None:
-        self._machine.hangup(helper.link)
         helper.outcome = (outcome, payload)
+        if outcome.error or not (isinstance(helper, _Resuming) and self._pass_on(helper)):
+            self._machine.hangup(helper.link)
         if isinstance(helper, _Saving):
             helper.states = {}
             self._answer_askers()
