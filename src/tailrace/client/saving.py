@@ -171,6 +171,8 @@ async def _try_to_save(
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
     dropped = {state.folder for state in before.snapshots} - {state.folder for state in kept}
     await _on_disk(files.note_unsettled, lock, dropped)
+    in_use = {state.run for state in kept} | {segment.run for segment in held.history.segments}
+    segments = lineage.without_old_legs(segments, in_use)
     await _on_disk(files.write_history, lock, History(segments, kept))
     trusted.difference_update(dropped)
     if unread:  # The job keeps its earlier directory, which may yet be read.

@@ -6,6 +6,7 @@ noting the runs, and saving the states. So nothing that hangs or waits for the d
 
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -78,6 +79,10 @@ class _Follower:
     """None while the same analysis of an earlier job is still being recorded."""
     gap: Section | None = None
     """Set if it records a leg that had no program. The job then only describes the rows."""
+
+    @property
+    def run(self) -> str:
+        return (self.gap or self.job).run
 
     @property
     def is_done(self) -> bool:
@@ -443,11 +448,16 @@ class Keeper:
 
     def _mend(self) -> None:
         """Checks that the directory still has all that was written to it, and fetches the rest again."""
-        for follower in (followers := list(self._followers)):
-            analysis, run = follower.pipeline.name, (follower.gap or follower.job).run
-            if self._recorder.has_lost_rows(analysis, run, follower.reading):
-                with self._turn:
-                    follower.reading, follower.task = Reading(on_progress=self._confirmer.wake), None
+        by_analysis, followers = defaultdict[str, list[_Follower]](list), list(self._followers)
+        for follower in followers:
+            by_analysis[follower.pipeline.name].append(follower)
+        for analysis, own in by_analysis.items():
+            if self._recorder.is_intact(analysis, [(follower.run, follower.reading) for follower in own]):
+                continue
+            for follower in own:
+                if self._recorder.has_lost_rows(analysis, follower.run, follower.reading):
+                    with self._turn:
+                        follower.reading, follower.task = Reading(on_progress=self._confirmer.wake), None
         self._captures.mend({follower.job.id: follower.job for follower in followers})
 
     def _announce(self) -> None:

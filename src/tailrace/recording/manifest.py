@@ -140,13 +140,17 @@ def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> l
     """The runs, with what a campaign's history says of them and of others."""
     ends = {segment.run: segment.end for segment in segments}
     lacking = [run for run in runs if run.id not in ends]
+    followed = {run.follows for run in lacking}
     by_id, segments = {run.id: run for run in runs}, lineage.without_strangers(segments)
     order = lineage.interleaved(list(by_id), [segment.run for segment in segments])
     for segment in segments:
         noted = by_id.get(segment.run)
         follows = segment.follows or (noted.follows if noted else "")
         # States that were put back from a backup lack the later runs, whose rows must not be hidden for that.
-        line = _line_from(follows, [run for run in lacking if run.first_step < segment.first_step])
+        earlier = (
+            [run for run in lacking if run.first_step < segment.first_step] if follows in followed else []
+        )
+        line = _line_from(follows, earlier)
         if follows and noted and noted.follows in line:
             follows = noted.follows
         elif follows in ends and ends[follows] < segment.first_step:
@@ -189,11 +193,11 @@ def with_lost_rollbacks(
 
 def _line_from(ancestor: str, runs: Sequence[RecordedRun]) -> list[str]:
     """The ancestor, and those of the runs that descend from it."""
-    line = [ancestor]
+    line = {ancestor: None}
     for run in runs:
         if run.follows in line:
-            line.append(run.id)
-    return line
+            line[run.id] = None
+    return list(line)
 
 
 def read(directory: Path) -> Contents:

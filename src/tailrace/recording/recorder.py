@@ -252,17 +252,18 @@ class Recorder:
 
         It waits for its turn only if something is amiss, since on a slow disk each append takes seconds.
         """
-        with suppress(OSError, ValueError):
-            if self._is_intact(analysis, run, reading.last_result):
-                return False
+        if self.is_intact(analysis, [(run, reading)]):
+            return False
         return self._persist(lambda lock: self._has_lost_rows(lock, analysis, run, reading))
 
-    def _is_intact(self, analysis: str, run: str, step: int | None) -> bool:
-        """Whether the directory has this recorder's lock, its manifest and the step's row. It only reads."""
+    def is_intact(self, analysis: str, readings: Iterable[tuple[str, Reading]]) -> bool:
+        """Whether the directory has this recorder's lock, manifest and last rows. It only reads."""
         lock, archive = self._lock, (self._archives or {}).get(analysis)
-        if not (lock and lock.is_held() and manifest.read(self.directory) == self.manifest):
-            return False
-        return step is None or (archive is not None and archive.has_committed(run, step))
+        rows = [(run, reading.last_result) for run, reading in readings if reading.last_result is not None]
+        with suppress(OSError, ValueError):
+            if lock and lock.is_held() and manifest.read(self.directory) == self.manifest:
+                return not rows or (archive is not None and archive.has_committed(rows))
+        return False
 
     def _has_lost_rows(self, lock: storage.WriterLock, analysis: str, run: str, reading: Reading) -> bool:
         step = reading.last_result

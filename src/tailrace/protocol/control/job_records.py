@@ -248,7 +248,7 @@ class JobRecord(Struct, frozen=True):
         """Those of which the version's line has a span or a state."""
         spans = (span for own in self.versions if own.line == version.line for span in own.spans)
         with_states = {state.run for state in self.history(version).snapshots}
-        return with_states.union(span.run for span in spans if span.is_compiled)
+        return with_states.union(span.run for span in spans)
 
     def awaiting(self, leg: str) -> list[JobVersion]:
         """The versions that have yet to be compiled for the present leg, the serving one first.

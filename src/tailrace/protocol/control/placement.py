@@ -166,7 +166,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     end: int
 
 
-class Pipeline(Struct, frozen=True):
+class Pipeline(Struct, frozen=True, omit_defaults=True):
     """One analysis of one job, or several that share their work."""
 
     id: int
@@ -185,6 +185,7 @@ class Pipeline(Struct, frozen=True):
     room: Room | None = None
     """The room that was granted for its captures, if it makes any."""
     past: RestoreSource | None = None
+    """Where its state came from. That of an old leg is dropped, unless it has a gap to tell of."""
     checkpoint_places: int = 0
     """At how many checkpoints its state stays in memory, beside the states of other lines of runs."""
     lender: int | None = None
@@ -236,7 +237,7 @@ class Pipeline(Struct, frozen=True):
         return self.at_once < 3
 
 
-class JobEntry(Struct, frozen=True):
+class JobEntry(Struct, frozen=True, omit_defaults=True):
     """A job's program for one leg, as the placement lists it. Its tasks and reads are in a `JobSpec`."""
 
     id: int

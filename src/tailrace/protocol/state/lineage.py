@@ -12,6 +12,7 @@ from tailrace.protocol.state import fresh_copies, legs, parents, run_times
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving
 
 RECENT_SEGMENTS = 256
+RECENT_LEGS = 8
 
 
 def has_added_steps(history: History, segment: Segment) -> bool:
@@ -129,12 +130,20 @@ def interleaved(older: Sequence[str], newer: Sequence[str]) -> list[str]:
     return runs
 
 
+def without_old_legs(segments: Sequence[Segment], in_use: Set[str]) -> list[Segment]:
+    """A run's first and last legs speak for the old ones that have no checkpoint, and are not in use."""
+    last_legs = {legs.whole_run(segment.run): segment.run for segment in segments}
+    needed = {*last_legs, *last_legs.values(), *in_use, *(segment.run for segment in segments[-RECENT_LEGS:])}
+    return [segment for segment in segments if segment.run in needed or segment.clock.checkpoints]
+
+
 def recent(segments: Sequence[Segment], in_use: Set[str] = frozenset()) -> list[Segment]:
     """The runs that a cluster keeps in memory: the latest, and the nearest in the last one's ancestry.
 
     A run may have any number of legs, and they must not push its checkpoints or its ancestors out. So of the
     older legs only the first stays, and those that are `in_use`.
     """
+    segments = without_old_legs(segments, in_use)
     ancestors = [run for run in surviving(segments) if not legs.is_later_leg(run)]
     ancestry = set(ancestors[:RECENT_SEGMENTS]) | in_use
     older = [segment for segment in segments[:-RECENT_SEGMENTS] if segment.run in ancestry]

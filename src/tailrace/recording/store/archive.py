@@ -180,10 +180,11 @@ class Archive:
         except DamagedError:  # The next commit mends that, unless the whole store is gone.
             return storage.exists(self._path)
 
-    def has_committed(self, run: str, step: int) -> bool:
-        """Whether the store on disk has the step's result. Another thread may be appending meanwhile."""
-        has_result, rows = self.steps.has_result(run, step), self.rows  # Both grow only after a commit.
-        return has_result and bool(stores.read_commit(self._path).members["step"]["shape"][0] >= rows)
+    def has_committed(self, results: Iterable[tuple[str, int]]) -> bool:
+        """Whether the store on disk has these runs' steps. Another thread may be appending meanwhile."""
+        has_all = all(self.steps.has_result(run, step) for run, step in results)
+        rows = self.rows  # Both grow only after a commit.
+        return has_all and bool(stores.read_commit(self._path).members["step"]["shape"][0] >= rows)
 
     def note_schema(self, schema: ResultSchema) -> None:
         if schema != self._schema:

@@ -15,7 +15,7 @@ from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
 from tailrace.protocol.restarts import repeats
 from tailrace.protocol.restarts.segments import new_segment
-from tailrace.protocol.state import fresh_copies, lineage, side_states
+from tailrace.protocol.state import fresh_copies, legs, lineage, side_states
 from tailrace.protocol.state.fresh_copies import Watched
 from tailrace.protocol.state.snapshots import Clock, History, Segment, Snapshot
 from tailrace.scheduler.jobs import restore_sources
@@ -281,6 +281,15 @@ class Histories:
         ended = [pipeline for pipeline in holders if pipeline.id not in waiting]
         states = [state for pipeline in ended for state in self.states_of(job, pipeline, pipeline.resume)]
         table.keep_states(table.versions[job.version], states)
+
+    def drop_old_pasts(self, version: JobVersion) -> None:
+        """A past is most of a pipeline's size, and only the last two programs' are looked at again."""
+        for _, job in self._own_programs(version)[:-2]:
+            if job.is_over and not job.state_holders and legs.is_later_leg(job.run):
+                pipelines = [
+                    replace(n, past=None) if n.past and n.past.is_whole else n for n in job.pipelines
+                ]
+                self._registry.table.put_pipelines(job.id, pipelines)
 
     def _places(self, version: JobVersion, pipeline: Pipeline) -> int:
         if pipeline.past is None:

@@ -455,12 +455,13 @@ class JobRegistry:
             if pipeline.lender in coordinators
         }
         at_once = dict(budget.reservations.at_once) if budget.reservations else {}
+        pairs = [placement.pair(worker) for worker in range(len(placement.standbys))]
         at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in pipelines if n.room}
         for job in list(self.jobs.values()):
             placed = [
                 replace(
                     pipeline,
-                    coordinators=placement.pair(coordinators[pipeline.id]),
+                    coordinators=pairs[coordinators[pipeline.id]],
                     at_once=at_once.get(pipeline.id, 1),
                 )
                 for pipeline in job.pipelines

@@ -267,6 +267,8 @@ class Supervisor:
             self._withdraw(job)
         for name in list(self._table.records):
             self._review_states(name)
+        for version in self._table.versions.values():
+            self._histories.drop_old_pasts(version)
 
     def _withdraw(self, job: JobEntry) -> None:
         self._registry.discard(job.id)

@@ -456,6 +456,8 @@ def coordinators(
         None if runs and worker is not None and placement.weights[worker] == NO_SPEED else worker
         for worker, runs in zip(kept, running, strict=True)
     ]
+    if None not in kept:
+        return [worker for worker in kept if worker is not None]
     # By worker: all pipelines that it coordinates, the running ones, and those together with second copies.
     counts, first, either = np.zeros((3, len(placement.weights)), int)
 

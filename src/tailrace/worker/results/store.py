@@ -144,6 +144,7 @@ class ResultStore:
         return {
             pipeline: units * REPORTED_BYTES
             for pipeline, log in self._logs.items()
+            if 2 * log.largest_bytes >= REPORTED_BYTES
             if (size_bytes := 2 * log.largest_bytes if pipeline in running else log.latest_bytes)
             and (units := size_bytes // REPORTED_BYTES)
         }
