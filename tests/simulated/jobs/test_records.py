@@ -1,19 +1,23 @@
 """A job's record: its serving and proposed versions, its reservation, and when the scheduler looks at it."""
 
+import asyncio
+from collections import defaultdict
 from unittest import mock
 
 import pytest
 
 import tailrace
 from tailrace.campaign.legs import noting, transcripts
+from tailrace.client import saving
 from tailrace.protocol.control import memory
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Resume
 from tailrace.scheduler.jobs.changes import Changes
 from tailrace.scheduler.jobs.supervisor import Supervisor
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
-from tests.simulated.campaign import LENGTH, Asker
+from tests.simulated.campaign import LENGTH, Asker, HelperProcess, SimulatedDirectory
 from tests.simulated.jobs.test_borders import open_next_leg, put, watching
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
@@ -146,3 +150,42 @@ def test_reviewing_every_job_on_every_turn_changes_no_placement(ending):
     expected = placements()
     with mock.patch.object(Changes, "take", lambda changes: [*changes._registry.table.records]):
         assert placements() == expected
+
+
+def averages(arrays):
+    x = arrays["x"]
+    return {f"mean{n}": tailrace.time_average(x[:, n:] + float(n)).sum(axis=1) for n in range(6)}
+
+
+def test_a_worker_resumes_the_small_states_of_built_in_analyses_in_one_process():
+    story, orders = started(averages), defaultdict(list)
+    story.world.run(2)
+
+    def note(helper, link, message, payload, receive=HelperProcess.receive):
+        if isinstance(message, Resume):
+            orders[helper].append(message.pipeline)
+        receive(helper, link, message, payload)
+
+    with mock.patch.object(HelperProcess, "receive", note):
+        story.run.redistribute([0, LENGTH])
+        put(story, 1)
+    assert len({pipeline for own in orders.values() for pipeline in own}) == 6
+    assert len(orders) <= len(story.cluster.workers)
+
+
+def test_neither_the_placement_nor_the_saved_history_grows_with_the_legs(monkeypatch, tmp_path):
+    monkeypatch.setattr("tailrace.scheduler.jobs.borders.spans.EXACT_SPANS", 2)
+    monkeypatch.setattr("tailrace.scheduler.jobs.registry.RETAINED_JOBS", 4)
+    monkeypatch.setattr("tailrace.protocol.state.lineage.RECENT_LEGS", 2)
+    monkeypatch.setattr("tests.simulated.campaign.CHECKPOINT_EVERY", 1000)
+    story, sizes = started(lambda arrays: {"total": sums(arrays)["total"]}), []
+    for _ in range(2):
+        for _ in range(8):
+            open_next_leg(story)
+            put(story, 1)
+            save = saving.save(SimulatedDirectory(story.cluster), story.serving, "edge", tmp_path, None)
+            saved = asyncio.run(save)
+        (history,), pipelines = record_of(story).histories.values(), story.placement.pipelines().values()
+        sizes.append([len(saved.segments), len(history.segments), sum(bool(n.past) for n in pipelines)])
+    assert sizes[0] == sizes[1]
+    assert sizes[1][2] < len(pipelines)
