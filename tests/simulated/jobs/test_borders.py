@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -11,6 +12,7 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
 from tailrace.scheduler.flow.admission import Admission
+from tailrace.scheduler.flow.steps import StepTable
 from tailrace.scheduler.jobs import registry, submission
 from tailrace.scheduler.jobs.borders import tenants
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
@@ -351,6 +353,7 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
     put(story, 2, waits=False)
     open_next_leg(story)
     put(story, 1)
+    assert story.world.run(30, lambda: all(offer.step > 10 for offer in story._run_state.schedule.offers))
     story.run.end(killed=False)
     assert story.world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
     *_, gap, served = story.placement.job_versions()[-1].spans
@@ -360,3 +363,15 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
         expected("lagged", [*weights, story.run.weights[10]], Edition()),
         "",
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6642")
+def test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late(story):
+    open_next_leg(story)
+    story.world.run(
+        30, lambda: not story._run_state.schedule.preparing and story._run_state.schedule.admitted
+    )
+    with mock.patch.object(StepTable, "_is_agreed", return_value=False):
+        put(story, 1)
+        story.run.end(killed=False)
+    assert story.finish(story.run) == ["ok"] * 4

@@ -1,0 +1,17 @@
+# 6642: A close declines a lower job's offer that every rank had voted for
+
+State: open. Harm: promise. Found by the fixer `jobs`, a model.
+
+## How it showed
+
+In the simulator, a lower recipe started late in a leg. The ranks waited for it, voted for its offer of step 10, put that step and closed. The step was `skipped` for it, as "the run is ending".
+The alert above it had the step, so the ranks called it `accepted`. Nothing was lost, but `wait_for_analysis` had said that the job would get it.
+
+## Cause
+
+One worker's report with those votes was 0.28 s late. A rank that closes waits for its step's verdict, which the alert's offer had already given, and not for that of a later offer of the same step.
+The scheduler then heard that a rank had left, which declines every open offer (`StepTable._is_declined`).
+
+## Test
+
+`test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late` in `tests/simulated/jobs/test_borders.py` is an expected failure.
