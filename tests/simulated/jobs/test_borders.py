@@ -371,7 +371,10 @@ def test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict
     story.world.run(
         30, lambda: not story._run_state.schedule.preparing and story._run_state.schedule.admitted
     )
-    with mock.patch.object(StepTable, "_is_agreed", return_value=False):
+    heard_at, is_agreed = story.world.now + 1, StepTable._is_agreed
+    with mock.patch.object(
+        StepTable, "_is_agreed", lambda *given: story.world.now > heard_at and is_agreed(*given)
+    ):
         put(story, 1)
         story.run.end(killed=False)
     assert story.finish(story.run) == ["ok"] * 4
