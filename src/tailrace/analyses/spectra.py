@@ -10,7 +10,7 @@ from tailrace.analyses.arguments import require_flag, require_numbers, whole_num
 from tailrace.analyses.uniform import zeros
 from tailrace.executor.kernels.intervals import TOLERANCE
 from tailrace.graph import VirtualArray
-from tailrace.graph.api.array import built_in_scan
+from tailrace.graph.api.array import alongside, built_in_scan, of_items
 from tailrace.graph.blockwise.calls import Chunking, called, mapped
 from tailrace.graph.blockwise.scans import Initial
 from tailrace.graph.ir.expressions import Expression
@@ -56,7 +56,7 @@ def spectrum(
     labelled, is_real = fields[0] * fields[-1], all(signal.dtype.kind != "c" for signal in signals)
 
     def segments_of(series: VirtualArray) -> VirtualArray:
-        return series.labelled(None).alongside(*signals, *flags).window(length, hop).labelled(None)
+        return alongside(series.labelled(None), *signals, *flags).window(length, hop).labelled(None)
 
     transforms = [_transformed(segments_of(signal), labelled.ndim + 1, is_real) for signal in signals]
     terms = [own.real**2 + own.imag**2 for own in transforms]
@@ -74,7 +74,7 @@ def spectrum(
     power = sums[0] if y is None else sums[0] * sums[1]
     shared = power if y is None else sums[2].real ** 2 + sums[2].imag ** 2
     axes = (Axis(FREQUENCY), *labelled.axes)
-    return scanned.of_items(
+    return of_items(
         {
             FREQUENCY: (cycles / time_step[:, None]).altered(axes=axes[:1]),
             "density": (sums[-1] * weights[along_frequency] * scale[:, None, *along_frequency[1:]]).altered(

@@ -16,7 +16,7 @@ from tailrace.analyses.uniform import zeros
 from tailrace.executor.kernels.samples.moments import precise
 from tailrace.executor.packing import read_only
 from tailrace.graph import VirtualArray
-from tailrace.graph.api.array import built_in_scan
+from tailrace.graph.api.array import built_in_scan, of_items
 from tailrace.graph.blockwise.calls import Chunking, called, mapped, regridded
 from tailrace.graph.blockwise.scans import Initial
 from tailrace.graph.ir.expressions import Expression
@@ -91,7 +91,7 @@ def time_statistics(
         name: field.altered(axes=x.axes, units=x.units if name in ("mean", "error") else None)
         for name, field in fields.items()
     }
-    return scanned.of_items(labelled | {"duration": duration})
+    return of_items(labelled | {"duration": duration})
 
 
 def _on_a_grid(x: Expression) -> Expression:

@@ -158,8 +158,9 @@ class Labelled(ArrayBase):
         for name, wanted in given.items():
             if (spatial := self._spatial_number(name)) < 0:
                 raise ValueError(
-                    "the times of future steps are not known: choose step numbers, as in x[100:], or write "
-                    "tailrace.time_average(x, where=x.time > 300) for the mean from that time on"
+                    "the times of future steps are not known: choose step numbers, as in "
+                    "tailrace.time_average(x.isel(time=slice(100, None))) for the mean from step 100 on, "
+                    "or give that call a flag such as where=x.time > 300"
                 )
             keys[name] = selecting.index_of(self.axes[spatial], wanted, method, tolerance)
         x = self._chosen(keys, given)
