@@ -52,8 +52,11 @@ NICENESS = 2
 """Executors run at a lower priority than their store, since a silent store is taken for a failed one."""
 BATCH_S = 0.05
 """No more tasks join a batch after this long, so a batch that lasts much longer is one long task."""
-HOLD_NS = 500_000
-"""Outputs wait for the next pipeline's turn, and so share a write, if its steps take less CPU than this."""
+HOLD_NS = 3_000_000
+"""Outputs wait this long at most for the turns of other pipelines, going by what those took last time.
+
+They then share a write. Each write wakes the store, which is likely to take this very core for a millisecond.
+"""
 GATHERED_BYTES = 2 << 20
 """An engine lets small pieces gather up to this size, since a round costs more than their tasks."""
 M_MMAP_THRESHOLD, M_TRIM_THRESHOLD = -3, -1
@@ -177,7 +180,7 @@ class _TaskLoop:
         """Those of a pipeline that runs apart. An engine imports nothing of an analyst's."""
         self._seats, self._landings = Seats(self._seat), Landings()
         self._outputs: list[tuple[Message, Payload]] = []
-        self._is_engine = False
+        self._held_at_ns, self._is_engine = 0, False
         self._gathered: set[int] = set()
         self._gathered_bytes = 0
         """The ranks of the tiles since the last round, and their size. Any other input counts as large."""
@@ -308,7 +311,7 @@ class _TaskLoop:
     def _take_turn(self, pipeline: _Pipeline, step: int, is_out_of_time: Callable[[], bool]) -> bool:
         """Returns whether the step has ended."""
         runner, sheet, activity = pipeline.runner, pipeline.sheet, self._activity
-        if sheet.task_cpu_ns > HOLD_NS:
+        if self._outputs and time.monotonic_ns() + sheet.task_cpu_ns > self._held_at_ns + HOLD_NS:
             self._send()
         activity.mark(step, pipeline.seat)
         runner.take_turn(step, is_out_of_time)
@@ -341,6 +344,7 @@ class _TaskLoop:
 
     def _emit(self, pipeline: _Pipeline, outputs: Sequence[tuple[Message, Payload]]) -> None:
         if outputs:
+            self._held_at_ns = self._held_at_ns if self._outputs else time.monotonic_ns()
             self._outputs += [*self._seats.announce(pipeline.seat), *outputs]
 
     def _send(self) -> None:
