@@ -1,5 +1,7 @@
 # The path of a large state
 
+The standby now computes the saved mean itself, which this entry reckoned would lose: see [rebuilt-blobs.md](rebuilt-blobs.md).
+
 ## Problem
 
 A `time_average` carries three times its field: the mean in float64, and the previous step. On each step the mean was made with three temporary

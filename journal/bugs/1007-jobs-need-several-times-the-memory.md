@@ -56,6 +56,7 @@ These are the least limits in GB for a dict on two workers, with two arrays of 1
 | `(+(n * phi)).window(20)`, float32 as in 0.5.0 | 17.9 | 9.9 |
 
 So the float64 window of 20 needs a tenth more than the float32 one did. A recipe that keeps the window with its checkpoints gains less, since each checkpoint holds all of it.
+A window of 640 MB ran on three workers at its least limit of 1,846 MB, through the loss of one. No worker took more than 1,025 MB.
 
 For a field of 8 MB on two workers, a window `(x / 3).window(6)` that carries its operand has 101 MB of state, as in 0.5.0. It asks for a limit of 629 MB
 (489 MB in 0.5.0), and takes 59 ms of CPU a step (23 ms). The figures below are from before windows carried their operands.
