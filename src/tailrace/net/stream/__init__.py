@@ -1,1 +1,1 @@
-"""The layers between a socket's bytes and its frames. None of them does any I/O."""
+"""The layers between a socket's bytes and its frames. Only the native writer does any I/O."""
