@@ -20,6 +20,7 @@
 #define NS_PER_S 1000000000
 #define ITEMS_PER_WRITE 32
 #define STRETCH_BYTES (256 << 10) /* It stays in the core's cache. All of a user's pipes share 64 MiB by default. */
+#define LENT_STRETCH_BYTES (4 << 20) /* Nothing reads a borrowed body from the cache, and TCP is cheaper in bursts. */
 
 /* One segment. */
 typedef struct Item {
@@ -98,7 +99,8 @@ static Py_ssize_t written_of_body(const Item *item) {
 static void tag_ahead(Tagger *tagger, Item *item) {
     if (item->try.has_tag || item->try.tagged_bytes > written_of_body(item)) return;
     if (!item->try.tagged_bytes) begin_tag(tagger, item->try.header.serial, "body");
-    Py_ssize_t size_bytes = Py_MIN(STRETCH_BYTES, item->body.len - item->try.tagged_bytes);
+    Py_ssize_t size_bytes = item->borrowed ? LENT_STRETCH_BYTES : STRETCH_BYTES;
+    size_bytes = Py_MIN(size_bytes, item->body.len - item->try.tagged_bytes);
     add_to_tag(tagger, (char *)item->body.buf + item->try.tagged_bytes, size_bytes);
     item->try.tagged_bytes += size_bytes;
     if ((item->try.has_tag = item->try.tagged_bytes == item->body.len)) finish_tag(tagger, item->try.tag);
