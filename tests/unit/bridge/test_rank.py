@@ -135,6 +135,26 @@ def test_a_step_can_go_ahead_of_the_report_and_is_not_sent_again_with_it():
     assert report.position == 1
 
 
+def test_a_routine_step_that_the_shell_has_sent_leaves_the_rank_as_if_it_had_sent_that_itself():
+    itself, resting = (Driven(clauses=(WHOLE, PEAK)) for _ in range(2))
+    for driven in (itself, resting):
+        assert not driven.rank.session.routine_steps(0, 1)
+        driven.hear("old", admitted(0))
+    itself.put()
+    assert itself.rank.session.send_ahead(0)
+    rank = resting.rank
+    ((_, reservation),) = rank.session.routine_steps(0, 5)
+    rank.begin()
+    tiles = reservation.cut.copy({"x": VALUES}, reservation.piece, 0, 1)
+    prepared = [Send(rank.session.links.link_for(tile[0]), *tile) for tile in rank.copies(0, 0.0, tiles, ())]
+    rank.finish(0, 0.0, tiles, is_sent=True)
+    assert prepared == itself.rank.take_actions() and rank.outbox.sent_bytes == itself.rank.outbox.sent_bytes
+    assert resting.sent(m.Copy | m.RankStatus) == itself.sent(m.Copy | m.RankStatus)
+    for driven in (itself, resting):
+        driven.fail_over((WHOLE, PEAK))
+    assert resting.sent(m.Copy | m.Have) == itself.sent(m.Copy | m.Have) != []
+
+
 @pytest.mark.parametrize("hindrance", ["no verdict", "awaited", "failover", "vote owed"])
 def test_a_step_that_needs_more_than_sending_does_not_go_ahead_of_the_report(hindrance):
     driven = Driven(clauses=(WHOLE, PEAK))

@@ -426,3 +426,17 @@ def test_a_lone_worker_secures_a_piece_by_itself_but_not_while_another_may_be_jo
     store.put(1)
     store.hear("bulk1", m.Replicate([piece(1, 1)]))
     assert store.take("rank1", m.Replicated) == []
+
+
+@pytest.mark.parametrize("is_waited_for", ["", "by a vote", "by a close"])
+def test_one_heartbeat_goes_without_a_got_that_the_rank_does_not_wait_for(store, is_waited_for):
+    store.follow([0], 0, offers=[1])
+    yes = NOBODY if is_waited_for == "by a vote" else frozenset([1])
+    phase = m.RankPhase.CLOSING if is_waited_for == "by a close" else m.RankPhase.PUTTING
+    store.hear("rank1", m.RankStatus(1, 0, 0, yes, NOBODY, NOBODY, 1, 0, phase))
+    store.tick(TIMEOUTS.beat)
+    store.take("rank1", m.Beat)
+    store.put(0)
+    store.tick(2 * TIMEOUTS.beat)
+    kinds = [type(message) for message in store.take("rank1", m.Got | m.Beat)]
+    assert kinds == ([m.Got, m.Beat, m.Beat] if is_waited_for else [m.Beat, m.Got, m.Beat])

@@ -18,7 +18,7 @@ from tailrace.protocol.control.progress_report import (
     some_ranks,
 )
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
-from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -56,6 +56,8 @@ class RankSession:
     to_replicate: set[m.Key] = field(default_factory=set)
     received: list[m.Key] = field(default_factory=list)
     """The copies that are yet to be confirmed. Their `Got` goes with the next message, to save a wake-up."""
+    is_got_put_off: bool = False
+    """Whether a heartbeat has gone without that `Got`."""
 
     def in_next_epoch(self) -> "RankSession":
         """The counts go on, or epochs in quick succession would hide a dead rank or link for good."""
@@ -84,6 +86,14 @@ class RankSession:
             return RoomVotes() if self.gone else RoomVotes(NOT_OFFERED, 0)
         votes = self.status.room or RoomVotes()
         return RoomVotes(refusals=votes.refusals) if self.gone else votes
+
+    def may_put_off_got(self, schedule: Schedule) -> bool:
+        """Whether the rank waits for no `Got`. One heartbeat then goes alone, which wakes no Python there."""
+        status = self.status
+        if not (status and self.received) or self.is_got_put_off or status.phase is not m.RankPhase.PUTTING:
+            return False
+        has_voted = all(offer.id in status.yes for offer in schedule.offers)
+        return has_voted and all(key.step >= 0 and not key.particle_tile for key in self.received)
 
     def cannot_supply(self, step: int) -> bool:
         status = self.status

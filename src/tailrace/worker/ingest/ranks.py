@@ -361,7 +361,12 @@ class Ranks:
             is_queued = session.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable
             if (rank in self._heard or is_queued) and not session.is_bulk_silent:
                 should_ask = stale and (rank <= envoy or self._control_links.is_superseded)
-                self._tell(session, m.Beat(should_ask, is_halted=stale))
+                beat = m.Beat(should_ask, is_halted=stale)
+                if session.link is not None and session.may_put_off_got(self._view.run_state.schedule):
+                    session.is_got_put_off = True
+                    self._machine.send(session.link, beat)
+                else:
+                    self._tell(session, beat)
         self._heard.clear()
 
     @property
@@ -467,7 +472,7 @@ class Ranks:
         if session.link is not None:
             if session.received:
                 self._machine.send(session.link, m.Got(session.received))
-                session.received = []
+                session.received, session.is_got_put_off = [], False
             self._machine.send(session.link, message)
 
     def _share(self, key: m.Key) -> None:
