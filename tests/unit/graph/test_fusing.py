@@ -286,3 +286,31 @@ def test_histograms_and_sums_by_label_compute_their_samples_as_they_count(order,
     )
     sums = np.bincount(labels.ravel() + 1, (x * x).ravel())[1:]
     np.testing.assert_array_equal(sim.values((sim["x"] ** 2).groupby(sim["labels"], groups=7).sum())[0], sums)
+
+
+@pytest.mark.parametrize("lanes", [16], indirect=True)
+def test_a_reduction_computes_gradients_as_it_goes_with_numpys_bits(monkeypatch):
+    for number in range(60):
+        sim, axis, spacing = random_field(rng := np.random.default_rng(number))
+        part = (
+            slice(None),
+            *[slice(rng.integers(2), None, rng.choice([1, 1, 2])) for _ in sim["x"].shape[1:]],
+        )
+        with monkeypatch.context() as patch:
+            if sim["x"].shape[axis] > 3:
+                patch.setattr("tailrace.executor.kernels.gradients.gradient", None)
+            found, expected = (
+                np.flip(np.gradient(x, spacing, axis=axis, edge_order=1 + number % 2)[part], -1)[
+                    ..., None
+                ].max(-1)
+                for x in (sim["x"], sim.arrays["x"])
+            )
+            np.testing.assert_array_equal(sim.values(found), expected, strict=True)
+
+
+@pytest.mark.parametrize("lanes", [16], indirect=True)
+def test_a_sum_of_gradients_has_the_same_bits_when_a_lag_computes_it_again():
+    x = (sim := Simulation({"x": np.random.default_rng(0).normal(size=(3, 60, 50, 50))}, (2, 3)))["x"]
+    energy = (np.gradient(x, 0.3, axis=2) ** 2).sum(axis=(1, 2, 3))
+    later = energy.lag(1) + 0 * (x - x.lag(1)).sum(axis=(1, 2, 3))
+    assert sim.values(later) == sim.values(energy)[:-1]

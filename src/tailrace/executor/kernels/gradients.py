@@ -93,7 +93,7 @@ def _kernel(
     cuts = {cut for seam in seams for cut in (seam - 1, seam, seam + 1) if planes.start < cut < planes.stop}
     for first, end in pairwise([planes.start, *sorted(cuts), planes.stop]):
         side = -1 if first == 0 else int(end == seams[-1])
-        shifts, numbers = _formula(side, edge_order, spacing, start + first, start + end)
+        shifts, numbers = formula(side, edge_order, spacing, start + first, start + end)
         operands, places, done = [], [], first - planes.start
         for shift in shifts:
             number = bisect_right(seams, first + shift) - 1
@@ -110,7 +110,7 @@ def _kernel(
 
 
 @np.errstate(all="ignore")
-def _formula(
+def formula(
     side: int, edge_order: int, spacing: Array, first: int, end: int
 ) -> tuple[tuple[int, ...], list[Any]]:
     """NumPy's formula for some inner planes, or for the plane on a `side`, which is -1 or 1.

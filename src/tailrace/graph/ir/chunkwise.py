@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import cache, partial
+from itertools import pairwise
 from math import ceil, prod
 from operator import itemgetter
 from typing import Any
@@ -9,16 +10,27 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels import chunkwise, gradients
+from tailrace.executor.kernels.chains import DTYPES
 from tailrace.executor.program import CALL
 from tailrace.executor.templates import Varying
-from tailrace.graph.ir.expressions import Expression, as_slice, index_of, widest
-from tailrace.graph.ir.fields import JOIN_BYTES, Passing, Shifting
-from tailrace.graph.ir.lowering import compute, gather, whole
+from tailrace.graph.ir.expressions import (
+    Elementwise,
+    Expression,
+    Field,
+    Selection,
+    all_within,
+    as_slice,
+    index_of,
+    widest,
+)
+from tailrace.graph.ir.fields import JOIN_BYTES, Constant, Passing, Shifting, Source
+from tailrace.graph.ir.lowering import Stencil, compute, gather, whole
+from tailrace.graph.ir.precision import cast
 from tailrace.graph.templates.groups import Groups, Inputs, Tasks
 from tailrace.graph.templates.indices import IndexList, Indices, ascending
-from tailrace.graph.templates.regions import Regions, cell_around, cells, subdivided, with_axis
+from tailrace.graph.templates.regions import Regions, cell_around, cell_numbers, cells, subdivided, with_axis
 from tailrace.graph.templates.tasks import Graph
-from tailrace.protocol.arrays.integers import Integers
+from tailrace.protocol.arrays.integers import Integers, rows_by_number
 
 
 class AlongCells(Passing):
@@ -198,7 +210,38 @@ def reshaped(x: Expression, shape: Sequence[int]) -> Expression:
     return x.arrange([next(numbers) if length > 1 else None for length in shape])
 
 
-class Gradient(Shifting):
+class _Neighbours(Field):
+    """An array's planes, each run of them shifted along an axis by its own distance. No data moves."""
+
+    keeps_own_past = True
+
+    def __init__(self, argument: Expression, axis: int, starts: Sequence[int], shifts: Sequence[int]) -> None:
+        self._argument, self._axis, self._starts, self._shifts = argument, axis, starts, shifts
+        runs = zip(pairwise(starts), shifts, strict=True)
+        inner = {
+            edge - shift
+            for run, shift in runs
+            for edge in argument.edges[axis]
+            if edge - shift in range(*run)
+        }
+        self.edges, self.dtype = (
+            with_axis(argument.edges, axis, tuple(sorted({*starts, *inner}))),
+            argument.dtype,
+        )
+
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        tasks = np.empty(len(regions), int)
+        for number, rows in rows_by_number(cell_numbers(self._starts, regions.axes[self._axis])):
+            own, shifted = (
+                regions.take(rows),
+                range(self._shifts[number], self._shifts[number] + self._starts[-1]),
+            )
+            inner = own.with_axis(self._axis, all_within(shifted, own.axes[self._axis]))
+            tasks[rows] = compute(graph, self._argument, inner, lag)
+        return tasks
+
+
+class Gradient(Shifting, Stencil):
     """The slope along one axis, from each region and the planes beside it.
 
     `spacing` is the distance between neighbours, or the coordinates of the whole axis.
@@ -240,6 +283,47 @@ class Gradient(Shifting):
         # Integers are left to NumPy, which converts them and makes each term whole.
         workspace_bytes = None if self._argument.dtype.kind in "fc" else 4 * nbytes
         return graph.add(CALL, details, inputs, nbytes, workspace_bytes=workspace_bytes)
+
+    def written_out(self) -> Expression | None:
+        """Each plane has its own weights or divisor, so one expression has the formulas for the ends too."""
+        x, axis, spacing = self._argument, self._axis, self._spacing.views[0].field
+        is_plain = (
+            isinstance(x, Selection) and type(x.field) is Source and not (x.lag or self.static or self.blocks)
+        )
+        if not (is_plain and isinstance(spacing, Constant) and self.dtype == x.dtype and x.shape[axis] > 3):
+            return None
+        distances, length = spacing.form[0], x.shape[axis]
+        distances = distances.astype(float) if distances.dtype.kind in "iu" else distances
+        if self._spacing != spacing.view() or distances.dtype not in DTYPES or x.dtype.kind not in "fc":
+            return None
+        dtype = np.result_type(x.dtype, distances) if distances.ndim else x.dtype
+        starts, numbers = (0, 1, length - 1, length), np.zeros((4, length), np.finfo(dtype).dtype)
+        numbers[3], is_weighted = 1, np.zeros(length, bool)
+        for side, (first, end) in enumerate(pairwise(starts), -1):
+            shifts, own = gradients.formula(side, self._order, distances, first, end)
+            is_weighted[first:end] = len(shifts) == 3
+            for row, values in enumerate(own, 3 * (len(shifts) == 2)):
+                numbers[row, first:end] = values
+
+        def by_plane(values: Any) -> Expression:
+            return Constant(values.reshape(with_axis([1] * len(x.shape), axis, length))).view()
+
+        # At the ends, the second order takes the three nearest planes, and the first order the two.
+        runs = (
+            [(0, -1, -1), (0, 0, 0), (1, 1, 0)] if self._order == 1 else [(0, -1, -2), (1, 0, -1), (2, 1, 0)]
+        )
+        planes = [_Neighbours(x, axis, starts, own).view() if any(own) else x for own in runs]
+        *weights, divisor = map(by_plane, numbers)
+        slopes = Elementwise(np.divide, [Elementwise(np.subtract, planes[::-2], x.dtype), divisor], dtype)
+        if is_weighted.any():
+            terms = [Elementwise(np.multiply, pair, dtype) for pair in zip(weights, planes, strict=True)]
+            total = Elementwise(np.add, [Elementwise(np.add, terms[:2], dtype), terms[2]], dtype)
+            slopes = (
+                total
+                if is_weighted.all()
+                else Elementwise(np.where, [by_plane(is_weighted), total, slopes], dtype)
+            )
+        return cast(slopes, x.dtype)
 
     def _with_halo(self, along: range) -> range:
         length = self.edges[self._axis][-1]

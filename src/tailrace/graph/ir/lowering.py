@@ -1,6 +1,7 @@
 """The tasks that compute regions of an expression."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -8,10 +9,10 @@ import numpy as np
 from tailrace.executor import templates
 from tailrace.executor.kernels import reducers
 from tailrace.executor.kernels.elementwise import Kernel
-from tailrace.executor.kernels.reducers import Reducer
+from tailrace.executor.kernels.reducers import Fold, Reducer
 from tailrace.executor.program import CALL, PIECE
-from tailrace.graph.ir.expressions import Elementwise, Expression, Selection
-from tailrace.graph.ir.fusing import kernel
+from tailrace.graph.ir.expressions import LONGEST_CHAIN, Elementwise, Expression, Selection
+from tailrace.graph.ir.fusing import as_program, kernel
 from tailrace.graph.ir.halo_kernel import HaloKernel
 from tailrace.graph.templates.groups import Groups, Tasks, side_by_side
 from tailrace.graph.templates.homes import NOWHERE
@@ -56,6 +57,44 @@ class KernelCall:
                     CALL, templates.take(details, rows), [own], nbytes[rows], workspace_bytes=workspace_bytes
                 )
         return tasks
+
+
+class Stencil:
+    """A field that is arithmetic on shifts of another, so that a kernel can compute it as it goes."""
+
+    def written_out(self) -> Expression | None:
+        """The same values to the bit, if they can be had in that way."""
+        raise NotImplementedError
+
+
+class StencilCall:
+    """Makes the tasks of a reduction that has its stencils written out, and so never stores their values.
+
+    An earlier step is computed in the same way, unless some of its operands are carried as state.
+    """
+
+    def __init__(self, x: Expression, written: Expression, reducer: Reducer, usual: KernelCall) -> None:
+        self._usual = usual
+        self._call = KernelCall(partial(kernel(written, reducer).reduce, reducer), written.views, reducer)
+        self._behind = [view for view in x.views if view not in written.views]
+        self._behind += [view.field.arguments[0] for view in self._behind]  # type: ignore[attr-defined]
+
+    @staticmethod
+    def or_else(x: Expression, reducer: Reducer, usual: KernelCall) -> "StencilCall | KernelCall":
+        def written_out(view: Selection) -> Any:
+            whole = view.field.written_out() if isinstance(view.field, Stencil) and not view.lag else None
+            return whole.select(view.ranges).arrange(view.axes) if whole else view
+
+        if isinstance(reducer, Fold) and x.height < LONGEST_CHAIN // 2 and not x.blocks:
+            found = {view: written_out(view) for view in x.views}
+            if any(whole is not view for view, whole in found.items()):
+                written = x.rewrite(found.__getitem__, {})
+                return StencilCall(x, written, reducer, usual) if as_program(written, reducer) else usual
+        return usual
+
+    def tasks(self, graph: Graph, regions: Regions, lag: int, nbytes: Integers) -> Tasks:
+        is_carried = lag and any(view.is_carried(graph, lag) for view in self._behind)
+        return (self._usual if is_carried else self._call).tasks(graph, regions, lag, nbytes)
 
 
 def compute(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
