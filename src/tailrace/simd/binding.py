@@ -32,6 +32,7 @@ So squares about it lose at most four bits more than squares about the true mean
 """
 _FEWEST_ROWS, _TILE_ELEMENTS = 4, 1024
 """A vector of results takes this many rows before it is stored, or as many as make up a tile."""
+_TURN_ELEMENTS = 1 << 14
 _PREFETCH_BYTES = 4096
 _DOUBLE = np.dtype(np.float64)
 
@@ -187,7 +188,15 @@ def bind_boxes(
         walks.append(_walk(program, [*operands, output], lengths, order, shape))
         offset = sum(index * output.stride(axis, len(shape)) for axis, index in enumerate(start))
         table += [walks[-1].ctypes.data, *chain(*places), len(arrays), offset]
-    head = plan("boxes", prod(shape), len(arrays) + 1, *_filling(kind, output), len(boxes), *table)
+    head = plan(
+        "boxes",
+        prod(shape),
+        len(arrays) + 1,
+        *_filling(kind, output),
+        ceil(prod(shape) / _TURN_ELEMENTS),
+        len(boxes),
+        *table,
+    )
     return bound_by([head, *walks], arrays, [output], ())
 
 
@@ -257,7 +266,7 @@ def _walk(
     for n in range(operands, len(arrays)):
         spacing = 0 if line_axes else 1 if fastest[n] == arrays[n].dtype.itemsize else loops.SCATTERED
         accesses[n] = Access(arrays[n].dtype.char, spacing)
-    nest = Nest(program.steps, program.outputs, tuple(accesses), line_axes, takes_rows)
+    nest = Nest(program.steps, program.outputs, tuple(accesses), line_axes, takes_rows, bool(whole))
     while len(lengths) < nest.depth:
         lengths, strides = [*lengths, 1], [*strides, fastest]
     # A block is whole rows or planes where that can be, so that it takes one call.

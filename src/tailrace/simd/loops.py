@@ -48,6 +48,8 @@ class Nest(NamedTuple):
     """How many of the fastest axes are reduced."""
     takes_rows: bool
     """Whether axis 0 is kept and axis 1 is reduced."""
+    aligns_rows: bool = False
+    """Whether each row of a line starts in the first lane, which suits rows that are never merged."""
 
     @property
     def depth(self) -> int:
@@ -140,7 +142,7 @@ class _Loops(Code):
             return
         lane = self.let("load i64, ptr %next_lane")
         after = self.let(f"and i64 {self.let(f'add i64 {lane}, {self._counts[0]}')}, {LANES - 1}")
-        self.lines.append(f"store i64 {after}, ptr %next_lane")
+        self.lines.append(f"store i64 {0 if self._nest.aligns_rows else after}, ptr %next_lane")
         for _, mask, values in self._values(places, self.let(f"sub i64 0, {lane}")):
             self._accumulate(values, mask)
 

@@ -127,55 +127,66 @@ static int finish_walk(const Kernel *kernel, void *state) {
     return ((Walking *)aligned(state))->flags;
 }
 
-/* Several walks, one after the other, that each take a box of the same output. Only the first goes by stretches, and it
- * cannot tell which elements have arrived. */
+/* Several walks that each take a box of the same output. They go on by turns, so that a stencil's rims are done while the
+ * rows beside them are in the cache. The turns end at fixed places. It cannot tell which elements have arrived. */
 typedef struct {
     Kernel kernel;
-    int64_t filled_bytes, pattern, count;
+    int64_t filled_bytes, pattern, turns, count;
     int64_t table[]; /* For each box: its walk, and for each array of that, which of the kernel's it lies in and where. */
 } Boxes;
 
 typedef struct {
-    char *arrays[WALK_ARRAYS];
-    char walking[];
+    int64_t turns;
+    char walks[];
 } Boxing;
 
-INLINE const Kernel *walk_of_box(const int64_t *box) { return (const Kernel *)(intptr_t)*box; }
+INLINE const Kernel *walk_of(const int64_t *box) { return (const Kernel *)(intptr_t)*box; }
 
-static int64_t boxes_state_bytes(const Kernel *kernel) {
-    return CACHE_LINE_BYTES + sizeof(Boxing) + walk_of_box(((const Boxes *)kernel)->table)->state_bytes;
+INLINE const int64_t *next_box(const int64_t *box) { return box + 1 + 2 * walk_of(box)->arrays; }
+
+/* Each walk has one output, so their states are of one size. */
+INLINE void *state_of_box(const Boxes *boxes, Boxing *boxing, int64_t number) {
+    return boxing->walks + number * walk_of(boxes->table)->state_bytes;
 }
 
-static void begin_box(const int64_t *box, Boxing *boxing) {
-    char *own[WALK_ARRAYS];
-    for (int64_t n = 0; n < walk_of_box(box)->arrays; n++)
-        own[n] = boxing->arrays[box[1 + 2 * n]] + box[2 + 2 * n];
-    begin_walk(walk_of_box(box), boxing->walking, own);
+static int64_t boxes_state_bytes(const Kernel *kernel) {
+    const Boxes *boxes = (const Boxes *)kernel;
+    return CACHE_LINE_BYTES + sizeof(Boxing) + boxes->count * walk_of(boxes->table)->state_bytes;
 }
 
 static void begin_boxes(const Kernel *kernel, void *state, char *const *arrays) {
     const Boxes *boxes = (const Boxes *)kernel;
+    const int64_t *box = boxes->table;
     Boxing *boxing = aligned(state);
-    memcpy(boxing->arrays, arrays, kernel->arrays * sizeof *arrays);
+    boxing->turns = 0;
     fill_output(arrays[kernel->arrays - 1], boxes->filled_bytes, boxes->pattern);
-    begin_box(boxes->table, boxing);
+    for (int64_t number = 0; number < boxes->count; number++, box = next_box(box)) {
+        char *own[WALK_ARRAYS];
+        for (int64_t n = 0; n < walk_of(box)->arrays; n++)
+            own[n] = arrays[box[1 + 2 * n]] + box[2 + 2 * n];
+        begin_walk(walk_of(box), state_of_box(boxes, boxing, number), own);
+    }
 }
 
 static void add_to_boxes(const Kernel *kernel, void *state, int64_t end, const Fetch *fetch) {
-    const Kernel *first = walk_of_box(((const Boxes *)kernel)->table);
-    add_to_walk(first, ((Boxing *)aligned(state))->walking, (double)end / kernel->size * first->size, fetch);
+    const Boxes *boxes = (const Boxes *)kernel;
+    Boxing *boxing = aligned(state);
+    while (boxing->turns < boxes->turns && (boxing->turns + 1) * kernel->size / boxes->turns <= end) {
+        const int64_t *box = boxes->table;
+        boxing->turns++;
+        for (int64_t number = 0; number < boxes->count; number++, box = next_box(box)) {
+            int64_t size = walk_of(box)->size, row = ((const Walk *)walk_of(box))->table[0];
+            add_to_walk(walk_of(box), state_of_box(boxes, boxing, number), size / row * boxing->turns / boxes->turns * row, NULL);
+        }
+    }
 }
 
 static int finish_boxes(const Kernel *kernel, void *state) {
     const Boxes *boxes = (const Boxes *)kernel;
-    Boxing *boxing = aligned(state);
-    const int64_t *box = boxes->table;
     int flags = 0;
-    for (int64_t n = 0; n < boxes->count; n++, box += 1 + 2 * walk_of_box(box)->arrays) {
-        if (n)
-            begin_box(box, boxing);
-        flags |= finish_walk(walk_of_box(box), boxing->walking);
-    }
+    add_to_boxes(kernel, state, kernel->size, NULL);
+    for (int64_t number = 0; number < boxes->count; number++)
+        flags |= ((Walking *)aligned(state_of_box(boxes, aligned(state), number)))->flags;
     return flags;
 }
 
