@@ -34,6 +34,10 @@ _FEWEST_ROWS, _TILE_ELEMENTS = 4, 1024
 """A vector of results takes this many rows before it is stored, or as many as make up a tile."""
 _TURN_ELEMENTS = 1 << 14
 _PREFETCH_BYTES = 4096
+_ANY_LENGTH = 1 << 40
+_SIZE, _FIRST_FIELD, _FIRST_LENGTH = 3, 6, 13
+"""Places in the structures of `kernel.h` and `walk.h`."""
+_READABLE = frozenset(map(np.dtype, DTYPES))
 _DOUBLE = np.dtype(np.float64)
 
 Array: TypeAlias = NDArray[Any]
@@ -126,10 +130,31 @@ def bind(
 
 def run(program: Program, operands: Sequence[Array], out: Array | None = None) -> tuple[list[Array], int]:
     """Returns the outputs and the kernel's flags. It walks in the order of `out`, or else of the operands."""
+    shapes = {x.shape for x in operands[: program.operands - program.edges]} - {(), (1,)}
+    is_mapping = out is None and all(x.kind in ("values", "histogram") for x in program.outputs)
+    if is_mapping and len(shapes) == 1 and len(shape := shapes.pop()) == 1:
+        return _run_flat(program, operands, shape[0])
     layouts = tuple([(array.dtype, array.shape, array.strides) for array in operands])
     bound = _bind(program, layouts, None, None if out is None else (Layout.of(out),))
     outputs = bound.empty() if out is None else [out]
     return outputs, _native.run(bound.address, (*operands, *outputs))
+
+
+def _run_flat(program: Program, operands: Sequence[Array], length: int) -> tuple[list[Array], int]:
+    """The columns of particles have another length each time, so they are bound once and the plan is cut."""
+    count = program.operands - program.edges
+    layouts = [
+        (x.dtype, (_ANY_LENGTH,) if n < count and x.size != 1 else x.shape, x.strides)
+        for n, x in enumerate(operands)
+    ]
+    bound = _bind(program, tuple(layouts), None, None)
+    kernel = walk = bound.plans[-1].copy()
+    if is_counted := len(bound.plans) > 1:
+        kernel = bound.plans[0].copy()
+        kernel[_FIRST_FIELD] = walk.ctypes.data
+    kernel[_SIZE] = walk[_SIZE] = walk[_FIRST_LENGTH] = length
+    outputs = bound.empty() if is_counted else [np.empty(length, x.dtype) for x in bound.outputs]
+    return outputs, _native.run(kernel.ctypes.data, (*operands, *outputs))
 
 
 @lru_cache(4096)
@@ -212,7 +237,7 @@ def bound_by(
     walk: Sequence[tuple[int, int]],
 ) -> Bound:
     """The first of the plans is the kernel, and it points to the others."""
-    size, state_bytes = plans[0][3:5].tolist()
+    size, state_bytes = plans[0][_SIZE : _SIZE + 2].tolist()
     return Bound(plans[0].ctypes.data, size, state_bytes, (*outputs,), (*operands,), (*walk,), (*plans,))
 
 
@@ -224,7 +249,7 @@ def plan(kind: str, size: int, arrays: int, *fields: int) -> Array:
 
 
 def _is_readable(layout: Layout) -> bool:
-    return layout.dtype.name in DTYPES and layout.dtype.isnative and len(layout.shape) == len(layout.strides)
+    return layout.dtype in _READABLE and len(layout.shape) == len(layout.strides)
 
 
 def _walk(
@@ -261,7 +286,7 @@ def _walk(
     accesses = [_access(x, stride, prod(whole or shape)) for x, stride in zip(arrays, fastest, strict=True)]
     for n in any_strides:
         if prod(arrays[n].shape) > 1:
-            accesses[n] = Access(arrays[n].dtype.name, loops.SCATTERED)
+            accesses[n] = Access(arrays[n].dtype.char, loops.SCATTERED)
     operands = len(arrays) - len(program.outputs)
     for n in range(operands, len(arrays)):
         spacing = 0 if line_axes else 1 if fastest[n] == arrays[n].dtype.itemsize else loops.SCATTERED

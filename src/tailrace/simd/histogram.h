@@ -1,6 +1,6 @@
 /* The kernel that adds up samples in the bins of a histogram of any number of axes. A walk computes the samples. */
 
-#define HISTOGRAM_AXES 40
+#define HISTOGRAM_AXES 66
 #define HISTOGRAM_BATCH 512
 #define EVEN_MARGIN 0.25
 /* An addition to a bin waits for the one before it. So up to FEW_BINS bins have several counters each, which

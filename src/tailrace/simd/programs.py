@@ -35,7 +35,7 @@ OUTPUTS: dict[str, tuple[str, ...]] = {
     **dict.fromkeys(["histogram", "bincount"], ("float64",)),
 }
 """The types that each kind of output may have."""
-MOST_OPERANDS, MOST_STEPS, MOST_OUTPUTS = 48, 128, 40
+MOST_OPERANDS, MOST_STEPS, MOST_OUTPUTS = 66, 128, 40
 """They keep the time to compile a program short."""
 
 _SLOW = {"divide": 4, "sqrt": 6}

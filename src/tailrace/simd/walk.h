@@ -36,7 +36,7 @@ INLINE int restore_modes(Modes old) {
 /* A state may lie anywhere, so each has a cache line to spare. */
 INLINE void *aligned(void *state) { return (char *)state + -(uintptr_t)state % CACHE_LINE_BYTES; }
 
-#define WALK_ARRAYS 96
+#define WALK_ARRAYS 136
 #define WALK_AXES (PyBUF_MAX_NDIM + 2)
 #define RUNNING_BYTES (3 * 8 * 16)
 

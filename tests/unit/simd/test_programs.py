@@ -273,3 +273,21 @@ def test_the_scatter_follows_a_profile_without_a_second_pass():
     (table,), flags = in_stretches(bound, [arriving], arrive())
     assert not flags
     np.testing.assert_allclose(table[1:], np.cov(rows.T, ddof=0) * len(rows), 1e-7)
+
+
+def test_columns_of_any_length_share_one_binding():
+    scaled = Program(2, (Step("multiply", "float64", (0, 1)),), (Output("values", (2,), "float64"),))
+    counts, edges = (
+        Program(2, (), (Output("histogram", (0,), "float64"),), (), 1),
+        np.array([0.0, 7, 600, 700]),
+    )
+    binding._bind.cache_clear()
+    for length in 2, 4, 17, 512, 5000:
+        column = np.arange(2.0 * length)[::2]
+        np.testing.assert_array_equal(
+            binding.run(scaled, [column, np.array(3.0)])[0], [3 * column], strict=True
+        )
+        np.testing.assert_array_equal(
+            binding.run(counts, [column, edges])[0][0][0], np.histogram(column, edges)[0]
+        )
+    assert binding._bind.cache_info().misses == 2

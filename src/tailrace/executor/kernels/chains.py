@@ -25,7 +25,7 @@ FUNCTIONS: dict[Any, str] = {
 """What a step can do, and in which kinds of type."""
 DTYPES = SINGLE, DOUBLE = np.dtype(np.float32), np.dtype(np.float64)
 READABLE = frozenset(map(np.dtype, programs.DTYPES))
-MOST_OPERANDS, MOST_STEPS = programs.MOST_OPERANDS - 8, programs.MOST_STEPS - 8
+MOST_OPERANDS, MOST_STEPS = 40, programs.MOST_STEPS - 8
 """A program has room for a variance or a histogram too."""
 FEW_ELEMENTS = 1 << 10
 """So few values are left to NumPy, which gives the same bits and needs no compiling."""

@@ -5,6 +5,7 @@ No raw sum of squares is ever formed: near 1e19 it would overflow float32, and d
 
 import math
 from functools import lru_cache
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -77,14 +78,14 @@ def scatter_kernel(piece: Layout, feature_axes: tuple[int, ...], rank: int | Non
             axes[-1][0] *= shape[axis]
         else:
             axes.append([shape[axis], strides[axis]])
-    offsets = np.zeros(1, int)
+    offsets = [0]
     for axis in feature_axes:
-        offsets = np.add.outer(offsets, strides[axis] * np.arange(shape[axis])).ravel()
+        offsets = [offset + index * strides[axis] for offset in offsets for index in range(shape[axis])]
     features, padded = len(offsets), [*offsets, *[0] * (-len(offsets) % LANES)]
     head = dtype.itemsize, size // features, features, len(axes), -1 if rank is None else rank
     table = Layout.dense(np.float64, (features + 1, features), (0, 1))
     walk = [(axis, shape[axis]) for axis in (*sample_axes, *feature_axes)]
-    return bound_by([plan("scatter", size, 2, *head, *np.ravel(axes), *padded)], [piece], [table], walk)
+    return bound_by([plan("scatter", size, 2, *head, *chain(*axes), *padded)], [piece], [table], walk)
 
 
 def _sample_axes(piece: Layout, feature_axes: tuple[int, ...]) -> list[int]:
