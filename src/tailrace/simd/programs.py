@@ -1,7 +1,7 @@
 """A program says what a kernel computes. It is plain data, so a rank can be sent one."""
 
 from collections.abc import Hashable, Iterable, Mapping, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -146,8 +146,8 @@ def weighted_term(
     return []
 
 
-def cost(program: Program, dtypes: Sequence[np.dtype[Any]]) -> int:
-    """Roughly how many additions an element costs, apart from reading it. `dtypes` are the operands'."""
+def cost(program: Program) -> int:
+    """Roughly how many additions an element costs, apart from reading it."""
     total = sum(
         _COMPLEX_COSTS.get(function, 2) if dtype in COMPLEXES else _SLOW.get(function, 1)
         for function, dtype, _ in program.steps
@@ -157,6 +157,4 @@ def cost(program: Program, dtypes: Sequence[np.dtype[Any]]) -> int:
         total += {"variance": 4, "histogram": 30 * len(slots), "bincount": 30}.get(kind, 2) * (
             1 + (dtype in COMPLEXES)
         )
-    kinds = dict(enumerate(x.kind for x in (*dtypes, *[np.dtype(step.dtype) for step in program.steps])))
-    weighted = sum(bool(weighted_term(x, program.steps, program.operands, kinds)) for x in program.outputs)
-    return total - weighted * _COMPLEX_COSTS["multiply"] // 2
+    return total

@@ -7,7 +7,7 @@ import tailrace
 from tests.cluster.playing import published, run, values
 
 RNG = np.random.default_rng(0)
-ONE_STEP = RNG.normal(size=(32, 12, 32, 32))
+ONE_STEP = RNG.normal(size=(32, 36, 32, 32))
 F = np.broadcast_to(ONE_STEP, (9, *ONE_STEP.shape))
 """Every step is the same, so the results must be the same to the bit, whoever has summed."""
 JACOBIAN, SPEED = RNG.uniform(1, 2, (32, 1, 32, 1)), np.linspace(-3, 3, 32)[:, None]
@@ -25,7 +25,7 @@ def test_sums_count_once_through_a_kill_and_no_other_job_changes_a_bit():
             )
             job = client.submit({"flow": flow, "total": total})
             assert job.contract.arrays["f"].sent == "sums"
-            assert ranks.put(2) == [job.contract.arrays["f"].nbytes] * 2 == [2 * 2 * 32 * 12 * 8] * 2
+            assert ranks.put(2) == [job.contract.arrays["f"].nbytes] * 2 == [2 * 2 * 32 * 36 * 8] * 2
             change = client.submit({"change": abs(f - f.lag(1)).max(axis=(1, 2, 3, 4))}, name="change")
             assert ranks.put(3)[-1] == ONE_STEP.nbytes
             change.cancel()

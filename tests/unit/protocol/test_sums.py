@@ -223,14 +223,19 @@ def test_three_moments_are_one_loop_and_a_hundredth_of_the_bytes(large):
 
 def test_sums_that_together_cost_more_than_the_copy_are_all_left_to_the_workers(large):
     sent, why = outcome(large, moments(large.arrays["f"], 12))
-    assert sent == 12 * [{"elements"}] and "the 12 reductions of all jobs would cost put" in why
+    assert sent == 12 * [{"elements"}] and "the 12 reductions of all jobs and any summaries would" in why
+
+
+def test_a_summary_of_the_whole_block_leaves_no_time_for_sums(large):
+    sent, why = outcome(large, moments(f := large.arrays["f"], 1) | {"alert": tailrace.alert(f)})
+    assert sent == [{"elements"}, {"summary"}] and "would cost put" in why
 
 
 def test_elements_that_are_sent_anyway_replace_no_copy(large):
     f = large.arrays["f"]
     sent, why = outcome(large, moments(f) | {"change": tailrace.derivative(f).sum(axis=VELOCITY)})
     assert sent == 4 * [{"elements"}] and "100% of those elements are needed anyway" in why
-    beside = {"line": f[:, 3, 4, 5], "alert": tailrace.alert(f), "phi": large.arrays["phi"]}
+    beside = {"line": f[:, 3, 4, 5], "alert": tailrace.alert(f[:, :, :4]), "phi": large.arrays["phi"]}
     flux = {"flux": (f * large.arrays["phi"][..., None, None]).sum(axis=VELOCITY)}
     assert outcome(large, flux | beside)[0] == [{"sum"}, {"elements"}, {"summary"}, {"elements"}]
 

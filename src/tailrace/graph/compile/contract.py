@@ -132,6 +132,7 @@ def _reasons(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, set[str]]
         if is_made:
             reason = f"the ranks reduce it, since {together} should cost put {cost:.0%} of the copy"
         elif is_dear:
+            together += " and any summaries"
             reason = f"the workers reduce it, since {together} would cost put {cost:.0%} of the copy"
         else:
             reason = f"the workers reduce it, since {1 - replaced:.0%} of those elements are needed anyway"

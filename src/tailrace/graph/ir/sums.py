@@ -153,10 +153,9 @@ def _spec(
     element_bytes, sizes = sum(x.item_bytes for x in filling), parts.sizes()
     if sum_costs.LEAST_SHRINKAGE * partial_bytes.sum() > element_bytes * sizes.sum():
         raise _Declined("its partial results are not much smaller than the elements")
-    operations = cost(program, [x.dtype if isinstance(x, Expression) else readable(x).dtype for x in given])
     typical = int(sizes.argsort()[len(sizes) // 2])
     work, start = sum_costs.percents(
-        operations, int(sizes[typical]), element_bytes, int(partial_bytes[typical])
+        cost(program), int(sizes[typical]), element_bytes, int(partial_bytes[typical])
     )
     if (percent := start + max(work, round(100 * sum_costs.READ_SHARE))) > 100:
         raise _Declined(f"it would cost put {percent:,}% of the copy")

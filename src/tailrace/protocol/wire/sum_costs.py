@@ -1,9 +1,11 @@
 """Whether a rank makes its sums: only where they cost `put` no more than the copy that they replace.
 
 Costs are shares of the time that copying the same elements takes. They come from counts alone, so the
-scheduler and every rank find the same on any processor. The sums that have one lead share a pass over memory,
-and are made either all or not at all. Fewer pipelines never turn a sum into elements, which the plan of
-memory relies on.
+scheduler and every rank find the same on any processor. They suit a core that copies about 10 GB/s, which is
+less than a lone rank does and more than the ranks of a full node do.
+
+The sums that have one lead share a pass over memory, and are made either all or not at all. Fewer pipelines
+never turn a sum into elements, which the plan of memory relies on.
 """
 
 from collections import Counter, defaultdict
@@ -17,12 +19,12 @@ from tailrace.protocol.control.jobs import Read
 
 OPERATION_BYTES = 0.4
 """One addition on each element takes as long as copying this many bytes for each."""
-START_BYTES = 128 << 10
-"""Starting a pass takes as long as copying this much."""
+START_BYTES = 512 << 10
+"""With the cold caches of a put, starting a pass takes as long as copying this much."""
 READ_SHARE = 0.5
 """Reading from memory takes this share of a copy. It overlaps with the arithmetic."""
-SURVEY_SHARE = 0.3
-"""The arithmetic of one summary, which hides behind the copy if there is one."""
+SURVEY_SHARE = 0.6
+"""What a summary adds to a pass of sums. Beside a copy it is free, since the two share a loop."""
 LEAST_SHRINKAGE = 8
 """A partial result must be this many times smaller than its elements."""
 
@@ -134,9 +136,9 @@ def _pass(box: Box, specs: Mapping[Read, SumSpec], surveys: float) -> _Pass:
         operands.append({_Place(x.array, own): x.item_bytes for x, own in large if x.is_changing})
         static_bytes |= {_Place(x.array, own): x.item_bytes for x, own in large if not x.is_changing}
     reading = READ_SHARE * (1 + sum(static_bytes.values()) / min(sum(own.values()) for own in operands))
-    work = sum(spec.work_percent for spec in specs.values()) / 100 + SURVEY_SHARE * surveys
+    work = sum(spec.work_percent for spec in specs.values()) / 100
     start = max(spec.start_percent for spec in specs.values()) / 100
-    return _Pass(list(specs), start + max(work, reading), operands)
+    return _Pass(list(specs), start + max(work, reading) + SURVEY_SHARE * surveys, operands)
 
 
 def _share_left(item_bytes: Mapping[_Place, int], taken: Mapping[_Place, int]) -> float:
