@@ -51,13 +51,13 @@ def _milestones(pipeline: Pipeline, run_state: RunState) -> object:
     if (cursor := run_state.cursors.get(pipeline.id)) is None:
         return None
     watermark = run_state.watermark_of(pipeline)
-    # A restart may go on from any step of a pipeline that drains.
+    # A restart may go on from any step of a pipeline that drains, or that still has an earlier run's state.
     is_ending = cursor.is_draining or watermark.step >= run_state.end_of(pipeline)
     return (
         cursor.first,
         cursor.end,
-        is_ending and watermark.step,
-        watermark.state_version if watermark.state_version in (None, RESUMED) else watermark.since,
+        watermark.step if is_ending or watermark.state_version == RESUMED else None,
+        watermark.state_version is None or min(0, watermark.state_version),
         watermark.checkpoints,
         watermark.copies,
         bool(watermark.capture_index and watermark.capture_index.events),
