@@ -90,3 +90,14 @@ def test_an_engine_that_fills_a_core_sheds_its_costliest_pipeline(monkeypatch, r
         rounds.now_ns += rest_ns
         rounds.step(20 * MS, 30 * MS)
     assert list(rounds.clocks.crowding()) == rounds.sheets[1:] * is_crowded
+
+
+@pytest.mark.parametrize(("threads", "is_crowded"), [(1, True), (2, False)])
+def test_scans_crowd_an_engine_only_if_they_find_no_work_for_a_second_thread(
+    monkeypatch, threads, is_crowded
+):
+    rounds = Rounds(monkeypatch)
+    monkeypatch.setattr(timesheets.time, "process_time_ns", lambda: threads * rounds.now_ns)
+    rounds.now_ns += timesheets.CROWDED_NS
+    rounds.clocks.end_scan(zip(rounds.sheets, (0.6, 0.4), strict=True))
+    assert list(rounds.clocks.crowding()) == rounds.sheets[:1] * is_crowded

@@ -16,11 +16,13 @@ import numpy as np
 from tailrace.executor.engine import _scan
 from tailrace.executor.kernels.scanning import Pending, Scan, as_scan
 
-THREAD_BYTES = 4 << 20
+MOST_THREADS = 8
+THREAD_BYTES = 8 << 20
 """A further thread is started for each so many bytes that the passes read, as far as there are cores."""
-BATCH_BYTES = 256 << 20
+BATCH_BYTES = 128 << 20
+"""A scan takes no further piece once there is one for each core, and its kernels read this much on each."""
 OUTPUT_BYTES = 4 << 20
-"""A scan takes no further piece once it has the former to read, or the latter to write."""
+"""Nor does it once they write this much in all."""
 LEADING_STATE_BYTES = 16 << 10
 """As in `scan.c`. A kernel with a larger state goes before the others."""
 MOST_BINDINGS = 1024
@@ -181,30 +183,30 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
     """The arguments of the native scan. Its passes are also added to `taken`."""
     pieces: list[list[Any]] = []
     read_bytes = output_bytes = 0
+    cores = min(MOST_THREADS, len(os.sched_getaffinity(0)))
     for number, partition in dict.fromkeys((step.step, key) for step in steps for key in step.waiting):
-        piece, largest_bytes = list[Any](), 0
+        piece: list[Any] = []
         for step in steps:
             passes = step.waiting.pop(partition, ()) if step.step == number else ()
             taken += [(step, *waiting) for waiting in passes]
             for task, binding, sources in passes:
                 if isinstance(binding, Pending):
                     piece.append((binding.bound.address, _in_order(len(sources)), sources))
-                    largest_bytes = max(largest_bytes, binding.value.nbytes)
+                    read_bytes += binding.value.nbytes
                     continue
                 if (start := step.head_starts.pop(task.number, None)) and start.fits(binding, sources):
                     sources.append(start.sources[-1])
+                    read_bytes += int(binding.read_bytes * (1 - start.reached / binding.scan.bound.size))
                     piece.append(start.until(-1))
                     continue
                 sources.append(np.ndarray(*binding.output))
                 piece.append((binding.address, binding.places, sources))
-                largest_bytes = max(largest_bytes, binding.read_bytes)
+                read_bytes += binding.read_bytes
                 output_bytes += binding.output_bytes
         pieces.append(piece)
-        read_bytes += largest_bytes
-        if read_bytes >= BATCH_BYTES or output_bytes >= OUTPUT_BYTES:
+        if min(len(pieces), read_bytes // BATCH_BYTES) >= cores or output_bytes >= OUTPUT_BYTES:
             break
-    threads = min(len(pieces), read_bytes // THREAD_BYTES)
-    return pieces, min(threads, len(os.sched_getaffinity(0))) if threads > 1 else 1
+    return pieces, min(cores, read_bytes // THREAD_BYTES)
 
 
 @cache

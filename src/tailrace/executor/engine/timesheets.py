@@ -22,8 +22,10 @@ LONG_STEP_NS = 100_000_000
 
 Tasks run in one thread, so the others would wait for them. The scan has more threads, and does not count.
 """
-CROWDED_SHARE, CROWDED_NS = 0.7, 2_000_000_000
-"""An engine whose tasks take this share of a core for this long is near its limit, and sheds a pipeline."""
+CROWDED_SHARE, CROWDED_NS = 0.85, 2_000_000_000
+"""An engine that works in one thread for this share of this time is near its limit, and sheds a pipeline."""
+PARALLEL_CORES = 1.5
+"""A scan that has used fewer counts as one thread's work. A worker with a single rank has no other kind."""
 LEAST_SHED_SHARE = 1 / 16
 """A pipeline that takes less of a core is not worth a process."""
 
@@ -87,8 +89,8 @@ class Clocks:
         self._scheduled_ns: tuple[int, int] | None = None
         self._cpu_ns, self._wall_ns = time.process_time_ns(), time.monotonic_ns()
         self._round_began_ns = self._window_began_ns = self._wall_ns
-        self._task_cpu_ns = defaultdict[Timesheet, int](int)
-        """Since the window began."""
+        self._serial_ns = defaultdict[Timesheet, int](int)
+        """The CPU time of the work in one thread, since the window began."""
 
     def scheduled_ns(self) -> tuple[int, int]:
         """For how long the thread has had a core, and waited for one. Both are 0 unless the kernel counts."""
@@ -111,13 +113,15 @@ class Clocks:
         sheet.spent.cpu_ns += cpu_ns
         sheet.spent.task_cpu_ns += cpu_ns
         sheet.spent.turns_ns += wall_ns
-        self._task_cpu_ns[sheet] += cpu_ns
+        self._serial_ns[sheet] += cpu_ns
 
     def end_scan(self, shares: Iterable[tuple[Timesheet, float]]) -> None:
         cpu_ns, wall_ns = self._lap()
         for sheet, share in shares:
             sheet.spent.cpu_ns += int(share * cpu_ns)
             sheet.spent.turns_ns += int(share * wall_ns)
+            if cpu_ns < PARALLEL_CORES * wall_ns:
+                self._serial_ns[sheet] += int(share * cpu_ns)
 
     def leave_round(self, sheet: Timesheet, step: int) -> None:
         """The pipeline has done all that it can in this round."""
@@ -125,11 +129,11 @@ class Clocks:
         sheet.wall_ns[step] += wall_ns
 
     def crowding(self) -> Iterable[Timesheet]:
-        """The costliest pipeline, once a window has ended in which the tasks have nearly filled a core."""
+        """The costliest pipeline, once a window has ended in which that work has nearly filled a core."""
         if (window_ns := self._wall_ns - self._window_began_ns) < CROWDED_NS:
             return ()
-        by_sheet, self._task_cpu_ns, self._window_began_ns = (
-            self._task_cpu_ns,
+        by_sheet, self._serial_ns, self._window_began_ns = (
+            self._serial_ns,
             defaultdict(int),
             self._wall_ns,
         )
