@@ -65,15 +65,16 @@ def test_an_average_covers_every_step_since_the_time_last_went_back(seed, is_lar
     check_averages(seed)
 
 
-@pytest.mark.parametrize("seed", range(5, 9))
-def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(seed, monkeypatch):
+def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(monkeypatch):
+    """Not every seed gives a standby a mean to rebuild."""
     monkeypatch.setattr(campaign, "recipe", recipe_in_floats)
     monkeypatch.setattr(memory_plan, "RUN_AHEAD_SHARE", 0)
     monkeypatch.setattr(logs, "SMALL_BYTES", 0)
     monkeypatch.setattr(logs, "log_length", lambda *sizes: 4)
     monkeypatch.setattr(packing, "APART_BYTES", 1)
     monkeypatch.setattr(packing, "rebuild", rebuild := mock.Mock(wraps=packing.rebuild))
-    check_averages(seed)
+    for seed in range(5, 9):
+        check_averages(seed)
     assert rebuild.called
 
 
