@@ -5,8 +5,9 @@ import os
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from copy import deepcopy
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 from multiprocessing.connection import Connection, wait
 from typing import Any, Self
 
@@ -77,12 +78,9 @@ class Ranks:
         self.field, self.ranks, self.index = field, ranks, index
         self.arrivals = np.frombuffer(arrivals, np.int64)
         self.chunks = [[field.variant(rank, number) for number in range(VARIANTS)] for rank in ranks]
+        self.copies = [deepcopy(variants[0]) for variants in self.chunks]
         self.connect = tailrace.Bridge  # Imports now, outside the measured join time and memory.
         self.bridges: list[Any] = []
-
-    @cached_property
-    def copies(self) -> list[np.ndarray]:
-        return [variants[0].copy(order="K") for variants in self.chunks]
 
     def reference(self) -> Reference | None:
         pairs = zip(self.ranks, self.chunks, strict=True)
