@@ -327,7 +327,8 @@ def _access(layout: Layout, stride: int, size: int) -> Access:
         spacing = loops.NUMBER
     elif rest or not 0 <= spacing * (1 + (dtype.kind == "c")) <= loops.WIDEST_SPACING:
         spacing = loops.SCATTERED
-    return Access(dtype.char, spacing, spacing > 0 and prod(layout.shape) == size)
+    needs_fetching = abs(stride) >= loops.CACHE_LINE_BYTES if spacing == loops.SCATTERED else spacing > 0
+    return Access(dtype.char, spacing, needs_fetching and prod(layout.shape) == size)
 
 
 def _variance(

@@ -24,7 +24,8 @@ WIDEST_SPACING = 4
 RUNNING_BYTES = 3 * 8 * LANES
 """The room for an output's running results between two calls."""
 
-_CACHE_LINE_BYTES = 64
+CACHE_LINE_BYTES = 64
+_ELEMENTS_AHEAD = 48
 _ALL = "splat (i1 true)"
 _BLOCK, _WHOLE_LINE = 1, 3
 """What a box may end, as in `walk.h`."""
@@ -231,6 +232,22 @@ class _Loops(Code):
         if spacing in (NUMBER, 0):
             places = [self._moved(row, str(part * real.itemsize)) for part in parts]
             names = [self.splat(scalar, self.let(f"load {scalar}, ptr {place}, align 1")) for place in places]
+        elif (
+            spacing == SCATTERED and mask == _ALL
+        ):  # Processors gather more slowly than they load one by one.
+            stride, names = self._strides[0][n], ["poison" for _ in parts]
+            place = self._moved(row, self.let(f"mul i64 {at}, {stride}"))
+            ahead = self.let(f"mul i64 {stride}, {_ELEMENTS_AHEAD}")
+            for lane in range(LANES):
+                self._prefetch(self._moved(place, ahead), int(is_fetched))
+                for p in parts:
+                    one = self.let(
+                        f"load {scalar}, ptr {self._moved(place, str(p * real.itemsize))}, align 1"
+                    )
+                    names[p] = self.let(
+                        f"insertelement {self.vector(real)} {names[p]}, {scalar} {one}, i32 {lane}"
+                    )
+                place = self._moved(place, stride)
         elif spacing == SCATTERED:
             vector, intrinsic = self.vector(real), f"masked.gather.v{LANES}{suffix}.v{LANES}p0"
             others = ("i32", "1"), (self.vector(BOOL), mask), (vector, absent)
@@ -286,7 +303,7 @@ class _Loops(Code):
         return f"<{LANES} x ptr>", self.let(f"getelementptr i8, ptr {first}, {vector} {offsets}")
 
     def _prefetch(self, place: str, size_bytes: int) -> None:
-        for offset in range(0, size_bytes, _CACHE_LINE_BYTES):
+        for offset in range(0, size_bytes, CACHE_LINE_BYTES):
             hints = ("i32", "0"), ("i32", "3"), ("i32", "1")
             self.call("void", "prefetch.p0", ("ptr", self._moved(place, str(offset))), *hints)
 

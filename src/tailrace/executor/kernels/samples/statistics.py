@@ -159,7 +159,7 @@ def block_histogram(block: Any, bins_and_range: Sequence[Any], weights: Any = No
     if not (is_plain and np.size(bins) > 1 and np.allclose(widths := np.diff(bins), widths[0], atol=0)):
         return np.asarray(np.histogram(block, bins, limits, weights=weights)[0][None])
     counting, edges = Histogram(np.dtype(np.intp)), np.histogram_bin_edges([], bins)
-    return counting.finish(start_on_chunks(counting, 1, block, edges))[None]
+    return counting.finish(counting.start([[block]], edges))[None]
 
 
 @dataclass(frozen=True)
