@@ -19,6 +19,7 @@ from tailrace.simd import _native, loops
 from tailrace.simd.compiler import compiled
 from tailrace.simd.loops import Access, Nest
 from tailrace.simd.programs import DTYPES, Output, Program, Step, check
+from tailrace.simd.vectors import LANES
 
 OVERFLOWED, UNDERFLOWED, GAVE_UP = 1, 2, 4
 """What a kernel may return, as in `kernel.h`."""
@@ -32,6 +33,7 @@ So squares about it lose at most four bits more than squares about the true mean
 """
 _FEWEST_ROWS, _TILE_ELEMENTS = 4, 1024
 """A vector of results takes this many rows before it is stored, or as many as make up a tile."""
+_FEW_LANES = 4
 _TURN_ELEMENTS = 1 << 14
 _PREFETCH_BYTES = 4096
 _ANY_LENGTH = 1 << 40
@@ -291,7 +293,11 @@ def _walk(
     for n in range(operands, len(arrays)):
         spacing = 0 if line_axes else 1 if fastest[n] == arrays[n].dtype.itemsize else loops.SCATTERED
         accesses[n] = Access(arrays[n].dtype.char, spacing)
-    nest = Nest(program.steps, program.outputs, tuple(accesses), line_axes, takes_rows, bool(whole))
+    is_short = 0 < (line if line_axes else lengths[0] if lengths else 1) <= _FEW_LANES and not (
+        whole or any_strides
+    )
+    lanes = _FEW_LANES if is_short else LANES
+    nest = Nest(program.steps, program.outputs, tuple(accesses), line_axes, takes_rows, bool(whole), lanes)
     while len(lengths) < nest.depth:
         lengths, strides = [*lengths, 1], [*strides, fastest]
     # A block is whole rows or planes where that can be, so that it takes one call.

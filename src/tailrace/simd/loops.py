@@ -51,6 +51,8 @@ class Nest(NamedTuple):
     """Whether axis 0 is kept and axis 1 is reduced."""
     aligns_rows: bool = False
     """Whether each row of a line starts in the first lane, which suits rows that are never merged."""
+    lanes: int = LANES
+    """Fewer serve for short lines or rows, and give the same bits, since the others would stay idle."""
 
     @property
     def depth(self) -> int:
@@ -76,6 +78,7 @@ def source(nest: Nest, name: str) -> str:
 class _Loops(Code):
     def __init__(self, nest: Nest) -> None:
         super().__init__()
+        self.lanes = nest.lanes
         self.variables: list[str] = []
         self._nest, count = nest, len(nest.arrays)
         self._operands = count - len(nest.outputs)
@@ -142,7 +145,7 @@ class _Loops(Code):
                 self._reduce_line(axis - 1, inner)
             return
         lane = self.let("load i64, ptr %next_lane")
-        after = self.let(f"and i64 {self.let(f'add i64 {lane}, {self._counts[0]}')}, {LANES - 1}")
+        after = self.let(f"and i64 {self.let(f'add i64 {lane}, {self._counts[0]}')}, {self.lanes - 1}")
         self.lines.append(f"store i64 {0 if self._nest.aligns_rows else after}, ptr %next_lane")
         for _, mask, values in self._values(places, self.let(f"sub i64 0, {lane}")):
             self._accumulate(values, mask)
@@ -179,7 +182,7 @@ class _Loops(Code):
                 self._set(carried, self.choose(goes_on, error, zero))
         else:
             self._store(n, place, "0", _ALL, self._fold(output, total, old))
-        self.lanes = LANES
+        self.lanes = self._nest.lanes
 
     def _neutral(self, output: Output) -> Value:
         return self.constant(dtype := np.dtype(output.dtype), neutral(output.kind, dtype))
@@ -238,7 +241,7 @@ class _Loops(Code):
             stride, names = self._strides[0][n], ["poison" for _ in parts]
             place = self._moved(row, self.let(f"mul i64 {at}, {stride}"))
             ahead = self.let(f"mul i64 {stride}, {_ELEMENTS_AHEAD}")
-            for lane in range(LANES):
+            for lane in range(self.lanes):
                 self._prefetch(self._moved(place, ahead), int(is_fetched))
                 for p in parts:
                     one = self.let(
@@ -249,7 +252,7 @@ class _Loops(Code):
                     )
                 place = self._moved(place, stride)
         elif spacing == SCATTERED:
-            vector, intrinsic = self.vector(real), f"masked.gather.v{LANES}{suffix}.v{LANES}p0"
+            vector, intrinsic = self.vector(real), f"masked.gather.v{self.lanes}{suffix}.v{self.lanes}p0"
             others = ("i32", "1"), (self.vector(BOOL), mask), (vector, absent)
             names = [
                 self.call(vector, intrinsic, self._places(n, row, at, p * real.itemsize), *others)
@@ -257,16 +260,20 @@ class _Loops(Code):
             ]
         else:
             apart = spacing * len(parts)
-            vector = f"<{LANES * apart} x {scalar}>"
+            vector = f"<{self.lanes * apart} x {scalar}>"
             place = self._moved(row, self.let(f"mul i64 {at}, {spacing * dtype.itemsize}"))
             if is_fetched:
-                self._prefetch(self._moved(place, self._aheads[n]), LANES * spacing * dtype.itemsize)
+                self._prefetch(self._moved(place, self._aheads[n]), self.lanes * spacing * dtype.itemsize)
             if mask == _ALL and spacing == 1:
                 whole = self.let(f"load {vector}, ptr {place}, align 1")
             else:
                 others = ("i32", "1"), self._widened(mask, apart, len(parts)), (vector, absent)
-                whole = self.call(vector, f"masked.load.v{LANES * apart}{suffix}.p0", ("ptr", place), *others)
-            names = [self.shuffle(vector, whole, "poison", range(p, LANES * apart, apart)) for p in parts]
+                whole = self.call(
+                    vector, f"masked.load.v{self.lanes * apart}{suffix}.p0", ("ptr", place), *others
+                )
+            names = [
+                self.shuffle(vector, whole, "poison", range(p, self.lanes * apart, apart)) for p in parts
+            ]
         return self.convert(Value(real, tuple(names)), BOOL) if dtype == BOOL else Value(dtype, tuple(names))
 
     def _store(self, n: int, row: str, at: str, mask: str, value: Value) -> None:
@@ -278,7 +285,11 @@ class _Loops(Code):
                 places = self._places(n, row, at, number * real.itemsize)
                 others = ("i32", "1"), (self.vector(BOOL), mask)
                 self.call(
-                    "void", f"masked.scatter.v{LANES}{suffix}.v{LANES}p0", (vector, part), places, *others
+                    "void",
+                    f"masked.scatter.v{self.lanes}{suffix}.v{self.lanes}p0",
+                    (vector, part),
+                    places,
+                    *others,
                 )
             return
         count, place = self.lanes * len(parts), self._moved(row, self.let(f"mul i64 {at}, {dtype.itemsize}"))
@@ -292,15 +303,15 @@ class _Loops(Code):
 
     def _widened(self, mask: str, apart: int, parts: int) -> tuple[str, str]:
         """The mask for the memory of elements that are so many scalars apart, and have so many parts."""
-        picks = [n // apart if n % apart < parts else LANES for n in range(LANES * apart)]
+        picks = [n // apart if n % apart < parts else self.lanes for n in range(self.lanes * apart)]
         return f"<{len(picks)} x i1>", self.shuffle(self.vector(BOOL), mask, ZERO, picks)
 
     def _places(self, n: int, row: str, at: str, offset: int) -> tuple[str, str]:
-        stride, vector = self._strides[0][n], f"<{LANES} x i64>"
+        stride, vector = self._strides[0][n], f"<{self.lanes} x i64>"
         first = self._moved(self._moved(row, self.let(f"mul i64 {at}, {stride}")), str(offset))
-        lanes = ", ".join(f"i64 {lane}" for lane in range(LANES))
+        lanes = ", ".join(f"i64 {lane}" for lane in range(self.lanes))
         offsets = self.let(f"mul {vector} {self.splat('i64', stride)}, <{lanes}>")
-        return f"<{LANES} x ptr>", self.let(f"getelementptr i8, ptr {first}, {vector} {offsets}")
+        return f"<{self.lanes} x ptr>", self.let(f"getelementptr i8, ptr {first}, {vector} {offsets}")
 
     def _prefetch(self, place: str, size_bytes: int) -> None:
         for offset in range(0, size_bytes, CACHE_LINE_BYTES):
@@ -312,19 +323,22 @@ class _Loops(Code):
         count, label = self._counts[0], f"row{len(self.lines)}"
         self.variables.append(f"%{label}.at = alloca i64")
         self.lines += [f"store i64 {first}, ptr %{label}.at"]
-        last = self.let(f"sub i64 {count}, {LANES}")
-        with self._repeat(f"%{label}.at", LANES, "slt", count) as at:
+        last = self.let(f"sub i64 {count}, {self.lanes}")
+        with self._repeat(f"%{label}.at", self.lanes, "slt", count) as at:
             inside = self.let(f"icmp sge i64 {at}, 0"), self.let(f"icmp sle i64 {at}, {last}")
             is_whole = f"and i1 {inside[0]}, {inside[1]}"
-            with self._when(is_whole), self._repeat(f"%{label}.at", LANES, "sle", last) as at:
+            with self._when(is_whole), self._repeat(f"%{label}.at", self.lanes, "sle", last) as at:
                 yield at, _ALL
             at = self.let(f"load i64, ptr %{label}.at")
             with self._when(f"icmp slt i64 {at}, {count}"):
                 left = self.let(f"sub i64 {count}, {at}")
-                left = self.call("i64", "umin.i64", ("i64", left), ("i64", str(LANES)))
+                left = self.call("i64", "umin.i64", ("i64", left), ("i64", str(self.lanes)))
                 before = self.call("i64", "smin.i64", ("i64", at), ("i64", "0"))
                 low, high = [self.splat("i32", self.let(f"trunc i64 {n} to i32")) for n in (before, left)]
-                vector, lanes = f"<{LANES} x i32>", ", ".join(f"i32 {lane}" for lane in range(LANES))
+                vector, lanes = (
+                    f"<{self.lanes} x i32>",
+                    ", ".join(f"i32 {lane}" for lane in range(self.lanes)),
+                )
                 indices, length = (
                     self.let(f"add {vector} <{lanes}>, {low}"),
                     self.let(f"add {vector} {high}, {low}"),
