@@ -1,5 +1,7 @@
 # A process for each analysis
 
+For analyses without any code of an analyst's, [engines.md](engines.md) supersedes this.
+
 ## Problem
 
 An analysis may hold the GIL, segfault or take all the memory, and neither the ranks nor the other analyses may notice. A

@@ -1,5 +1,7 @@
 # A piece's tasks run when it arrives
 
+For small pieces in an engine, [one-scan.md](one-scan.md) supersedes this.
+
 A worker gets 16 pieces a step, or hundreds of small ones. Handling each alone costs a wake-up of every executor and a
 countdown for every task. Handling them together means doing nothing until the last has come.
 
