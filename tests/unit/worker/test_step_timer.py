@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from math import inf
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -24,7 +25,7 @@ PIECE_BYTES, RANKS, TICKS_A_STEP = 10_000_000, 10, 50
 
 
 class Socket:
-    is_in_transfer, turn, limit_bytes_per_s = False, Turn(), inf
+    is_in_transfer, is_hopeless, turn, limit_bytes_per_s = False, False, Turn(), inf
 
     def __init__(self):
         self.traffic, self.is_read, self.heard = Traffic(), True, False
@@ -187,6 +188,18 @@ def test_nothing_is_read_into_a_buffer_until_it_is_ready():
         assert not worker.sockets[0].held
 
     asyncio.run(receive())
+
+
+@pytest.mark.parametrize("is_hopeless", [False, True])
+def test_a_link_that_waits_for_a_grant_counts_as_heard_unless_it_damages_every_try(is_hopeless):
+    async def wait():
+        link = mock.Mock(asked_bytes=PIECE_BYTES, taken_bytes=0, round_trip_s=0, is_hopeless=is_hopeless)
+        link.heard, intake = False, Intake({0: link})
+        intake.attach(0)
+        intake.tick(inf)
+        assert link.heard != is_hopeless
+
+    asyncio.run(wait())
 
 
 def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():

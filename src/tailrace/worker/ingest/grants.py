@@ -37,6 +37,9 @@ class Sender(Protocol):
     heard: bool
 
     @property
+    def is_hopeless(self) -> bool: ...
+
+    @property
     def asked_bytes(self) -> int: ...
 
     @property

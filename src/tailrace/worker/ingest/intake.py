@@ -164,7 +164,7 @@ class Intake:
             self._at_once *= 2
         # These are silent only because of this worker.
         for connection in (*self.grants.waiting(), *filter(None, map(self._connections.get, self._unready))):
-            connection.heard = True
+            connection.heard = not connection.is_hopeless
         self._completed = False
         self._take_turns()
         if busy_s:
