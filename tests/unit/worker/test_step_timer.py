@@ -11,7 +11,7 @@ import pytest
 from tailrace.net.activity import Work
 from tailrace.net.connection import Traffic
 from tailrace.net.pump import Turn
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.control.step_timings import LINK
 from tailrace.protocol.wire.messages import Key, Kind
@@ -159,6 +159,19 @@ def test_a_poor_test_of_the_link_counts_for_nothing_beside_the_pieces_that_it_ha
     worker.sockets.clear()
     worker.settle()
     assert worker.timing.own_s == pytest.approx(4, rel=0.05)
+
+
+def test_a_relieved_worker_that_gets_no_more_pieces_is_judged_by_the_tests_of_its_link():
+    worker = Worker(link=25e6)
+    worker.settle()
+    placement = Placement(2, members=worker.view.placement.members, speeds=[NO_SPEED, 1.0])
+    worker.view = View(placement, worker.view.run_state, "a", {}, {})
+    worker.sockets.clear()
+    worker.settle()
+    assert worker.timing.own_s == pytest.approx(4, rel=0.05)
+    worker.link = 200e6
+    worker.settle()
+    assert worker.timing.own_s == pytest.approx(0.5, rel=0.05)
 
 
 def test_a_fast_link_is_never_tested():

@@ -62,7 +62,7 @@ class LinkTimer:
         self._rate_link(carried_bytes_per_s)
         # A few stray bytes, such as the summaries of a skipped step, say nothing of a whole step.
         if not carried_bytes_per_s or (2 * size_bytes < step_bytes and busy_s < TESTED_FROM_S):
-            carried_bytes_per_s = self._windows[-1][0] if self._windows else inf
+            carried_bytes_per_s = self._windows[-1][0] if self._windows else self.bytes_per_s
         self._windows.append((carried_bytes_per_s, max(self.bytes_per_s, carried_bytes_per_s)))
         if self._view.speed > NO_SPEED:
             self._load = step_bytes, self._view.speed
