@@ -43,4 +43,4 @@ A new epoch reopened every program in the engine's one thread: 110 ms for nine j
 - A pipeline that has gone apart stays apart until its run or leg ends, even if the cause has passed.
 - A long pipeline delays its neighbours for its first two steps. A task of 2 s breaks the whole engine up.
 - An engine's memory is measured as a whole, and divided by the compiler's estimates.
-- The blobs that a standby rebuilds are charged to whichever pipelines work next.
+- All of an engine's pipelines wait while it waits for the store to allocate a buffer.

@@ -13,7 +13,7 @@ Afterwards it gets no turn: once its inputs are there, it waits for the next sca
 So failovers, lags, the simulator and `evaluate` need no second path.
 
 The study proposed a table of native calls for all ranks, with no task for a piece at all. We did not build that. It fits only tasks that read nothing but pieces,
-which were a third of the second mix. On the target it could save 13 ms of a worker's 500. So Python still runs for each rank and job: about 20 µs, where it took 30 or more.
+which were a third of the second mix. On the target we estimate that it could save 13 ms of a worker's 500. So Python still runs for each rank and job: about 20 µs, where it took 30 or more.
 
 ## What each part gains alone
 
@@ -45,7 +45,7 @@ An engine now waits until it has 2 MiB, or until it has half as many ranks as it
 
 ## Scanning as the bytes land
 
-[one-scan.py](one-scan.py) bounds the gain: a scan that follows a copying thread took 9.5, 9.8 and 10.7 ms a piece, against 10.7, 11.5 and 12.4. We had hoped for more, but the PCA already hides most waits for memory.
+[one-scan.py](one-scan.py) bounds the gain: a scan that follows a copying thread took 9.5, 9.8 and 10.7 ms a piece, against 10.7, 11.5 and 12.4. A later run showed no gain (12.1 against 11.9). We had hoped for more, but the PCA already hides most waits for memory.
 In the product, odd steps were followed and even ones were not, with 8 pieces of 48 MB and a worker on two cores. These are medians of 18 steps, on a very busy machine.
 
 | Two runs | Whole tiles | As they land |

@@ -165,6 +165,7 @@ class _Pipeline:
 
     def __init__(self, seat: int, runner: Runner, sheet: Timesheet) -> None:
         self.seat, self.runner, self.sheet, self.receive = seat, runner, sheet, runner.receive
+        self.id = 0
 
 
 _Turn: TypeAlias = tuple[_Pipeline, int]
@@ -207,7 +208,7 @@ class _TaskLoop:
                 activity.mark(IDLE)
                 self._outbox.send([(tasks.Borrow(turns[0][1], peaks.highest_bytes, turns[0][0].seat), b"")])
                 # The loan may have to wait for a commit, and that for a blob.
-                self._inbox.await_answer(tasks.Lent, self._outbox.rebuild)
+                self._inbox.await_answer(tasks.Lent, self._rebuild)
             if self._work_on(turns):
                 self._end_step()
             if borrows:
@@ -243,7 +244,7 @@ class _TaskLoop:
         while not (inputs := self._inbox.take(self._landings.look_ms if wait else 0)):
             if not wait or self._inbox.has_orders:
                 break
-            self._landings.advance()
+            self._landings.advance(self._charge_head_starts)
         self._limit.follow()
         for message, payload in inputs:
             if type(message) is tasks.Arrived:
@@ -263,10 +264,11 @@ class _TaskLoop:
             _rename_process(NAME_PREFIX + message.name)
             self._seats.receive(message, payload)
             loaded = self._seats.occupants[self._seats.addressed]
+            loaded.id = message.pipeline
             loaded.sheet.forget_steps()
             self._emit(loaded, loaded.runner.take())
         self._send()
-        self._outbox.rebuild()
+        self._rebuild()
 
     def _follow(self, landing: tasks.Landing, payload: Payload) -> None:
         """The store may name a seat that it has yet to load."""
@@ -274,6 +276,17 @@ class _TaskLoop:
         runners = [(seated[seat].runner, tiles) for seat, tiles in tile.seats if seat in seated]
         starts = [start for runner, tiles in runners for start in runner.head_starts(tile, tiles, payload)]
         self._landings.begin(tile.landing, self._inbox.word(landing.progress), payload, starts)
+
+    def _charge_head_starts(self, spent_ns: dict[scan.Passes[Any], int], wall_ns: int) -> None:
+        for pipeline in self._seats.occupants.values():
+            for passes in filter(pipeline.runner.has_passes, spent_ns):
+                self._clocks.charge(pipeline.sheet, spent_ns[passes], passes.step, wall_ns)
+
+    def _rebuild(self) -> None:
+        for number, cpu_ns in self._outbox.rebuild().items():
+            for pipeline in self._seats.occupants.values():
+                if pipeline.id == number:
+                    self._clocks.charge(pipeline.sheet, cpu_ns)
 
     def _work_on(self, turns: list[_Turn]) -> bool:
         """Runs rounds for about `BATCH_S` at most, or until a step has ended. Returns whether one has.
@@ -497,20 +510,30 @@ class Outbox:
             parts += frames.head(message, len(payload), offset), payload if offset == frames.INLINE else b""
         _write(self._store, parts)
 
-    def rebuild(self) -> None:
-        """Carries out the orders that have come. Each blob is computed straight into the store's memory."""
+    def rebuild(self) -> dict[int, int]:
+        """Carries out the orders that have come, and returns their CPU nanoseconds by pipeline.
+
+        Each blob is computed straight into the store's memory.
+        """
+        spent_ns: dict[int, int] = {}
         while orders := self._inbox.take_orders():
             offsets = self._allocate([order.recipe.size_bytes for order, _ in orders])
             parts: list[Payload] = []
             for (order, ingredients), offset in zip(orders, offsets, strict=True):
-                size_bytes = order.recipe.size_bytes
+                size_bytes, pipeline, began_ns = (
+                    order.recipe.size_bytes,
+                    order.answer.pipeline,
+                    time.thread_time_ns(),
+                )
                 with self._inbox.writable(offset, size_bytes) as memory, np.errstate(all="ignore"):
                     packing.rebuild(order.recipe, ingredients, memory)
+                spent_ns[pipeline] = spent_ns.get(pipeline, 0) + time.thread_time_ns() - began_ns
                 parts += (
                     frames.head(order.answer, size_bytes, offset),
                     memory if offset == frames.INLINE else b"",
                 )
             _write(self._store, parts)
+        return spent_ns
 
     def _deposit(self, payloads: list[Payload]) -> list[int]:
         offsets = self._allocate([*map(len, payloads)])

@@ -263,6 +263,9 @@ class Runner:
         step = self._steps.get(number)
         return step.passes if step and step.passes.waiting else None
 
+    def has_passes(self, passes: scan.Passes[_Task]) -> bool:
+        return passes.step in self._steps and self._steps[passes.step].passes is passes
+
     def awaited(self) -> int | None:
         """How many pieces the earliest step with work to do still waits for, if there is such a step."""
         return self._steps[min(self._runnable)].awaited if self._runnable else None

@@ -101,3 +101,13 @@ def test_scans_crowd_an_engine_only_if_they_find_no_work_for_a_second_thread(
     rounds.now_ns += timesheets.CROWDED_NS
     rounds.clocks.end_scan(zip(rounds.sheets, (0.6, 0.4), strict=True))
     assert list(rounds.clocks.crowding()) == rounds.sheets[:1] * is_crowded
+
+
+def test_work_between_rounds_is_charged_to_its_own_pipeline_alone(monkeypatch):
+    rounds = Rounds(monkeypatch)
+    for _ in range(3):
+        rounds.now_ns += 8 * MS
+        rounds.clocks.charge(rounds.sheets[1], 8 * MS, 0, 8 * MS)
+        rounds.step(MS, MS)
+    assert [account.cost_s() for account in rounds.accounts] == [0.001, 0.009]
+    assert rounds.accounts[1].work(None).took_s == 0.03

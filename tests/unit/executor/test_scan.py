@@ -114,14 +114,14 @@ def test_a_head_start_counts_only_for_the_very_bytes_that_passed_their_check(mon
     monkeypatch.setattr(landings, "LEAST_BYTES", 1)
     sim = simulation()
     specs = [sim.compile(ANALYSES[name](sim["x"], sim["g"])) for name in ("profile", "level", "over")]
-    expected, moved = in_company(sim, specs), []
+    expected, moved, charged = in_company(sim, specs), [], []
 
     def land(runner, arrived, payload):
         following, buffer, progress = landings.Landings(), bytearray(b"\x7f" * len(payload)), [0]
         following.begin(1, progress, buffer, runner.head_starts(arrived, 1, buffer))
         for progress[0] in range(0, len(payload), len(payload) // 5):
             buffer[: progress[0]] = payload[: progress[0]] if fate == "intact" else bytes(progress[0])
-            following.advance()
+            following.advance(lambda spent_ns, _: charged.extend(map(runner.has_passes, spent_ns)))
         moved.append(following.look_ms == 0)
         buffer[:] = payload
         if moved[-1] and fate == "intact":
@@ -132,6 +132,7 @@ def test_a_head_start_counts_only_for_the_very_bytes_that_passed_their_check(mon
 
     np.testing.assert_equal(in_company(sim, specs, land), expected)
     assert sum(moved) == len(specs) * RANKS * (STEPS - 1)
+    assert set(charged) == {True}
 
 
 def test_a_pass_over_static_arrays_alone_runs_once(monkeypatch):

@@ -123,6 +123,15 @@ class Clocks:
             if cpu_ns < PARALLEL_CORES * wall_ns:
                 self._serial_ns[sheet] += int(share * cpu_ns)
 
+    def charge(self, sheet: Timesheet, cpu_ns: int, step: int | None = None, wall_ns: int = 0) -> None:
+        """For work between rounds that is one pipeline's, and that one of its steps may have waited for."""
+        self._cpu_ns += cpu_ns
+        sheet.spent.cpu_ns += cpu_ns
+        if step is not None:
+            sheet.spent.turns_ns += min(cpu_ns, wall_ns)
+            sheet.spent.wall_ns += wall_ns
+            sheet.wall_ns[step] += wall_ns
+
     def leave_round(self, sheet: Timesheet, step: int) -> None:
         """The pipeline has done all that it can in this round."""
         sheet.spent.wall_ns += (wall_ns := self._wall_ns - self._round_began_ns)

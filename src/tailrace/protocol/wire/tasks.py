@@ -58,6 +58,7 @@ class Load(Message):
     """Whether this executor makes such calls, and nothing else."""
     name: str = ""
     """The name that the process takes, so that `top` and `perf` tell the executors apart."""
+    pipeline: int = 0
 
 
 class Pins(Message):

@@ -448,6 +448,7 @@ class TaskDriver:
                 view.placement.callers(self._pipeline),
                 self.is_caller,
                 ENGINE if self.executor.is_engine else analysis.spec.name,
+                self._pipeline.id,
             )
             self._send(load, program)
         for step, values in self._values.items():
