@@ -17,6 +17,7 @@ import shlex
 import subprocess
 import sys
 import time
+from itertools import cycle
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -84,6 +85,8 @@ def measure(command: list, order: str, dtype: str, options: argparse.Namespace) 
             )
             for rank in range(options.ranks)
         ]
+        for rank, core in zip(ranks, cycle(sorted(os.sched_getaffinity(0))), strict=False):
+            os.sched_setaffinity(rank.pid, [core])
         f = client.array("f", timeout=120)
         job = client.submit({str(n): (f * weight).sum(axis=(4, 5)) for n, weight in enumerate(weights())})
         outputs = [rank.communicate()[0].splitlines() for rank in ranks]

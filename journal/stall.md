@@ -1,5 +1,7 @@
 # What put costs beyond its copy
 
+A survey inside the copy's loop, which lost here, has [since won](copy-and-survey.md).
+
 ## Problem
 
 At the baseline the slowest rank's `put(wait=False)` took 1.6 times as long as bare copies on shape L, and 2.3 times on S.

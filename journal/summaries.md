@@ -1,5 +1,7 @@
 # Ranks that reduce: summaries and narrower floats
 
+[One loop](copy-and-survey.md) has since replaced the turns of copy and survey, and ranks now make [sums](sums-on-ranks.md) too.
+
 ## Problem
 
 An alert waited for 48 MB to learn three numbers: about 190 ms on shape L over loopback, and 2.7 s on links with twice the

@@ -209,6 +209,14 @@ class TaskDriver:
         key = copy.key
         if self.error or key.partition not in self._reads or not self._uses(key.step):
             return False
+        is_new = (key.partition, copy.tile) not in self.tile_bytes
+        if (
+            is_new
+            and self.analysis.spec.sum_programs
+            and copy.counts[key.readers.index(self._pipeline.id)] == 1
+        ):
+            # The rank may have sent elements in another tile, for the sake of a job that has since gone.
+            self.tile_bytes = {tile: n for tile, n in self.tile_bytes.items() if tile[0] != key.partition}
         self.tile_bytes[key.partition, copy.tile] = size_bytes
         if key.particle_tile:
             self.excess_bytes[key.partition, copy.tile] = copy.excess_bytes
