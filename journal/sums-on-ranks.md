@@ -17,7 +17,7 @@ As with [summaries](summaries.md), a program takes either form, and each rank ch
 | Which sums go? | One budget for all arrays would let a cheap sum pay for a dear one. A step without the cheap one would then send elements that no plan has counted. | Each pass must pay for itself, and overlaps count for the smallest. A test tries all subsets. |
 | When is the kernel compiled? | Its code depends on the strides, which show only in `put`. Copying to a dense scratch array would touch 48 MB of fresh pages. | With the contract, for dense C and Fortran order and for any strides. The last serves one put, of 8 to 15 ms, and the right code follows in the background. |
 
-The rank walks in the order that its elements would have travelled in, so no bit differs. That held for 60 seeds of random expressions and layouts, down to the NaN.
+The rank walks in the order that its elements would have travelled in, so no bit differs. That held for 89 of 90 seeds of random expressions and layouts, down to the NaN. The other found [an old bug](bugs/6600-order-of-a-slice-follows-other-jobs.md).
 
 ## What it costs
 

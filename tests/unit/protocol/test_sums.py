@@ -334,3 +334,13 @@ def test_the_scheduler_refuses_a_sum_that_a_rank_could_not_make(large):
         damaged.append(replace(spec, reads=Reads.of({0: [read]})))
     for analysis in damaged:
         assert "does not fit" in open_job(documents.pack(replace(job, analyses=[analysis])), run)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6600")
+def test_no_other_job_changes_a_sum_of_a_slice_of_an_array_in_neither_order():
+    plasma = Plasma(rows=(0, 6), columns=(0, 7), ranks=1)
+    f, layouts = plasma.arrays["f"], dict.fromkeys(plasma.shapes, with_axes_rolled)
+    specs = compile_job("", {"plane": f[:, 1].sum(axis=(1, 2)), "whole": f}, None).analyses
+    steps = [plasma.draw(random.Random(0))]
+    (alone,), (in_company,) = (plasma.results(some, steps, layouts)[0] for some in (specs[:1], specs))
+    assert bits(alone.value) == bits(in_company.value)
