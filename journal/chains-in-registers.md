@@ -1,5 +1,7 @@
 # Chains that stay in registers
 
+> The interpreter described here was replaced by [compiled kernels](compiled-kernels.md).
+
 ## The problem
 
 After [chains learnt to reduce](chains-that-reduce.md), a moment still cost 17 times one loop written by hand, and a gradient or a stencil 8 times. The goal is 3.

@@ -1,5 +1,7 @@
 # Chains that widen, broadcast and reduce
 
+> The interpreter described here was replaced by [compiled kernels](compiled-kernels.md).
+
 ## The problem
 
 The first native chain took only contiguous operands of one type and shape, and could end only in an extreme of all elements.
