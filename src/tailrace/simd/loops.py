@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.simd.programs import FOLDS, Output, Step, weighted_term
+from tailrace.simd.programs import FOLDS, REALS, Output, Step, weighted_term
 from tailrace.simd.vectors import BOOL, LANES, ZERO, Code, Dtype, Value, real_of, scalar_type
 
 NUMBER, SCATTERED = -2, -1
@@ -94,6 +94,12 @@ class _Loops(Code):
         starts = [self._entry("ptr", "%arrays", n) for n in range(count)]
         self._numbers = self._evaluate({}, starts, (NUMBER,))
         self._running = {n: self._variable(np.dtype(output.dtype)) for n, output in self._outputs}
+        self._nans = {
+            n: self._variable(np.dtype(output.dtype))
+            for n, output in self._outputs
+            if nest.line_axes and output.kind in ("min", "max") and output.dtype in REALS
+        }
+        """The extremes of a line keep their NaNs apart, so that each vector waits for one operation only."""
         if nest.line_axes:
             self._reduce_lines(starts)
             return
@@ -132,7 +138,11 @@ class _Loops(Code):
         self.variables.append("%next_lane = alloca i64")
         with self._along(self._nest.line_axes, starts) as line:
             self.lines.append("store i64 %lane, ptr %next_lane")
+            for nans in self._nans.values():
+                self._set(nans, self.constant(nans.dtype, 0))
             self._reduce_line(self._nest.line_axes - 1, line)
+            for n, nans in self._nans.items():
+                self._set(self._running[n], self._unless_nan(self._get(nans), self._get(self._running[n])))
             with self._when("icmp ne i64 %ends, 0"):
                 for n, output in self._outputs:
                     self._end_block(n, output, line[n], saved[n][1])
@@ -153,7 +163,14 @@ class _Loops(Code):
     def _accumulate(self, values: dict[int, Value], mask: str) -> None:
         for n, output in self._outputs:
             old = self._get(self._running[n])
-            new = self._fold(output, self._value(output, values), old)
+            value = self._value(output, values)
+            if nans := self._nans.get(n):
+                value = value if mask == _ALL else self.choose(mask, value, old)
+                self._set(nans, self._unless_nan(value, self._get(nans)))
+                wins = self.apply("less" if output.kind == "min" else "greater", old.dtype, value, old)
+                self._set(self._running[n], self.choose(wins.parts[0], value, old))
+                continue
+            new = self._fold(output, value, old)
             self._set(self._running[n], new if mask == _ALL else self.choose(mask, new, old))
 
     def _end_block(self, n: int, output: Output, place: str, carry: str) -> None:
@@ -183,6 +200,10 @@ class _Loops(Code):
         else:
             self._store(n, place, "0", _ALL, self._fold(output, total, old))
         self.lanes = self._nest.lanes
+
+    def _unless_nan(self, value: Value, other: Value) -> Value:
+        """The other value, except where the first is NaN."""
+        return self.choose(self.apply("isnan", value.dtype, value).parts[0], value, other)
 
     def _neutral(self, output: Output) -> Value:
         return self.constant(dtype := np.dtype(output.dtype), neutral(output.kind, dtype))
