@@ -1,6 +1,6 @@
 # One record for each job
 
-> How readers follow the spans is superseded by [one feed](one-feed.md).
+> How readers follow the spans is superseded by [one feed](one-feed.md), and the scheduler's records by [a serving and a proposed version](serving-and-proposed.md).
 
 [Redistribution](redistribution.md) made each leg a run of its own, so every job ended and was made again. Testers found 45 bugs in that, numbered from 4101, and most needed no fault.
 Nobody recorded which steps a job owed. The reader of a recipe, the reader of a dict, streams, peeks, the recorder and the dashboard each guessed it from

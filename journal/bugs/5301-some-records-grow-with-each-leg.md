@@ -1,6 +1,6 @@
 # 5301: `states.json`, the log's folder and the placement grow with the legs
 
-State: open. Harm: promise. Found by the fixer `legs`, a model.
+State: partly fixed. Harm: promise. Found by the fixer `legs`, a model.
 
 ## How it showed
 
@@ -31,8 +31,10 @@ The placement's cause is not known. It keeps each leg until that is recorded, so
 
 ## Fix
 
-None has been tried.
+`states.json` and the placement [drop old legs](../serving-and-proposed.md#old-legs) that have no checkpoint and no state. Over 1,000 legs they stayed at 32 and 34 kB, and the pause stayed level.
+
+**Still open:** the log's folder gains an empty file for each leg, and a recording's manifest an entry, since its rows name their legs.
 
 ## Test
 
-`test_the_logs_folder_does_not_gain_a_file_for_each_leg` in `tests/cluster/client/test_legs.py`, as an expected failure. The growth of `states.json` and of the placement has none.
+`test_the_logs_folder_does_not_gain_a_file_for_each_leg` in `tests/cluster/client/test_legs.py`, as an expected failure. `test_neither_the_placement_nor_the_saved_history_grows_with_the_legs` in `tests/simulated/jobs/test_records.py` passes.

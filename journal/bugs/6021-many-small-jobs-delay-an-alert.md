@@ -1,6 +1,6 @@
 # 6021: A hundred small jobs delay an alert
 
-State: open. Harm: stops. Found by a model that tested 0.7.0.
+State: partly fixed. Harm: stops. Found by a model that tested 0.7.0.
 
 ## How it showed
 
@@ -8,8 +8,14 @@ Beside a hundred tiny lower jobs an alert took 1.45 s, and a submit 7.7 s. Once 
 
 ## Cause
 
-In part, the scheduler reviews every recipe on each turn. The minute's silence is not traced.
+The scheduler reviewed every recipe on each turn, and each review walked all jobs. Each job had a process on each worker. The minute's silence was probably [6640](6640-rank-moves-to-and-fro-for-ever.md).
+
+## Fix
+
+The scheduler reviews [only the jobs that something has happened to](../serving-and-proposed.md#a-job-that-has-not-changed), and built-in analyses share an engine.
+
+**Still open:** on four busy cores the alert takes 0.26 s beside a hundred jobs, and 2.4 s at worst. The hundredth submit takes 1.2 s. The stores' work for each job and rank fills those cores.
 
 ## Test
 
-It has no expected failure yet.
+`test_a_job_that_only_takes_in_steps_is_not_reviewed` in `tests/simulated/jobs/test_records.py`. The delay that is left has no expected failure, since it needs a hundred jobs on real processes.

@@ -1,6 +1,6 @@
 # 6026: Redistributions grow slower with many recorded analyses
 
-State: open. Harm: promise. Found by a model that tested 0.7.0.
+State: partly fixed. Harm: promise. Found by a model that tested 0.7.0.
 
 ## How it showed
 
@@ -8,8 +8,14 @@ With 25 recorded analyses the pause grew from 2.6 to 5.8 s over 26 legs, on a bu
 
 ## Cause
 
-It is not traced. Several records grow with the legs, as in [5301](5301-some-records-grow-with-each-leg.md).
+Each of the 32 legs whose programs are kept made the placement, the progress reports and the recorder's checks dearer. Each analysis' state also had a process of its own on each worker, in each leg.
+
+## Fix
+
+See [old legs](../serving-and-proposed.md#old-legs). With 25 recorded analyses the pause is about 0.9 s on four busy cores, where it was 1.8 s.
+
+**Still open:** it rises to 1.2 s over the first 32 legs. The recorder gains about 11 kB a leg with one analysis, which was not traced. The dashboard's memory was not measured again.
 
 ## Test
 
-It has no expected failure yet.
+`test_a_worker_resumes_the_small_states_of_built_in_analyses_in_one_process` in `tests/simulated/jobs/test_records.py`, and that of [5301](5301-some-records-grow-with-each-leg.md).
