@@ -245,7 +245,8 @@ class HelperManager:
         view, priority = self._view, self._view.analyses[order.pipeline].priority
         if (queue := self._queue_of(order)) is not None:
             resuming = (own for own in self._helpers.values() if isinstance(own, _Resuming))
-            return all(helper.outcome or helper.queue != queue for helper in resuming)
+            if any(helper.queue == queue and not helper.outcome for helper in resuming):
+                return False
         shares = memory.divide(view.workers[view.me].memory_limit_bytes)
         most_processes = shares.task_bytes // (memory.EXECUTOR_BASE_BYTES + memory.EXECUTOR_COPIED_BYTES)
         under_way = sum(
