@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
 from typing import NamedTuple
 
 BASE_BYTES = 100 << 20
@@ -56,7 +55,6 @@ def parse_limit(text: str) -> int:
     return size_bytes
 
 
-@lru_cache
 def divide(limit_bytes: int | None) -> Shares:
     usable_bytes = max(0, (limit_bytes or 0) - BASE_BYTES)
     data_bytes, task_bytes, result_bytes, common_bytes = (
