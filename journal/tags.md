@@ -1,5 +1,7 @@
 # Tags in place of checksums
 
+[cheap-tags.md](cheap-tags.md) supersedes the place of the tag, and what is said here of the thread's OpenSSL.
+
 ## The problem
 
 Only the handshake used the token. After it, the links of ranks and between workers had [XXH3 checksums](damage.md), which anybody can compute. So whoever sat on the path could
