@@ -5,16 +5,11 @@ import os
 import random
 import select
 import socket
-import subprocess
-import sys
-import sysconfig
 from contextlib import suppress
-from pathlib import Path
 from time import perf_counter
 
 import pytest
 
-import tailrace.net
 from tailrace.bridge import _copy
 from tailrace.net import _sender
 from tailrace.net.stream import openssl, segments
@@ -22,6 +17,7 @@ from tailrace.net.stream.parsing import Reader
 from tailrace.net.stream.tags import LinkKeys
 from tailrace.net.system import pages
 from tests.system import PATIENCE_S, eventually
+from tests.unit.net.sanitizers import run_sanitized
 
 RANKS_KEY, WORKERS_KEY, MARK = b"r" * 32, b"w" * 32, b"the mark"
 
@@ -140,15 +136,7 @@ test_channel.test_the_thread_answers_the_same_heartbeat_until_there_is_mail()
 
 
 def test_bodies_come_once_and_in_order_through_damage_and_grants_under_sanitizers(tmp_path):
-    runtime = subprocess.check_output(["gcc", "-print-file-name=libasan.so"], text=True).strip()
-    if not os.path.isabs(runtime):
-        pytest.skip("this compiler has no sanitizers")
-    source, built = Path(tailrace.net.__file__).with_name("sender.c"), tmp_path / "sanitized.so"
-    flags = ["-g", "-shared", "-fPIC", "-pthread", "-fsanitize=address,undefined", "-fno-sanitize-recover"]
-    subprocess.run(["gcc", *flags, "-I", sysconfig.get_path("include"), source, "-o", built], check=True)
-    checked = {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
-    command = [sys.executable, "-c", SANITIZED, built, os.environ.get("SEEDS", "40")]
-    subprocess.run(command, env=os.environ | checked, cwd=Path(__file__).parents[3], check=True)
+    run_sanitized("sender.c", tmp_path, ["-c", SANITIZED], 40)
 
 
 def test_a_peer_that_breaks_the_rules_ends_the_channel():

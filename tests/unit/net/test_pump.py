@@ -5,17 +5,12 @@ import os
 import random
 import socket
 import struct
-import subprocess
-import sys
-import sysconfig
 from contextlib import ExitStack
-from pathlib import Path
 from unittest import mock
 
 import pytest
 import uvloop
 
-import tailrace.net
 from tailrace.net import _receiver, contact, frames
 from tailrace.net.connection import Connection
 from tailrace.net.pump import Pump, Turn
@@ -26,21 +21,14 @@ from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.wire.messages import Beat
 from tests.system import PATIENCE_S
 from tests.unit.net import fuzzing
+from tests.unit.net.sanitizers import run_sanitized
 from tests.unit.wires import wire
 
 PAYLOAD = random.Random(0).randbytes(6 << 20)
 
 
 def test_the_parser_follows_its_model_under_sanitizers(tmp_path):
-    runtime = subprocess.check_output(["gcc", "-print-file-name=libasan.so"], text=True).strip()
-    if not os.path.isabs(runtime):
-        pytest.skip("this compiler has no sanitizers")
-    source, built = Path(tailrace.net.__file__).with_name("receiver.c"), tmp_path / "sanitized.so"
-    flags = ["-g", "-shared", "-fPIC", "-pthread", "-fsanitize=address,undefined", "-fno-sanitize-recover"]
-    subprocess.run(["gcc", *flags, "-I", sysconfig.get_path("include"), source, "-o", built], check=True)
-    checked = {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
-    command = [sys.executable, "-m", fuzzing.__name__, built, "40"]
-    subprocess.run(command, env=os.environ | checked, cwd=Path(__file__).parents[3], check=True)
+    run_sanitized("receiver.c", tmp_path, ["-m", fuzzing.__name__], 40)
 
 
 class Peer:
