@@ -36,14 +36,14 @@ The latest alert in seconds, on two or four cores of a shared machine. Eight wor
 | 32 ranks, two jobs: a machine is cut off, three times each | 1.78 to 2.11 | 0.67 to 0.71 |
 | 64 ranks, two jobs: a worker pauses | 1.94 (the study) | 0.47 |
 | The same: the scheduler's machine is cut off | 1.90 (the study) | 0.51 |
-| 512 ranks in eight processes, ten jobs, 2 s a step: a worker is killed, or pauses | | 0.86, 1.28 |
-| The same: a machine is cut off, three times | | 1.32 to 1.43 |
-| The same: it returns | | 0.91, 1.01 and 6.33 |
+| 512 ranks in eight processes, ten jobs, 2 s a step: a worker is killed, or pauses | | 0.86; 1.28 and 1.50 |
+| The same: a machine is cut off, four times | | 1.32 to 1.84 |
+| The same: it returns | | 0.91, 1.01, 2.83 and 6.33 |
 | 2,048 ranks, two jobs, 4 s a step: a crash, and the return | | 2.47, 0.23 |
 
 `benchmarks.steady` with 64 ranks, ten jobs, four steps a second and 78% of four cores met each of its seven faults once. All 336 alerts came within a second, and the latest took 0.94 s.
 
-**The goal is missed with 512 ranks on four cores.** Noticing the fault takes 0.3 to 0.45 s at every size. The rest is CPU time for the install, the reload and the ranks' answers, on cores that all of them share.
+**The goal is missed with 512 ranks on four cores.** Noticing the fault takes 0.25 to 0.45 s at every size. The rest is CPU time for the install, the reload and the ranks' answers, on cores that all of them share.
 The return that took 6.33 s had eight epochs. It did not come again, and I did not find its cause.
 
 With those 512 ranks in two processes and a step a second, the cores are 80% full when calm, and alerts took 1.0 to 4.4 s. In one such run, no alert came for over 30 s after the scheduler's machine was cut off.
@@ -64,6 +64,10 @@ A bridge that is awake ticks ten times a second, and 256 of those fill their pro
   The first run had two takeovers, and benched one healthy worker as cut off, which only the heartbeats can do. I did not record whether pulses had a part in those takeovers.
   The scheduler's pulse then still inherited the batch policy of the thread that started it. Without that, the second run had neither.
 - In that second run pulses stayed away for up to 0.2 s, 15 times. That is close to a verdict, and is why rule 4 exists. The run was not repeated with it.
+
+**The heartbeats still cascade.** The study's `growth.py` with 4,096 ranks and eight workers on four shared cores had not begun its first step after 130 s, and no fault had been made.
+Healthy workers lost their work about 30 times, as silent or cut off. No pulse ended an epoch. I did not run 0.7.0 beside it, in which the study saw two such evictions.
+The likely cure is the converse rule: a peer whose pulse still comes is busy, so its silent links get the `stall` timeout. That is not built.
 
 ## Wrong guesses
 
