@@ -1,5 +1,7 @@
 # Sharing a full link
 
+Windows alone no longer keep a full link's queue short: see [grants](grants.md).
+
 ## Problem
 
 On [separate machines](large-runs.md#the-runs-of-050-the-close-is-the-worst-moment) the last step's POD took 70 s where the others took 15, healthy workers were evicted

@@ -1,5 +1,7 @@
 # What a store's step costs, and why
 
+The turns of the loop that this entry describes have since given way to [the pump](pump.md).
+
 ## The problem
 
 After [the messages of a step had been cut](control-plane.md), the workers still used 23% more CPU on shape S than 0.6.0, and the scheduler twice as much.
