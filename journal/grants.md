@@ -55,6 +55,7 @@ These are from the study's `flooded_link.py`, on four cores of a busy machine, w
 The last runs of both tables had the ranks' partial sums turned off, which could have removed the flood. No run began a new epoch.
 On loopback, a quarter of L and a scaled-down target were both calm from their first step's end on.
 
+`tests.promises.congested`, which kills a worker on links that cannot keep up, kept every promise that it judges.
 Grants also exposed [bug 6520](bugs/6520-relieved-worker-seems-recovered.md).
 
 ## What is left

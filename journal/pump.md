@@ -51,6 +51,7 @@ With 16 ranks and a step every 4 s, its main thread took 93 ms a step against 11
 | 1 and 1 | 13.3, 12.8 | 21.6, 19.6 | 4.5, 3.7 |
 
 We had guessed that the alert waited behind the loop's reads, so that the pump would free it. It loses about what the last result gains, most likely because both want the same cores. So the pause stays.
+On a quiet host, [1 and 4 ms](short-pause.patch) took the last result of S from 36 to 30 ms, and the alert from 8 to 17.
 A time slice of 0.2 ms for the store's thread showed nothing, on a machine that was by then too noisy to tell.
 
 ## The scan inside the ring

@@ -53,6 +53,7 @@ def test_a_lower_job_never_costs_a_higher_one_a_step(trouble):
     story.world.run(40)
     story.world.hung.clear()
     story.world.run(30)
+    story.world.run(60, lambda: "skipped" in statuses(lower))  # Its skips are published behind its backlog.
     assert statuses(story.reader) == {"ok"}
     assert statuses(lower) == {"ok", "skipped"}
     assert {got.reason for got in lower.reading.results} == {
