@@ -16,7 +16,7 @@ Without levels, no summary is made.
 
 def gather(
     piece: memoryview,
-    parts: list[tuple[NDArray[Any], int, int, _Reduction | None]],
+    parts: list[tuple[NDArray[Any], int, int, _Reduction | None, *tuple[bool, ...]]],
     hold_gil: bool,
     kernels: list[tuple[int, list[NDArray[Any]], bytes, object]] = ...,
     /,
@@ -24,6 +24,7 @@ def gather(
     """Fill a piece in one pass over memory, and return for each part whether it is in Fortran order.
 
     A part is an array of any strides, the offsets at which its padding and it begin, and its reduction.
+    A fifth item says whether to make it in Fortran order, where it would else keep the array's own.
     The padding is cleared. `protocol/arrays/summaries.py` describes levels and summaries.
     A kernel's entry has its address, its buffers, its `Places` as in `sums.h`, and what keeps it alive.
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.

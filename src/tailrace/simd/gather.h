@@ -13,6 +13,7 @@
 #define SHORT_JOINT_BYTES 1024 /* The same, before one loop both surveys and copies them. */
 #define AHEAD_BYTES 2048
 #define BATCH_PARTS 16
+#define OWN_ORDER (-1)
 #define BAND_WIDTH_BYTES 128 /* A band takes this much from each place in memory that it visits. */
 #define BAND_BYTES (4 << 20)
 #define CACHED_BYTES (256 << 10) /* The lines of a row stay in any core's cache if they take no more of it than this. */
@@ -141,14 +142,14 @@ static void plan_band(Move *move) {
         }
 }
 
-/* Plans the walk. It keeps the array's own order if that is C's or Fortran's, so that it need not transpose. */
+/* Plans the walk. Unless it is given an order, it keeps the array's own if that is C's or Fortran's. */
 static void begin_move(Move *move, char *piece, Axis *axes) {
     const Py_buffer *source = &move->source;
     Axis found[PyBUF_MAX_NDIM];
     int count = 0, depth = 0;
     for (int i = 0; i < source->ndim; i++)
         if (source->shape[i] > 1) found[count++] = (Axis){source->shape[i], source->strides[i]};
-    move->is_fortran = count > 1 && llabs(found[0].stride) < llabs(found[count - 1].stride);
+    if (move->is_fortran == OWN_ORDER) move->is_fortran = count > 1 && llabs(found[0].stride) < llabs(found[count - 1].stride);
     for (int i = 0; i < count; i++) {
         Axis axis = found[move->is_fortran ? count - 1 - i : i];
         if (depth && axes[depth - 1].stride == axis.count * axis.stride) axis.count *= axes[--depth].count;
@@ -395,7 +396,7 @@ static int is_same_array(const Py_buffer *a, const Py_buffer *b) {
 static void lead(Move *survey, Move **moves, Py_ssize_t count) {
     for (Py_ssize_t n = 0; n < count; n++) {
         Move *other = moves[n];
-        if (other->packing && survey->band.across) continue;
+        if ((other->packing && survey->band.across) || other->is_fortran != survey->is_fortran) continue;
         if (other != survey && other->left_bytes && is_same_array(&other->source, &survey->source)) {
             other->left_bytes = 0, other->follower = survey->follower, survey->follower = other;
             if (other->real_bytes || !other->is_streamed) continue;

@@ -193,7 +193,9 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     for (Py_ssize_t n = 0; n < sum_count && !PyErr_Occurred(); n++)
         begin_sum(sums + n, PyList_GetItem(kernels, n), &piece);
     for (Move *move = moves; held < count && !PyErr_Occurred(); move++) {
-        if (!PyArg_Parse(PyList_GetItem(parts, held), "(OnnO)", &array, &move->gap, &move->offset, &reduction) ||
+        move->is_fortran = OWN_ORDER;
+        if (!PyArg_ParseTuple(PyList_GetItem(parts, held), "OnnO|p", &array, &move->gap, &move->offset, &reduction,
+                              &move->is_fortran) ||
             PyObject_GetBuffer(array, &move->source, PyBUF_STRIDES))
             break;
         held++;

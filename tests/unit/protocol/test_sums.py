@@ -336,7 +336,6 @@ def test_the_scheduler_refuses_a_sum_that_a_rank_could_not_make(large):
         assert "does not fit" in open_job(documents.pack(replace(job, analyses=[analysis])), run)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6600")
 def test_no_other_job_changes_a_sum_of_a_slice_of_an_array_in_neither_order():
     plasma = Plasma(rows=(0, 6), columns=(0, 7), ranks=1)
     f, layouts = plasma.arrays["f"], dict.fromkeys(plasma.shapes, with_axes_rolled)

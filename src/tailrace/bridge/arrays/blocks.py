@@ -1,6 +1,7 @@
 """How the bridge tells a rank's blocks apart, when it holds several of one array."""
 
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Any, NamedTuple, TypeAlias
 
 from numpy.typing import NDArray
@@ -76,3 +77,13 @@ def first_blocks(declared: Declaration) -> dict[str, Block]:
 
 def array_name(key: BlockKey) -> str:
     return key.name if isinstance(key, Listed) else key
+
+
+@lru_cache(256)
+def is_fortrans(shape: tuple[int, ...], strides: tuple[int, ...]) -> bool:
+    """Whether all parts of such a block travel in Fortran order.
+
+    A sum follows that order, so it must not depend on how the jobs' reads divide the block.
+    """
+    distances = [abs(stride) for length, stride in zip(shape, strides, strict=True) if length > 1]
+    return len(distances) > 1 and distances[0] < distances[-1]

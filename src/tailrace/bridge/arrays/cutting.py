@@ -8,10 +8,9 @@ from math import prod
 from typing import Any, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from tailrace.bridge.arrays.blocks import Arrays as Arrays
-from tailrace.bridge.arrays.blocks import BlockKey, array_name, blocks_of, first_blocks
+from tailrace.bridge.arrays.blocks import BlockKey, array_name, blocks_of, first_blocks, is_fortrans
 from tailrace.bridge.arrays.sums import PlacedSum, SumKernel, Summing
 from tailrace.bridge.particles.cutting import ParticleCut
 from tailrace.protocol.arrays import boxes, index_lists
@@ -78,11 +77,6 @@ class Cut:
         self.has_summaries = any(read.is_tiny for read in reads)
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
-        self._lines: dict[BlockKey, dict[int, bool]] = {}
-        """By block: the parts that read the same in either order, as `Orders` if the block is Fortran's.
-
-        A worker joins parts in their order, and a sum follows it. So these get the order of their block.
-        """
         self.whole_blocks: dict[BlockKey, int] = {}
         """For each block that lies in the piece as one part: its offset."""
         counts = Counter(pipeline for tile in every_tile for pipeline in tile.readers)
@@ -119,24 +113,22 @@ class Cut:
         """
         parts: list[Any] = []
         offsets = []
+        is_fortran = {key: is_fortrans(block.shape, block.strides) for key, block in arrays.items()}
         for key, selection, gap, offset, reduction in self._copies:
             if key in arrays:
                 source = arrays[key] if selection is None else arrays[key][selection]
-                parts.append((source, gap, offset, reduction))
+                parts.append((source, gap, offset, reduction, is_fortran[key]))
                 offsets.append(offset)
         orders: Orders = {}
         calls: list[Any] = []
         given = {**later, **arrays} if later else arrays
         for kernel in self._kernels:
             if given.keys() >= kernel.changing and not arrays.keys().isdisjoint(kernel.changing):
-                call, is_fortran = kernel.call(given)
+                call, follows_fortran = kernel.call(given)
                 calls.append(call)
-                orders |= dict.fromkeys(kernel.offsets, is_fortran)
+                orders |= dict.fromkeys(kernel.offsets, follows_fortran)
         if parts or calls:
             orders.update(zip(offsets, _native.gather(piece, parts, hold_gil, calls), strict=True))
-        for key, in_fortran_order in self._lines.items():
-            if key in arrays and _is_fortrans(arrays[key]):
-                orders |= in_fortran_order
         return orders
 
     def tiles(
@@ -169,8 +161,6 @@ class Cut:
                 self._sums.append(PlacedSum(read, gap, offset))
             elif selection is None and reduction is None:
                 self.whole_blocks[key] = offset
-            if not read.summary and _long_axes(read.box) < 2 <= _long_axes(block.box):
-                self._lines.setdefault(key, {})[offset] = True
             in_c, in_f = (
                 Part(read.array, read.box, offset - start, order, read.narrowed, read.summary, read.lists)
                 for order in ("C", "F")
@@ -178,15 +168,6 @@ class Cut:
             moves.append(_Move(key, in_c, in_f, selection, gap, offset, reduction))
             self.size_bytes = offset + documents.sent_bytes(read, block.dtype)
         return moves
-
-
-def _is_fortrans(block: NDArray[Any]) -> bool:
-    strides = block.squeeze().strides
-    return abs(strides[0]) < abs(strides[-1])
-
-
-def _long_axes(box: boxes.Box) -> int:
-    return sum(length > 1 for length in boxes.shape(box))
 
 
 def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockKey, Block, Read]]:

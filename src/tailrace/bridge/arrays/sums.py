@@ -15,7 +15,7 @@ import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
-from tailrace.bridge.arrays.blocks import Arrays, BlockKey, blocks_of
+from tailrace.bridge.arrays.blocks import Arrays, BlockKey, blocks_of, is_fortrans
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.arrays.sums import BROADCAST, Operand, PackedConstant, SumSpec
@@ -156,7 +156,9 @@ class SumKernel:
     def _bind(self, strides: _Strides, *, any_strides: bool) -> _Call:
         first, by_block = self._first, dict(zip(self._blocks, strides, strict=True))
         pacer, lead = first.views[first.spec.pacer(first.part)], first.views[first.spec.lead]
-        is_fortran = pacer.source in by_block and _is_fortran(pacer, by_block[pacer.source])
+        is_fortran = pacer.source in by_block and is_fortrans(
+            self._blocks[pacer.source].shape, by_block[pacer.source]
+        )
         order, of_blocks = first.spec.order(first.part, is_fortran), iter(self._layouts(strides))
         layouts, constants, rows = [], list[NDArray[Any]](), []
         for view in self._views:
@@ -247,13 +249,6 @@ def _layout(view: _View, dtype: str, strides: Sequence[int]) -> Layout:
 
 def _offset(view: _View, strides: Sequence[int]) -> int:
     return sum(along.start * stride for along, stride in zip(view.indices, strides, strict=True))
-
-
-def _is_fortran(view: _View, strides: Sequence[int]) -> bool:
-    """Whether `_native.gather` would send the view's elements in Fortran order."""
-    pairs = zip(view.indices, strides, strict=True)
-    distances = [abs(along.step * stride) for along, stride in pairs if len(along) > 1]
-    return len(distances) > 1 and distances[0] < distances[-1]
 
 
 @lru_cache(32)
