@@ -60,7 +60,8 @@ Grants also exposed [bug 6520](bugs/6520-relieved-worker-seems-recovered.md).
 
 ## What is left
 
-- One skip remains above. We think that it is at the run's start, where both jobs are promised all four slots at once, so that none is left to split. We did not trace it.
+- One skip remains above, at step 8 in two traced runs. The higher job had been promised eight steps before the lower one came, and each went on counting as a whole slot of the four. So none was free to split until the last of them was done.
+  Moving such steps into parts when the contract grows should cure it. We had first blamed the lower job's own first steps.
 - A link that slows down suddenly is flooded for about 0.3 s, and by whatever the ranks' sockets hold then. Pieces of 16 kB or less do not show that slowdown at all.
 - Each worker has a least budget of 64 kB. Dozens of workers behind one very slow hop can still fill its queue. We tried two.
 - Copies between workers are limited only by windows.
