@@ -54,6 +54,8 @@ We had guessed that the alert waited behind the loop's reads, so that the pump w
 On a quiet host, [1 and 4 ms](short-pause.patch) took the last result of S from 36 to 30 ms, and the alert from 8 to 17.
 A time slice of 0.2 ms for the store's thread showed nothing, on a machine that was by then too noisy to tell.
 
+**Reads of 128 kB,** for a quiet host with 512 kB of L2. L gave 1.33, 1.38 and 1.07 GB/s a core, against 0.58 (a cold first run), 1.43 and 1.35.
+
 ## The scan inside the ring
 
 On a Xeon, the study's rig gained 14% by scanning each stretch in the receiving thread. We ran the same rig on the Zen 5, with 0.7.0's kernels, eleven turns and a busy machine. It checks tags and answers.
