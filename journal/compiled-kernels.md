@@ -27,7 +27,7 @@ Complex products, quotients and `abs` follow NumPy's vector loops, fused multipl
 
 This is `benchmarks.micro.diagnostics`: one step of 16 ranks in one runner. Each column is one run, right after that change.
 
-| | 0.7.0, over five runs | Compiled chains | Boxes and binning | Transforms | Gradients inside sums, boxes by turns |
+| | 0.7.0, in the same runs | Compiled chains | Boxes and binning | Transforms | Gradients inside sums, boxes by turns |
 |---|---|---|---|---|---|
 | `thermal`, a product of three fields | 3.7 to 5.8 | 3.0 | | | |
 | `pressure`, a complex 5-D moment | 14 to 18 | 4.3 | | | |
@@ -39,7 +39,19 @@ This is `benchmarks.micro.diagnostics`: one step of 16 ranks in one runner. Each
 | `toroidal`, a spectrum | 11 to 13 | 11 | | 6.9 | |
 | `histogram`, of a plain field | 3.7 to 5.1 | 5.4 | 4.4 | | |
 
-FINAL
+At the end, 0.7.0 and the new code ran three times in turns. Every answer was right.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| The nine diagnostics of `benchmarks.wide`, in one runner | 128, 128, 180 | 36, 50, 44 |
+| Eighteen others, in one runner | 246, 262, 337 | 91, 136, 113 |
+| `benchmarks.wide`, 16 ranks and one worker: its executors | 207, 294, 274 | 99, 124, 131 |
+| That whole worker | 289, 464, 411 | 152, 191, 200 |
+| With 64 small ranks: the executors | 145, 142, 131 | 71, 73, 74 |
+| That whole worker | 266, 259, 245 | 159, 159, 159 |
+
+The last four rows include the engine, the pump and the sums on ranks. So the wide mix costs about half, and small ranks cost 0.6 where the goal is a third.
+Of the 27 diagnostics, the two with `log` and `hypot` gained nothing, and the others 1.4 to 8 times.
 
 Three moments of 48 MB in one loop took 1.9 ms in float64 with velocity fastest and 2.7 with it slowest, beside 2.9 for `np.copyto`. Widened from float32 they took 2.7 and 4.1.
 
@@ -47,14 +59,15 @@ Three moments of 48 MB in one loop took 1.9 ms in float64 with velocity fastest 
 - **Transforms.** One line goes in each lane. An `rfft` of 48 × 48 × 64 doubles takes 160 to 200 µs in either order, where NumPy takes 265 in C order and 590 in Fortran order.
   It agrees with NumPy to rounding, and no longer to the bit.
 - **The scatter matrix** now shifts its samples by the mean so far, so it can follow a piece as it arrives. It is no quicker: 5.1 to 5.7 ms, where its multiplications alone take 4.8.
-  SCAN
+  With the derivative, a piece of 48 MB took 9.8, 8.6 and 9.7 ms apart, and 9.2, 8.2 and 9.1 by turns of 128 kB. With the scatter fetching the earlier step, it took 8.6, 7.3 and 8.3.
+  The scatter alone took 6.1 to 6.8 in those runs. Keeping NaNs apart from a running maximum took the derivative from 1.5 to 0.9 ms in the cache.
 - **The PCA's decomposition** finds only the leading pairs. For 8 of 64 it takes 0.12 ms against LAPACK's 0.29, and 0.35 against 0.77 with cold caches. For 8 of 256 it takes 2.8 against 8.2.
 
 ## What it costs
 
 A kernel takes 13 to 35 ms to compile, and a long stencil up to 70, once in each process. A new engine with the wide mix therefore spends about 0.4 s more on its first step.
 A worker that takes over ranks already has its code. Importing LLVM takes 55 ms, which a worker's fork server does once. A process that compiles has 7 MB more of its own, 66 MB
-of the shared library, and 25 kB for each kernel. Tuning for a generic processor, and more of LLVM's passes, made compiling slower. With no optimisation it takes a third, but keeps no sum in a register.
+of the shared library, and 25 kB for each kernel. Tuning for a generic processor, and more of LLVM's passes, made compiling slower. With no optimisation it takes a third as long, but that code was not timed.
 
 The same bits came from AVX-512, AVX2 and SSE2 code, from llvmlite 0.45 and 0.50, from a process that also ran Numba and JAX, and from an emulated Neoverse N1.
 The tests of programs and kernels passed on that emulator. No real Arm or AVX2 processor was timed.
@@ -67,7 +80,7 @@ The tests of programs and kernels passed on that emulator. No real Arm or AVX2 p
 - **A second prefetch in each of the scatter's loops** cost a fifth of its speed. The loop with the fewest products for each load now does none.
 - **LLVM's gathers** were half again as slow as the interpreter's loop. Whole vectors are now loaded one element at a time.
 - **Binding for each length** made histograms of particles twice as slow. Flat columns now share one binding.
-- Other distances of prefetching, and fewer rows for each store, gained nothing. Those loops run at the speed of memory.
+- Other distances of prefetching, fewer rows for each store, and fewer prefetches in the scatter's AVX2 loops gained nothing.
 
 ## What is left
 
