@@ -231,6 +231,22 @@ def test_a_slow_analysis_cannot_pile_up_tiles_for_free_that_it_shares_with_a_qui
         model.check()
 
 
+def test_a_step_that_a_new_job_has_joined_keeps_its_price_once_that_job_has_committed_it():
+    """The ranks put it after the submit, so the slow job holds the large tile that the two share."""
+    model = Model(0)
+    model.admit([reading(PIECE_BYTES // 4, RANKS)], priority=0)
+    model.start_jobs()
+    (slow,) = model.cursors
+    model.cursors[slow] = replace(model.cursors[slow], leased=[0])
+    model.admit([reading(PIECE_BYTES, RANKS)], priority=1)
+    model.start_jobs()
+    (quick,) = model.cursors.keys() - {slow}
+    for leased in [0], []:
+        model.cursors[quick] = replace(model.cursors[quick], leased=leased)
+        model.ledger.settle(model.run_state)
+        assert model.ledger.backlog(model.run_state)[0].min() >= PIECE_BYTES
+
+
 def _without_cover(weights, machines):
     return 0 * weights
 

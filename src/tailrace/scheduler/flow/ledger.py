@@ -78,7 +78,9 @@ class Ledger:
     def settle(self, run_state: RunState, hung: Set[int] = frozenset()) -> None:
         """Gives the waiting jobs their reservations as far as those are free, the highest priority first."""
         self._cut_for = {
-            step: old for step, old in self._cut_for.items() if not run_state.schedule.is_expired(step)
+            step: old
+            for step, old in self._cut_for.items()
+            if not (run_state.schedule.is_expired(step) or self._is_cut_again(step, run_state))
         }
         for job in sorted(
             self.waiting, key=lambda job: (-self._jobs[job].priority, self._jobs[job].revision)
@@ -167,6 +169,11 @@ class Ledger:
             is_entitled = is_alone and keeps_up and not any(holder.is_halted for holder in holders)
             if is_entitled and not self.books(run_state).lend(FOREVER, window.pipelines):
                 yield f"job {claims[0].job_name!r} cannot have a step that it has reserved"
+
+    def _is_cut_again(self, step: int, run_state: RunState) -> bool:
+        """Whether the ranks have cut the step for a later pipeline too. Those tiles outlast its lease."""
+        later = self._plan.demand.pipelines - self._cut_for[step].pipelines if self._plan else ()
+        return any(step in run_state.cursors[n].leased for n in later if n in run_state.cursors)
 
     def _demand_of(self, step: int, pipelines: Collection[int]) -> Tiling:
         """The demand that prices a step for these pipelines. One that they joined later is cut again."""
