@@ -32,6 +32,10 @@ def _stated(argument: str, given: object, variable: str) -> str:
         raise TypeError(f"{source} must be a str, not {type(text).__name__}")
     if len(text) > MOST_CHARACTERS:
         raise ValueError(f"{source} may have {MOST_CHARACTERS:,} characters at most, not {len(text):,}")
+    return as_utf8(text, source)
+
+
+def as_utf8(text: str, source: str) -> str:
     try:
         # In the C locale, as in many compiled ranks, each byte beyond ASCII has come as a surrogate.
         return text.encode(errors="surrogateescape").decode()

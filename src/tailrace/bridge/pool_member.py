@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, TypeAlias
 from msgspec import Struct
 
 from tailrace import storage
+from tailrace.bridge.names import as_utf8
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.locator import FIRST_PAUSE_S, LONGEST_PAUSE_S, Locator
@@ -63,9 +64,9 @@ class MemberFiles(NamedTuple):
     def contact_file(self) -> Path:
         return self.cluster / "contact.json"
 
-    def launch(self, run: str) -> Path:
-        """The description that one launch has given. It counts once that launch has become a run."""
-        return self.folder / f"launch-{run}.json"
+    def launch(self, launch: str) -> Path:
+        """The description that the bridge of this id has given. It counts once that has begun a run."""
+        return self.folder / f"launch-{launch}.json"
 
 
 def checked_parameters(stated: Mapping[str, Any] | str | None) -> Parameters:
@@ -84,8 +85,9 @@ def checked_parameters(stated: Mapping[str, Any] | str | None) -> Parameters:
         value = given_value.item() if getattr(given_value, "ndim", None) == 0 else given_value
         if not (isinstance(name, str) and name):
             raise TypeError(f"a parameter's name is a text, not {name!r}")
+        name = as_utf8(name, "a parameter's name")
         if isinstance(value, bool | str):
-            checked[name] = value
+            checked[name] = as_utf8(value, f"the parameter {name!r}") if isinstance(value, str) else value
         elif isinstance(value, Integral) and -(2**63) <= int(value) < 2**63:
             checked[name] = int(value)
         elif isinstance(value, Real) and isfinite(value):
@@ -102,21 +104,22 @@ class Applicant:
     only from other threads, and only while the rank is in no run.
     """
 
-    def __init__(self, address: str, description: Description, ranks: int, run: str | None) -> None:
-        """`run` is the id that rank 0 has made up. The other ranks have none, and ask for nothing."""
-        self._address, self._description, self._run = address, description, run
+    def __init__(self, address: str, description: Description, ranks: int, launch: str | None) -> None:
+        """`launch` is the id of rank 0's bridge. The other ranks have none, and ask for nothing."""
+        self._address, self._description, self._launch = address, description, launch
         self._files = MemberFiles.named(Path(address), description.name)
         self._longest_pause_s = min(LONGEST_PAUSE_S, max(FIRST_PAUSE_S, ranks / READS_PER_S))
-        self._is_member = self._is_asking = self._is_described = False
+        self._is_asking = self._is_described = False
 
     def guide(self, locator: Locator) -> None:
         locator.present_address = partial(self._contact_file, locator)
 
     def _contact_file(self, locator: Locator) -> str:
-        self._is_member = bool(self._description.name) and os.path.isdir(self._address)
-        if not self._is_member:
+        if not os.path.isdir(self._address):
             return self._address
         locator.longest_pause_s = self._longest_pause_s  # A place may be free at any moment.
+        if self._launch and not self._is_described:
+            self._describe(self._launch)
         if not os.path.exists(self._files.contact_file):
             raise ClusterError(
                 f"the pool has yet to give {self._description.name!r} a place. "
@@ -124,9 +127,20 @@ class Applicant:
             )
         return os.fspath(self._files.contact_file)
 
+    def _describe(self, launch: str) -> None:
+        """This comes before rank 0 dials, so that no run begins without its parameters."""
+        try:
+            self._files.folder.mkdir(storage.FOLDER_MODE, exist_ok=True)
+            contact.write(self._files.launch(launch), self._description)
+        except FileNotFoundError:
+            raise ClusterError(f"{self._address} is no pool's folder yet") from None
+        except OSError as error:
+            raise ClusterError(f"the pool's folder cannot be written: {error}") from None
+        self._is_described = True
+
     @property
     def may_ask(self) -> bool:
-        return self._is_member and self._run is not None and not self._is_asking
+        return self._is_described and not self._is_asking
 
     def ask_while(self, is_needed: Callable[[], bool]) -> Coroutine[Any, Any, None]:
         self._is_asking = True
@@ -143,13 +157,7 @@ class Applicant:
         self._is_asking = False
 
     def _renew(self) -> bool:
-        """It fails until the pool's first process has laid the folder out."""
-        assert self._run
-        with suppress(OSError, ClusterError):
-            if not self._is_described:
-                self._files.folder.mkdir(storage.FOLDER_MODE, exist_ok=True)
-                contact.write(self._files.launch(self._run), self._description)
-                self._is_described = True
+        with suppress(OSError):
             self._files.request.touch()
             return True
         return False

@@ -49,7 +49,7 @@ class Member(Struct, frozen=True):
     machines: list[str]
     """Where its workers are."""
     run: RunStatus | None
-    """Its latest run. It is None if the member has had none, as when it ended in the queue."""
+    """Its latest run. It is None if the member has had none, or if its cluster was lost."""
     remark: str
     """What it waits for, or what is wrong with it."""
     status: Status | None
@@ -142,7 +142,9 @@ class Pool:
                 remarks += [f"it keeps its place for {report.holding}"] * bool(report.holding)
             else:
                 state = "ended"
-                remarks += ["it ended before it had a place"] * (run is None)
+                has_run = self._folder.description_file(key).exists()
+                ending = "its cluster was lost" if has_run else "it ended before it had a place"
+                remarks += [ending] * (run is None)
             remarks += ["its cluster does not answer"] * (state == "running" and not status)
             machines = seat.workers if seat else []
             return Member(

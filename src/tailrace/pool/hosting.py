@@ -16,7 +16,6 @@ from tailrace.pool.folder import PoolFolder, PoolJob, Report
 from tailrace.pool.processes import Processes
 from tailrace.pool.seating import Seat
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.state import legs
 from tailrace.recording.members import MemberRecordings
 from tailrace.worker.cluster.departure import irreplaceable_data
 
@@ -59,7 +58,8 @@ class Home:
         placement, name = client.directory.placement, self._description.name
         wanted = {job.name: job for job in jobs.values() if not job.is_cancelled and job.is_for(name)}
         active = {listing.name: listing for listing in listings.submitted(placement) if listing.is_active}
-        self._describe(legs.whole_run(placement.run), wanted)
+        if placement.run:
+            self._describe(loops.call(client.directory.run(placement.run)).launch, wanted)
         errors = self._serve_jobs(client, wanted, active, may_start)
         has_workers = len(placement.members) >= max(1, len(seat.workers))
         ready = {
@@ -85,13 +85,13 @@ class Home:
             self._client = Client(self._contact_file, timeout=PATIENCE_S)
         return self._client
 
-    def _describe(self, run: str, wanted: Mapping[str, PoolJob]) -> None:
+    def _describe(self, launch: str, wanted: Mapping[str, PoolJob]) -> None:
         """A launch's parameters count once it has become a run, so they never label another's results."""
-        if run and storage.exists(launch := self._files.launch(run)):
-            launch.replace(self._pool.description_file(self._files.key))
+        if storage.exists(given := self._files.launch(launch)):
+            given.replace(self._pool.description_file(self._files.key))
             self._description, self._described = self._pool.description(self._files.key), set()
         for job in wanted.values():
-            if run and self._description and job.keep and job.id not in self._described:
+            if self._description and job.keep and job.id not in self._described:
                 MemberRecordings(job.keep).describe(self._description)
                 self._described.add(job.id)
 

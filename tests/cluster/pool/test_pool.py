@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -185,3 +186,16 @@ def test_a_cluster_is_not_stopped_for_a_placement_that_has_passed():
             assert bridge.wait_for_analysis(PATIENCE_S)
             assert not loops.call(client.directory.stop_cluster(idle))
             put(bridge, range(2))
+
+
+def test_a_member_has_the_parameters_of_its_latest_run_and_not_those_of_another_launch(pool, tmp_path):
+    def drives():
+        return {member.name: member.parameters["drive"] for member in pool.members()}
+
+    pool.submit(totals, "flux", keep=tmp_path)
+    pool.submit(latest, "plain")  # It keeps the cluster standing between the runs.
+    for drive in range(4):
+        simulate(pool.address, "a", range(2 * drive, 2 * drive + 2), drive=drive)
+        eventually(lambda drive=drive: drives() == {"a": drive})
+    eventually(lambda: pool.table("flux", "sum").drive.values.tolist() == [3])
+    assert not list(Path(pool.address).glob("members/a/launch-*"))

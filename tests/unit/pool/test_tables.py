@@ -49,3 +49,9 @@ def test_parameters_are_taken_as_programs_have_them(monkeypatch):
 def test_other_parameters_are_refused(given):
     with pytest.raises(TypeError, match="parameter"):
         checked_parameters(given)
+
+
+def test_a_text_beyond_ascii_is_read_in_any_locale_or_refused():
+    assert checked_parameters('{"\udcc3\udca9": "\udcc3\udca9"}') == {"é": "é"}
+    with pytest.raises(ValueError, match="not valid UTF-8"):
+        checked_parameters({"kind": "\udc80"})
