@@ -277,7 +277,7 @@ def status(address: str, json: bool, timeout: float) -> None:
         show(client.status(), json)
 
 
-@app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")
+@app.command(epilog=f"{ADDRESS_OR_POOL} JOB is the name that the job was submitted under.")
 @click.argument("address")
 @click.argument("job")
 @click.option("--analysis", multiple=True, metavar="NAME", help="Only this analysis. May be repeated.")
@@ -303,10 +303,17 @@ def watch(
     """Print a line for each result of a job, until the job ends."""
     _interrupt_once()
     log_as("watch")
-    from tailrace.cli.watch import ending_with_cluster, print_results
+    from tailrace.cli.watch import Output, ending_with_cluster, print_results
 
+    if _pool_at(address, timeout):
+        from tailrace.cli.watch_pool import PoolWatch
+        from tailrace.net.loops import raise_file_limit
+
+        raise_file_limit()
+        PoolWatch(address, list(analysis), json, on_alert).print_results(job, start)
+        return
     with _connect(address, timeout) as client, ending_with_cluster(client):
-        print_results(client, job, list(analysis), start, json, on_alert)
+        print_results(client, job, list(analysis), start, Output(json, on_alert))
 
 
 @app.command(epilog=ADDRESS_OR_POOL)
@@ -407,10 +414,11 @@ def submit(
             submit_and_keep(client, wanted, Keep(keep, until, keep_states, keep_captures))
 
 
-@app.command(epilog="Several recipes are planned as jobs on one cluster. --keep and --adopt are the first's.")
-@click.argument(
-    "recipes", nargs=-1, required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path)
+@app.command(
+    epilog="Several recipes are planned as jobs on one cluster. --keep and --adopt are the first's. "
+    "A pool's folder before them stands for the cluster that a member gets there."
 )
+@click.argument("recipes", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option(
     "--array",
     "arrays",
@@ -460,8 +468,18 @@ def plan(
     os.environ.update(ONE_THREAD)  # A worker compiles with that, and idle BLAS threads spin on every core.
     from tailrace.cli.plan import Cluster, imagined_run, make_plan, show
 
+    cluster = Cluster(workers, machines, memory_limit, racks)
+    if recipes[0].is_dir():
+        from tailrace.cli.plan.members import member_cluster, member_recording
+
+        source_of = click.get_current_context().get_parameter_source
+        if {*map(source_of, ["workers", "machines", "racks"])} != {click.core.ParameterSource.DEFAULT}:
+            raise click.UsageError("a pool has its own --workers, --machines and --racks")
+        cluster, keep, recipes = member_cluster(recipes[0], memory_limit), member_recording(keep), recipes[1:]
+    if not recipes or any(recipe.is_dir() for recipe in recipes):
+        raise click.UsageError("write `tailrace plan [POOL] RECIPE...`, where each recipe is a file")
     run = imagined_run(arrays, ranks, keep, first_step, put_timeout)
-    show(make_plan(recipes, run, Cluster(workers, machines, memory_limit, racks), period, keep, adopt), json)
+    show(make_plan(recipes, run, cluster, period, keep, adopt), json)
 
 
 @app.command(epilog=f"{ADDRESS_OR_POOL} JOB is the name that the job was submitted under.")

@@ -1,7 +1,8 @@
 """`tailrace watch`."""
 
+import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 from tailrace.cli.json_lines import print_json
@@ -20,28 +21,73 @@ from tailrace.net.waiting import Waiting
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.status import JobStatus
+from tailrace.protocol.state import legs
 
 POLL_S = 0.25
 JSON_FIELDS = ("step", "time", "status", "value", "reason", "run", "since")
 
 
-def print_results(
-    client: Client, name: str, analyses: list[str], start: int | None, as_json: bool, on_alert: str | None
-) -> None:
+class Output:
+    """Prints one simulation's results, and runs the command for its alerts."""
+
+    _printing = threading.Lock()
+
+    def __init__(self, as_json: bool, on_alert: str | None, member: str | None = None) -> None:
+        self.member, self._as_json, self._on_alert = member, as_json, on_alert
+        self.next_steps: dict[tuple[str, str], int] = {}
+        """By run and analysis. A member's results may be read twice, and are printed once."""
+        self._command: AlertCommand | None = None
+
+    def begin(self, analyses: Iterable[str], live_from: dict[tuple[str, str], int]) -> None:
+        if self._on_alert and not self._command:
+            self._command = AlertCommand(self._on_alert, analyses, live_from)
+
+    def note(self, text: str) -> None:
+        with self._printing:
+            note(f"{self.member}: {text}" if self.member else text)
+
+    def show(self, job: str, source: Hashable, analysis: str, result: Result) -> None:
+        details: dict[str, object] = {"job": job, "analysis": analysis}
+        if self.member:
+            if result.step < self.next_steps.get(series := (legs.whole_run(result.run), analysis), 0):
+                return
+            self.next_steps[series], details = result.step + 1, {"member": self.member} | details
+        details |= {key: getattr(result, key) for key in JSON_FIELDS}
+        details |= {"shift": result.shift} if result.shift else {}
+        self.begin([], {})
+        if self._command:
+            self._command.see(source, analysis, result, details)
+        with self._printing:
+            if self._as_json:
+                print_json(details)
+            else:
+                say((f"{self.member:<12} " if self.member else "") + _line(analysis, result))
+
+    def finish(self) -> int:
+        """Waits for the alerts' commands, and returns how many of them failed."""
+        return self._command.finish() if self._command else 0
+
+
+def print_results(client: Client, name: str, analyses: list[str], start: int | None, output: Output) -> None:
+    end_reason = follow(client, name, analyses, start, output)
+    if failures := output.finish():
+        raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
+    if end_reason:
+        raise ClusterError(endings.warn_of_results(name, end_reason))
+
+
+def follow(client: Client, name: str, analyses: list[str], start: int | None, output: Output) -> str:
+    """Shows a job's results until it ends. Returns why its last run counts as aborted, if it does."""
     job, status, was_there = _await_analyses(client, name)
     if unknown := set(analyses) - set(job.analyses):
         raise ValueError(f"job {name!r} has no analysis {min(unknown)!r}; it has {_listed(job.analyses)}")
     reading = sorted(set(analyses or job.analyses))
     if status.state in ("finished", "cancelled"):
-        note(f"Job {name!r} is already {status.state}. These are its retained results.")
+        output.note(f"Job {name!r} is already {status.state}. These are its retained results.")
     else:
-        note(f"Waiting for results of {_listed(reading)}")
-    history = _published(job, status) if was_there and start is None else {}
-    command = AlertCommand(on_alert, reading, history) if on_alert else None
-    watch, feed = (
-        _Watch(job, analyses, command, as_json),
-        JobFeed(analyses, max(0, start or 0), follows_name=True),
-    )
+        output.note(f"Waiting for results of {_listed(reading)}")
+    output.begin(reading, _published(job, status) if was_there and start is None else {})
+    watch, feed = _Watch(job, analyses, output), JobFeed(analyses, max(0, start or 0), follows_name=True)
     feed.follow(job.id)
     # The alerts that have come before the cluster is stopped still get their command.
     with suppress(ClusterStopped), FeedShell(client.directory, feed) as shell:
@@ -53,10 +99,7 @@ def print_results(
             shell.count_back(analysis, -(start or 0))
         while not feed.has_ended:
             watch.see(shell.next_event())
-    if command and (failures := command.finish()):
-        raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
-    if watch.end_reason:
-        raise ClusterError(endings.warn_of_results(name, watch.end_reason))
+    return watch.end_reason
 
 
 @contextmanager
@@ -72,8 +115,8 @@ def ending_with_cluster(client: Client) -> Iterator[None]:
 class _Watch:
     """Prints the events of a job's feed."""
 
-    def __init__(self, job: Job, analyses: list[str], command: AlertCommand | None, as_json: bool) -> None:
-        self._name, self._analyses, self._command, self._as_json = job.name, analyses, command, as_json
+    def __init__(self, job: Job, analyses: list[str], output: Output) -> None:
+        self._name, self._analyses, self._output = job.name, analyses, output
         self.earlier_runs = {run.run for run in job.runs()[:-1]}
         """Of these it prints only the analyses that the job still has."""
         self._reading = {job.id: set(analyses or job.analyses)}
@@ -90,23 +133,16 @@ class _Watch:
         match event:
             case events.Published(section, result):
                 self._latest = max(self._latest, section.job, key=[*self._reading].index)
-                details: dict[str, object] = {"job": self._name, "analysis": section.analysis}
-                details |= {key: getattr(result, key) for key in JSON_FIELDS}
-                details |= {"shift": result.shift} if result.shift else {}
-                if self._command:
-                    self._command.see(
-                        section if section.is_late else section.job, section.analysis, result, details
-                    )
-                if self._as_json:
-                    print_json(details)
-                else:
-                    say(_line(section.analysis, result))
+                source = section if section.is_late else section.job
+                self._output.show(self._name, source, section.analysis, result)
             case events.Missed(section, steps):
-                note(f"{section.analysis}: steps {steps[0]} to {steps[-1]} are no longer retained")
+                self._output.note(
+                    f"{section.analysis}: steps {steps[0]} to {steps[-1]} are no longer retained"
+                )
             case events.Began(job, run, analyses) if run not in self.earlier_runs or not self._reading[job]:
                 self._announce(job, analyses)
             case events.Refused(_, run, reason):
-                note(f"Job {self._name!r} is refused for run {run}: {reason}")
+                self._output.note(f"Job {self._name!r} is refused for run {run}: {reason}")
             case events.Replaced(_, successor):
                 self._reading[successor] = set()
             case events.JobEnded(is_forgotten=True):
@@ -120,9 +156,11 @@ class _Watch:
         if not (reading or added):
             raise ValueError(f"job {self._name!r} was replaced by one that has only {_listed(analyses)}")
         if not reading:
-            note(f"Job {self._name!r} is being replaced. Waiting for results of {_listed(added)}")
+            self._output.note(
+                f"Job {self._name!r} is being replaced. Waiting for results of {_listed(added)}"
+            )
         elif added:
-            note(f"Waiting for results of {_listed(added)} too")
+            self._output.note(f"Waiting for results of {_listed(added)} too")
         reading.update(added)
 
 

@@ -40,8 +40,6 @@ WORKER = "worker "
 
 class Settings(NamedTuple):
     machine: Machine
-    memory_limit_bytes: int
-    """Each worker's."""
     host: str | None
     detaches: bool
     """Whether the members' processes leave the agent's process group."""
@@ -60,12 +58,9 @@ def serve(
 ) -> None:
     """Runs until the pool is stopped, or until this machine has no member left after SIGTERM or SIGINT."""
     machine_bytes = min([psutil.virtual_memory().total, *limits.ceilings().values()])
-    settings = Settings(
-        Machine(machine or socket.gethostname(), rack or "", places, workers),
-        memory_limit_bytes or int(MACHINE_SHARE * machine_bytes / places),
-        host,
-        detaches,
-    )
+    limit_bytes = memory_limit_bytes or int(MACHINE_SHARE * machine_bytes / places)
+    own = Machine(machine or socket.gethostname(), rack or "", places, workers, limit_bytes)
+    settings = Settings(own, host, detaches)
     (pool := PoolFolder(address)).lay_out()
     own_folder = pool.processes / storage.file_name(settings.machine.name)
     storage.make_folders(own_folder)
@@ -212,7 +207,7 @@ class Attendant(threading.Thread):
         self._processes.end(0.0 if agent.is_stopped and agent.is_leaving else SILENT_S)
 
     def _turn(self, seat: Seat, jobs: dict[str, PoolJob]) -> None:
-        machine, limit_bytes, host, _ = self._agent.settings
+        machine, host, _ = self._agent.settings
         processes, may_start = self._processes, not self._agent.is_leaving
         running = processes.running()
         workers = {f"{WORKER}{number}" for number in range(seat.workers.count(machine.name))}
@@ -227,9 +222,7 @@ class Attendant(threading.Thread):
         for role in running - workers:
             if role.startswith(WORKER):
                 processes.retire(role)
-        work = partial(
-            roles.run_worker, self._folder / "contact.json", host, limit_bytes, machine.name, machine.rack
-        )
+        work = partial(roles.run_worker, self._folder / "contact.json", host, machine)
         for role in workers if may_start else ():
             processes.start(role, work)
         self._is_needed = bool(self.home or workers or running)

@@ -18,6 +18,7 @@ from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.pool.folder import PoolFolder, PoolJob
+from tailrace.pool.seating import Machine
 from tailrace.protocol.control.placement import Member
 from tailrace.recording.members import MemberRecordings
 from tailrace.scheduler.process import stand_in_for
@@ -45,14 +46,14 @@ def run_scheduler(contact_file: Path, host: str) -> None:
     scheduler.serve(host=host, contact_file=contact_file)
 
 
-def run_worker(contact_file: Path, host: str | None, limit_bytes: int, machine: str, rack: str) -> None:
+def run_worker(contact_file: Path, host: str | None, machine: Machine) -> None:
     starting.fork_server_from_here()
     worker.serve(
         contact_file,
         host=host,
-        memory_limit_bytes=limit_bytes,
-        machine=machine,
-        rack=rack,
+        memory_limit_bytes=machine.memory_limit_bytes,
+        machine=machine.name,
+        rack=machine.rack,
         run_stand_in=_fork_stand_in,
     )
 

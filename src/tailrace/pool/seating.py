@@ -16,6 +16,8 @@ class Machine(Struct, frozen=True):
     """How many workers it may run."""
     workers: int
     """How many workers a member gets."""
+    memory_limit_bytes: int = 0
+    """Each worker's."""
     is_leaving: bool = False
     idle: list[str] = []
     """The clusters that it is home to, which are only kept for their results in memory. Oldest first."""

@@ -11,8 +11,9 @@ import pytest
 import tailrace
 from tailrace.net import loops
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
-from tests.cluster.commands import Command
+from tests.cluster.commands import Command, run
 from tests.cluster.manual.test_docs import blocks
+from tests.promises.harness.processes import paused
 from tests.system import PATIENCE_S, eventually
 
 
@@ -63,8 +64,8 @@ def test_more_members_than_places_lose_no_step_and_make_one_table(pool, tmp_path
             )
             for name, length in lengths.items()
         ]
-        for run in runs:
-            run.result()
+        for member in runs:
+            member.result()
     await_end(pool, *lengths)
     table = pool.table("flux", "sum")
     assert table.identical(tailrace.open_results(tmp_path / "kept")["sum"])
@@ -199,3 +200,46 @@ def test_a_member_has_the_parameters_of_its_latest_run_and_not_those_of_another_
         eventually(lambda drive=drive: drives() == {"a": drive})
     eventually(lambda: pool.table("flux", "sum").drive.values.tolist() == [3])
     assert not list(Path(pool.address).glob("members/a/launch-*"))
+
+
+def alerts(arrays):
+    return {"high": tailrace.alert(arrays["u"], above=101.5), "u": arrays["u"][:, 0]}
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_watch_prints_each_members_results_once_and_runs_the_command(pool, tmp_path, is_late):
+    pool.submit(alerts, "job", keep=tmp_path / "kept")
+    fired = tmp_path / "fired"
+    with Command("watch", pool.address, "job", "--json", "--on-alert", f"cat >> {fired}") as watch:
+        watch.line("Waiting for results of job")
+        with bridge_at(pool.address, 0, simulation="b <i>") as bridge:
+            put(bridge, range(1), 100)
+            watch.line('"b <i>"')
+            with paused([watch.process.pid] * is_late):
+                put(bridge, range(1, 4), 100)
+                bridge.close()
+                await_end(pool, "b <i>")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            watch.line('"a"')
+        await_end(pool, "a")
+        pool.cancel("job")
+        assert watch.wait() == 0
+    printed = [
+        (line["member"], line["value"]) for line in map(json.loads, watch.out) if line["analysis"] == "u"
+    ]
+    assert sorted(printed) == [("a", 0), ("a", 1), *(("b <i>", value) for value in range(100, 104))]
+    alert = json.loads(fired.read_text())
+    assert (alert["member"], alert["step"], alert["value"]["fired"]) == ("b <i>", 2, True)
+
+
+def test_plan_takes_a_members_cluster_and_recording_from_the_pool(pool, tmp_path):
+    (recipe := tmp_path / "flux.py").write_text(RECIPE)
+    assert run("submit", pool.address, recipe, "--keep", tmp_path / "kept")[0] == 0
+    simulate(pool.address, "a", range(4))
+    await_end(pool, "a")
+    arguments = "plan", pool.address, recipe, "--keep", tmp_path / "kept", "--json"
+    plan = json.loads(run(*arguments, env={"TAILRACE_SIMULATION": "a"})[1])
+    assert (plan["workers"], plan["machines"], plan["first_step"], plan["refusal"]) == (2, 1, 4, "")
+    assert plan["steps_of_room"], "this is known only with a memory limit"
+    assert "needs the member's name" in run(*arguments)[2]
