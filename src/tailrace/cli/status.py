@@ -24,7 +24,7 @@ _COLOURS |= {"aborted": "red", "unreachable": "red", "refused": "red"}
 _UNITS: dict[str, Callable[..., str]] = {"bytes": decimal, "seconds": duration, "ratio": "{:.1%}".format}
 _UNITS |= {"cores": "{:.2f}".format, "bytes_per_second": lambda rate: f"{decimal(round(rate))}/s"}
 _UNWRAPPED = 10_000
-NAMED_SILENT = 20
+MOST_NAMED = 20
 
 
 def _console() -> Console:
@@ -88,6 +88,16 @@ def _remarks(status: Status) -> Iterator[tuple[str, str]]:
     """The lines below the tables, each with its colour."""
     if status.run and status.run.reason:
         yield f"The run {endings.describe(status.run.reason)}", "red"
+    if status.run and status.run.state == "running":
+        if status.run.simulation:
+            yield f"Running simulation: {status.run.simulation!r}", ""
+        if waiting := status.waiting_simulations:
+            names = ", ".join(repr(name) if name else "unnamed" for name in waiting[:MOST_NAMED])
+            yield f"Waiting simulations: {names}" + " and others" * (len(waiting) > MOST_NAMED), "yellow"
+            yield (
+                "A cluster analyses one simulation at a time. `tailrace pool` serves many at once.",
+                "yellow",
+            )
     if status.degradation:
         yield f"Degraded: {status.degradation}. Add a worker.", "yellow"
     for job in status.jobs:
@@ -98,9 +108,9 @@ def _remarks(status: Status) -> Iterator[tuple[str, str]]:
                 yield f"{analysis.name} of job {job.name} {analysis.resumed}", ""
             if analysis.suspended:
                 yield f"Suspended: {analysis.name} of job {job.name}", "yellow"
-    for silence in status.silent[:NAMED_SILENT]:
+    for silence in status.silent[:MOST_NAMED]:
         yield f"Silent for {duration(silence.seconds)}: {silence.role} {silence.name}", "red"
-    if (more := len(status.silent) - NAMED_SILENT) > 0:
+    if (more := len(status.silent) - MOST_NAMED) > 0:
         yield f"Silent: {more:,} more, which --json lists", "red"
     for line in status.overload:  # These come late, since a long status scrolls its start out of sight.
         yield line, "yellow"

@@ -519,6 +519,7 @@ class Store(Machine):
             is_leaving=self.leaving,
             schedulers=self.view.placement.schedulers,
             doubted=[*self._reachability.pulses.doubted()],
+            waiting_simulations=self.lobby.waiting_simulations(self.view.run),
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:

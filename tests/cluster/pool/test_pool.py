@@ -243,3 +243,17 @@ def test_plan_takes_a_members_cluster_and_recording_from_the_pool(pool, tmp_path
     assert (plan["workers"], plan["machines"], plan["first_step"], plan["refusal"]) == (2, 1, 4, "")
     assert plan["steps_of_room"], "this is known only with a memory limit"
     assert "needs the member's name" in run(*arguments)[2]
+
+
+def test_an_ordinary_cluster_names_the_simulations_that_wait_and_points_to_the_pool():
+    with tailrace.LocalCluster(2) as cluster, tailrace.Client(cluster.address) as client:
+        client.submit(latest)
+        with bridge_at(cluster.address, 0, simulation="a") as first:
+            put(first, range(1))
+            assert client.status().waiting_simulations == []
+            with bridge_at(cluster.address, 0, simulation="[b]"), bridge_at(cluster.address, 0):
+                eventually(lambda: client.status().waiting_simulations == ["", "[b]"])
+                out = run("status", cluster.address)[1]
+                assert "Running simulation: 'a'\nWaiting simulations: unnamed, '[b]'\n" in out
+                assert "`tailrace pool`" in out
+            eventually(lambda: not client.status().waiting_simulations)

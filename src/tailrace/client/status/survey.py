@@ -97,6 +97,7 @@ class Survey:
             degradation_of(placement, run_state),
             placement.departed,
             diagnosis,
+            sorted({name for report in stats if report for name in report.waiting_simulations}),
         )
 
     async def _probe(self, placement: Placement) -> list[m.WorkerStats | None]:
@@ -244,6 +245,7 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
         earlier.first_step,
         run.started,
         period_s,
+        run.simulation,
     )
 
 

@@ -102,6 +102,8 @@ class RunStatus(Struct, frozen=True):
     """In Unix time."""
     period_s: float = 0.0
     """The usual time between its latest steps, or 0 until that is known."""
+    simulation: str = ""
+    """The simulation's name, if it has one."""
 
     @property
     def steps_put(self) -> int:
@@ -150,6 +152,8 @@ class Status(Struct, frozen=True):
     departed: list[str] = []
     """The names of the workers that have gone during this run, and that no new worker has replaced."""
     diagnosis: Diagnosis | None = None
+    waiting_simulations: list[str] = []
+    """The names of those whose ranks wait for a run. An empty name stands for all that have none."""
 
     @property
     def overload(self) -> list[str]:

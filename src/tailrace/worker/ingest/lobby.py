@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 
 
@@ -44,6 +45,13 @@ class Lobby:
             link: other for link, other in self._joins.items() if not is_running(other)
         }
         return max(waiting, key=lambda link: _precedence(waiting[link]))
+
+    def waiting_simulations(self, run: Run | None) -> list[str]:
+        """The names of those that have yet to have a run."""
+        new = (join for join in self._joins.values() if not join.cohort)
+        return sorted(
+            {join.simulation for join in new if not (run and run.has_rank(join.rank, join.instance))}
+        )
 
     def receive(self, link: Link, message: Message) -> None:
         if isinstance(message, m.Join):

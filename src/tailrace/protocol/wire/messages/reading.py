@@ -140,6 +140,8 @@ class WorkerStats(Message):
     """As in its placement."""
     doubted: list[str] = []
     """The ids of the workers whose pulses it misses."""
+    waiting_simulations: list[str] = []
+    """As in `Status`, for the ranks that wait at this worker."""
 
 
 class ProbeGroup(Message):
