@@ -93,9 +93,9 @@ async def save(
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
-                saved = await _try_to_save(directory, campaign, keep_bytes, lock, misses, trusted)
+                saved, settled = await _try_to_save(directory, campaign, keep_bytes, lock, misses, trusted)
                 run = saved.segments[-1].run if saved.segments else ""
-                done = Pin(campaign, paths.text_of(path), keeps, run, [state.id for state in saved.snapshots])
+                done = Pin(campaign, paths.text_of(path), keeps, run, settled)
                 await directory.ask(done, Pinned, patience_s=directory.timeout_s)
                 return saved
             except _DisturbedError as error:
@@ -117,8 +117,8 @@ async def _try_to_save(
     lock: WriterLock,
     misses: Counter[tuple[int, int]],
     trusted: set[str],
-) -> History:
-    """Makes one attempt at a save, and returns what the directory then lists.
+) -> tuple[History, list[tuple[int, int]]]:
+    """Makes one attempt at a save. Returns what the directory then lists, and the `states` of a `Pin`.
 
     `misses` counts how often each state was not with its holders.
     """
@@ -177,7 +177,7 @@ async def _try_to_save(
     trusted.difference_update(dropped)
     if unread:  # The job keeps its earlier directory, which may yet be read.
         raise _DisturbedError(f"only the states that could be read are saved: {unread[0]}")
-    return History(segments, kept)
+    return History(segments, kept), [state.id for state in everything.snapshots]
 
 
 def _earlier_save(source: str, path: Path, unread: list[OSError]) -> tuple[History, str]:

@@ -257,3 +257,15 @@ def test_an_ordinary_cluster_names_the_simulations_that_wait_and_points_to_the_p
                 assert "Running simulation: 'a'\nWaiting simulations: unnamed, '[b]'\n" in out
                 assert "`tailrace pool`" in out
             eventually(lambda: not client.status().waiting_simulations)
+
+
+def test_a_member_that_has_rolled_back_frees_its_place(pool, tmp_path):
+    """The workers still hold the state from the first run's end, which the directory has no use for."""
+    pool.submit(totals, "flux", keep=tmp_path)
+    pool.submit(latest, "plain")  # It keeps the cluster standing between the runs.
+    for steps in range(3), range(2, 6), range(6, 11):
+        simulate(pool.address, "a", steps)
+    with bridge_at(pool.address, 0, simulation="b") as b, bridge_at(pool.address, 0, simulation="c") as c:
+        put(b, range(1))
+        put(c, range(1))
+    assert pool.table("flux", "sum").value.sel(member="a").values.tolist() == sums(11)

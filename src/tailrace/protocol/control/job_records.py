@@ -146,7 +146,7 @@ class JobVersion(Struct, frozen=True):
     resumed_run: str = ""
     """The newest run in the directory that it resumes from, as that was when it was submitted."""
     saved_states: list[tuple[int, int]] = []
-    """The ids of the states in its history that are in that directory too."""
+    """The ids of the states in its history that are in that directory too, or that it has thinned out."""
 
     @property
     def document(self) -> str:

@@ -44,7 +44,7 @@ class Pin(Message):
     run: str = ""
     """The latest run that it lists."""
     states: list[tuple[int, int]] = []
-    """The ids of the states that it has."""
+    """The ids of the states that it has, or has thinned out."""
 
 
 class Pinned(Message):
