@@ -31,27 +31,31 @@ COURANT = 1.2
 LONGEST_DT = 0.05
 """The coupling damps the longest wave at a rate of 34, and the scheme is stable up to 2.5 / rate."""
 
-_MODES = POINTS // 2 + 1
-_SHARED = np.dtype(
-    [
-        ("fields", np.float64, (2, POINTS, POINTS)),
-        ("source", np.complex128, (POINTS, _MODES)),
-        ("solution", np.complex128, (POINTS, _MODES)),
-        ("speeds", np.float64, (POINTS,)),
-    ]
-)
-SHARED_BYTES = _SHARED.itemsize
+
+def _shared_arrays(points: int) -> np.dtype[np.void]:
+    return np.dtype(
+        [
+            ("fields", np.float64, (2, points, points)),
+            ("source", np.complex128, (points, points // 2 + 1)),
+            ("solution", np.complex128, (points, points // 2 + 1)),
+            ("speeds", np.float64, (points,)),
+        ]
+    )
+
+
+SHARED_BYTES = _shared_arrays(POINTS).itemsize
+"""A grid of fewer points fits too."""
 
 
 def share(length: int, rank: int, size: int) -> slice:
     return slice(length * rank // size, length * (rank + 1) // size)
 
 
-def ripples(seed: int = 0) -> Field:
+def ripples(seed: int = 0, points: int = POINTS) -> Field:
     """Vorticity and density of smooth random waves, strong enough to break within a few time units."""
-    k = 2 * np.pi * np.fft.fftfreq(POINTS, SPACING)
-    k2 = k[:, None] ** 2 + k[:_MODES] ** 2
-    noise = np.fft.rfft2(np.random.default_rng(seed).standard_normal((POINTS, POINTS)))
+    k = 2 * np.pi * np.fft.fftfreq(points, SPACING)
+    k2 = k[:, None] ** 2 + k[: points // 2 + 1] ** 2
+    noise = np.fft.rfft2(np.random.default_rng(seed).standard_normal((points, points)))
     waves = noise * k2 * np.exp(-3 * k2)
     fields = np.fft.irfft2(np.stack([-k2 * waves, waves]))
     return np.asarray(3 * fields / fields[1].std())
@@ -94,16 +98,24 @@ class Slab:
     """One rank's rows. All ranks make the same calls, and `barrier` returns once all have reached it."""
 
     def __init__(
-        self, rank: int, size: int, memory: mmap, barrier: Callable[[], object], initial: Field
+        self,
+        rank: int,
+        size: int,
+        memory: mmap,
+        barrier: Callable[[], object],
+        initial: Field,
+        gradient: float = GRADIENT,
     ) -> None:
-        self.rows = share(POINTS, rank, size)
-        self.time = 0.0
-        self._columns = share(_MODES, rank, size)
-        self._ghosted_rows = np.arange(self.rows.start - GHOSTS, self.rows.stop + GHOSTS) % POINTS
-        self._shared = np.frombuffer(memory, _SHARED)[0]
+        points = initial.shape[-1]
+        modes = points // 2 + 1
+        self.rows = share(points, rank, size)
+        self.time, self._gradient = 0.0, gradient
+        self._columns = share(modes, rank, size)
+        self._ghosted_rows = np.arange(self.rows.start - GHOSTS, self.rows.stop + GHOSTS) % points
+        self._shared = np.frombuffer(memory, _shared_arrays(points), 1)[0]
         self._barrier = barrier
-        k2 = (2 * np.sin(np.pi * np.arange(POINTS) / POINTS) / SPACING) ** 2
-        eigenvalues = -(k2[:, None] + k2[:_MODES])
+        k2 = (2 * np.sin(np.pi * np.arange(points) / points) / SPACING) ** 2
+        eigenvalues = -(k2[:, None] + k2[:modes])
         eigenvalues[0, 0] = np.inf  # The mean potential is arbitrary: take zero.
         self._green = 1 / eigenvalues[:, self._columns]
         self._exchange(initial[:, self.rows])
@@ -132,7 +144,7 @@ class Slab:
         phi, fields = _inner(self._phi), _inner(self._fields)
         change = -bracket(phi, fields) - VISCOSITY * laplacian(laplacian(self._fields))
         change += COUPLING * _inner(phi - fields[1])
-        change[1] -= GRADIENT / (2 * SPACING) * _along_y(phi)
+        change[1] -= self._gradient / (2 * SPACING) * _along_y(phi)
         return change
 
     def _exchange(self, own: Field) -> None:

@@ -1,0 +1,40 @@
+#!/bin/bash
+# Runs a scan as a job array, with one more job for its pool. From this folder, on a file system that all nodes
+# share, with Tailrace's environment active:
+#
+#   sbatch scan.sbatch 0.8 1.0 1.2 1.4
+#
+# That job runs the pool on its nodes, and submits this script again as the array. Its time limit must cover
+# the members' wait in Slurm's queue too.
+#SBATCH --job-name=scan
+#SBATCH --nodes=2
+#SBATCH --time=02:00:00
+#SBATCH --no-kill
+set -euo pipefail
+
+drives=("${@:?usage: sbatch scan.sbatch DRIVE...}")
+: "${INTERFACE:=ib0}" "${PLACES:=8}" "${WORKER_MEMORY:=1GB}" "${KEEP:=results}"
+
+if [[ ${SLURM_ARRAY_TASK_ID:-} ]]; then
+    exec python member.py "$POOL" "${drives[SLURM_ARRAY_TASK_ID]}"
+fi
+
+export POOL=$PWD/pool-$SLURM_JOB_ID/
+tailrace submit "$POOL" flux.py --keep "$KEEP"
+srun --mpi=none --no-kill --kill-on-bad-exit=0 --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 \
+    --cpus-per-task="$SLURM_CPUS_ON_NODE" bash -c 'exec "$@" --machine "$SLURMD_NODENAME"' pool \
+    tailrace pool "$POOL" --interface "$INTERFACE" --places "$PLACES" --memory-limit "$WORKER_MEMORY" &
+agents=$!
+
+# The members wait for their pool, so they must not outlive it.
+members=scan-$SLURM_JOB_ID
+trap 'scancel --name="$members"; tailrace stop "$POOL"' EXIT
+sbatch --wait --job-name="$members" --nodes=1 --array="0-$((${#drives[@]} - 1))" "$0" "$@" &
+array=$!
+wait -n "$agents" "$array" && exit_code=0 || exit_code=$?
+if ! kill -0 "$agents" 2>/dev/null; then
+    echo "the pool has ended before its members" >&2
+    exit 1
+fi
+python plot.py "$POOL"
+exit "$exit_code"

@@ -1,0 +1,52 @@
+"""The scan of `examples/scan`, by its one command and under a real Slurm."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import matplotlib.image
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster.slurm import Slurm
+from tests.system import ROOT
+
+EXAMPLE = ROOT / "examples" / "scan"
+
+
+def scan(folder, *drives, **variables):
+    command = [sys.executable, EXAMPLE / "run.py", *drives]
+    out = subprocess.check_output(command, cwd=folder, env=os.environ | variables, text=True, timeout=600)
+    return out, results_in(folder)
+
+
+def results_in(folder):
+    assert matplotlib.image.imread(folder / "flux.png").std() > 0
+    return tailrace.open_results(folder / "results")["flux"]
+
+
+def test_a_short_scan_says_that_it_has_not_converged(tmp_path):
+    out, flux = scan(tmp_path, "0.6", "1.0", MOST_STEPS="40")
+    assert out.count("has not converged") == 2
+    assert flux.drive.values.tolist() == [0.6, 1]
+    assert 0 < flux["mean"][0, -1] < flux["mean"][1, -1]
+
+
+@pytest.mark.slow
+def test_a_member_stops_once_its_flux_has_converged(tmp_path):
+    out, flux = scan(tmp_path, "1.6")
+    assert "drive_1.6 has converged" in out
+    assert np.any(flux["error"][0, -20:] < 0.05 * flux["mean"][0, -20:])
+
+
+@pytest.mark.slow
+def test_a_job_array_runs_the_scan(tmp_path):
+    shutil.copytree(EXAMPLE, tmp_path, dirs_exist_ok=True)
+    with tempfile.TemporaryDirectory() as folder, Slurm(Path(folder), 4) as slurm:
+        slurm.run("sbatch", "scan.sbatch", 0.6, 0.8, 1.0, cwd=tmp_path, INTERFACE="lo", MOST_STEPS="40")
+        slurm.wait_for(*["COMPLETED"] * 4)
+    assert results_in(tmp_path).status.values[:, -1].tolist() == ["ok"] * 3
