@@ -5,6 +5,21 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [engines.md](engines.md) | Which analyses share a process, and what happens when that fails? It supersedes `executors.md` for built-in ones. |
+| [one-scan.md](one-scan.md) | How do several jobs read a piece once, and what does following its bytes gain? It supersedes `task-batching.md` for small pieces. |
+| [compiled-kernels.md](compiled-kernels.md) | Should LLVM compile the kernels, and how do their bits stay the same anywhere? It supersedes `chains-in-registers.md` and `chains-that-reduce.md`. |
+| [rebuilt-blobs.md](rebuilt-blobs.md) | How little can a large state send its standby, and who computes the rest? |
+| [pump.md](pump.md) | Who reads a store's links, and what is left of its Python? |
+| [grants.md](grants.md) | How does a worker keep a full link's queue short, at no cost to a calm one? |
+| [cheap-tags.md](cheap-tags.md) | Where does a tag go, and whose AES-GCM do native threads call? |
+| [quiet-rank.md](quiet-rank.md) | How does a rank get through a step with one waking of Python? |
+| [copy-and-survey.md](copy-and-survey.md) | Can an alert's survey share the copy's loop? |
+| [sums-on-ranks.md](sums-on-ranks.md) | How do ranks send partial sums, and when does that pay? |
+| [cheap-installs.md](cheap-installs.md) | What does a new epoch leave alone? |
+| [pulses.md](pulses.md) | How is a silent fault noticed in 0.4 s, without evicting a busy worker? |
+| [serving-and-proposed.md](serving-and-proposed.md) | How does one record describe a job and its replacement, and what does an unchanged job or an old leg cost? |
+| [pool.md](pool.md) | Who gives a scan's members their clusters, and when may one be stopped? |
+| [time-statistics.md](time-statistics.md) | When can an average's error be trusted? |
 | [late-messages.md](late-messages.md) | What may come late on an old link? |
 | [launch-ids.md](launch-ids.md) | Which ranks belong together, also under nested launchers? |
 | [stated-steps.md](stated-steps.md) | Which step is the put after a refused one? |
