@@ -274,7 +274,10 @@ class Runner:
         return self._steps[number].spent_ticks
 
     def head_starts(self, tile: Arrived, tiles: int, payload: Payload) -> Starts:
-        """The passes that lack only this tile, which has yet to arrive."""
+        """The passes that lack only this tile, which has yet to arrive.
+
+        Python reads a pass' single numbers before it begins, so none of those may lie in the tile.
+        """
         arrival, index, starts = (PIECE, tile.step, tile.rank), self._parts.get(tile.rank), Starts()
         held = sorted((self._tiles.get(arrival, {}) | {tile.tile: (tile.parts, payload)}).items())
         if len(held) < tiles or not index or index.tiles != [parts for _, (parts, _) in held]:
@@ -293,6 +296,7 @@ class Runner:
                 if (
                     user.binding
                     and user.waits_for_scan
+                    and not any(user.inputs[place] in views for place in user.binding.singles)
                     and (start := step.passes.head_start(user, user.binding, inputs))
                 ):
                     starts.append((step.passes, start))

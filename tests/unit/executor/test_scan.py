@@ -135,6 +135,22 @@ def test_a_head_start_counts_only_for_the_very_bytes_that_passed_their_check(mon
     assert set(charged) == {True}
 
 
+@pytest.mark.parametrize("is_intact", [True, False])
+def test_a_single_element_is_not_read_before_its_tile_has_passed_its_check(is_intact):
+    sim = simulation()
+    spec = sim.compile((sim["x"] / sim["x"][:, -1:, -1:, -1:]).sum(axis=(2, 3)))
+
+    def land(runner, arrived, payload):
+        following, buffer = landings.Landings(), bytearray(b"\x3f" * len(payload))
+        following.begin(1, [0], buffer, runner.head_starts(arrived, 1, buffer))
+        buffer[:] = payload
+        if is_intact:
+            following.confirm(1)
+        runner.receive(arrived, buffer)
+
+    np.testing.assert_equal(in_company(sim, [spec], land), in_company(sim, [spec]))
+
+
 def test_a_pass_over_static_arrays_alone_runs_once(monkeypatch):
     sim, passes, run = simulation(), [], _scan.run
     spec = sim.compile(sim["x"].sum(axis=(2, 3)) / sim["g"].sum(axis=(1, 2)))
