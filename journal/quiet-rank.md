@@ -17,7 +17,7 @@ One rule keeps the protocol as it was: *a rest ends before the state machine tak
 and no message, vote or timeout has changed. Any doubt takes the old way through Python: another order in memory, a checkpoint, a shift, lent arrays, particles, or a waiting `put`.
 
 The thread answers no heartbeat while a message waits for Python, and none for a solver that has been seen to hold the GIL. So a rank that is behind still falls silent, and does not hold a new job up.
-A rank that first hangs with the GIL now shows as silent only once it has been sent something.
+It answers at most 15 in one rest, so that a rank that hangs with the GIL [still falls silent](bugs/6700-a-rank-that-hangs-with-the-gil-is-never-silent.md).
 
 A `Got` used to go with the next heartbeat, which then woke Python just before the schedule did. One heartbeat now goes without it, unless a vote, a close, static arrays or particles wait.
 

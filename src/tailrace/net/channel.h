@@ -15,6 +15,7 @@
 #define UNGRANTED_BYTES 1024    /* A body of up to this size needs no grant. */
 #define MAIL_BYTES (1 << 20)    /* With this much uncollected, the rest is left in the socket. */
 #define MOST_OTHERS 3
+#define MOST_ANSWERS 15 /* In one rest. So a rank that hangs with the GIL falls silent, and can be given up. */
 
 /* What the thread does in Python's place, as long as nothing but the same heartbeat comes. */
 typedef struct {
@@ -22,7 +23,7 @@ typedef struct {
     const char *heartbeat, *answer;
     Py_ssize_t heartbeat_bytes, answer_bytes;
     Queue *others[MOST_OTHERS]; /* They get one answer in `period`. */
-    int period;
+    int period, answers;
     long count;      /* Of the heartbeats. It starts at any number. */
     int alarm_fd;    /* Python's timer, which each heartbeat puts off. */
     int64_t patience_ns, alarm_ns;
@@ -113,9 +114,14 @@ static bool is_outdated(const Channel *channel) {
     return channel && channel->round != channel->incoming.latest.damaged;
 }
 
-/* How much of the body may have been written by now. */
+/* Whether either direction awaits a new round. Only a header starts that, and none fits into the middle of a body. */
+static bool is_mending(const Channel *channel) {
+    return is_outdated(channel) || channel->incoming.latest.round != channel->incoming.damaged;
+}
+
+/* How much of the body may have been written by now. The damage may have hit the grant itself. */
 static Py_ssize_t allowed_of_body(const Channel *channel, const Item *item) {
-    if (!channel || item->body.len <= UNGRANTED_BYTES || is_outdated(channel)) return item->body.len;
+    if (!channel || item->body.len <= UNGRANTED_BYTES || is_mending(channel)) return item->body.len;
     uint64_t granted = channel->incoming.latest.granted;
     uint64_t room_bytes = Py_MAX(granted > item->offset ? granted - item->offset : 0, (uint64_t)written_of_body(item));
     return Py_MIN(room_bytes, (uint64_t)item->body.len);
@@ -159,9 +165,10 @@ static void set_timer(int fd, int64_t at_ns) {
 /* A rank with uncollected mail answers nothing, so a heartbeat still shows that its Python is not behind. */
 static bool answer_heartbeat(Queue *queue, const char *body, Py_ssize_t size_bytes) {
     Rest *rest = &queue->channel->rest;
-    if (!rest->terms || rest->mail_ns != NEVER) return false;
+    if (!rest->terms || rest->mail_ns != NEVER || rest->answers == MOST_ANSWERS) return false;
     if (size_bytes != rest->heartbeat_bytes || memcmp(body, rest->heartbeat, size_bytes)) return false;
     send_copy(queue, rest->answer, rest->answer_bytes);
+    rest->answers++;
     if (++rest->count % rest->period == 0)
         for (int i = 0; i < MOST_OTHERS && rest->others[i]; i++)
             send_copy(rest->others[i], rest->answer, rest->answer_bytes);

@@ -88,6 +88,24 @@ def test_a_body_stops_at_the_grant_and_goes_on_when_that_rises(is_lent):
     pair.until(lambda: pair.got == b"free" + piece + b"behind")
 
 
+@pytest.mark.parametrize("offset", [0, 45, segments.BODY_START - 1])
+def test_a_body_does_not_wait_for_a_grant_that_was_damaged(offset):
+    pair, piece = Pair(), bytes(100_000)
+    pair.grant(0)
+    pair.push(piece)
+    pair.until(lambda: pair.worker.asked_bytes)
+    pair.worker.granted = len(piece)
+    damaged = bytearray(b"".join(pair.worker.parts_for(b"")))
+    damaged[offset] ^= 1
+    pair.socket.sendall(damaged)
+    pair.until(lambda: pair.got == piece and pair.worker.damaged)
+    pair.grant(len(piece))
+    pair.push(piece)
+    pair.until(lambda: pair.worker.asked_bytes > len(piece))
+    pair.turn(0.01)
+    assert pair.got == piece
+
+
 def exchange(seed):
     draw, pair, pushed, said = random.Random(seed), Pair(), b"", b""
 
@@ -173,6 +191,16 @@ def test_the_thread_answers_the_same_heartbeat_until_there_is_mail():
     control.until(lambda: control.mail == b"otherwell?")
     assert _sender.due(control.queue) < perf_counter()
     assert _sender.wake(control.queue)[0] == 6 and control.got == b"well." * 5
+    os.close(alarm)
+
+
+def test_the_thread_answers_only_so_many_heartbeats_for_a_python_that_never_wakes():
+    control, alarm = Pair(), _copy.timer()
+    rest(control, alarm=alarm)
+    control.say(*[b"well?"] * 20)
+    control.until(lambda: len(control.got + control.mail) == 100)
+    assert (control.got, control.mail) == (b"well." * 15, b"well?" * 5)
+    _sender.wake(control.queue)
     os.close(alarm)
 
 
