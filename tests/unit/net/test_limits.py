@@ -41,6 +41,14 @@ def test_a_control_group_is_split_only_among_the_workers_inside_it(tmp_path):
     assert limits_of(a, a, b) == [400, 400, 800]
 
 
+@pytest.mark.parametrize(("high", "most"), [(1000, "max"), ("max", 1000), (1000, 2000), (2000, 1000)])
+def test_a_control_group_limits_memory_where_it_throttles_or_kills_first(tmp_path, high, most):
+    (tmp_path / "memory.high").write_text(f"{high}\n")
+    (tmp_path / "memory.max").write_text(f"{most}\n")
+    (listing := tmp_path / "listing").write_text("0::/job\n")
+    assert limits_of((10**6, None, ceilings(tmp_path, listing))) == [800]
+
+
 def test_one_large_limit_does_not_starve_the_other_workers():
     assert limits_of((10_000, 50_000), (10_000,), (10_000,), (10_000,)) == [50_000, 1000, 1000, 1000]
     apart = [(10**6, limit, {f"step {n}": 1000}) for n, limit in enumerate([10**7, None, None])]

@@ -3,6 +3,7 @@
 import resource
 import secrets
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
 import psutil
@@ -25,21 +26,23 @@ def ceilings(
     root: Path = Path("/sys/fs/cgroup"), listing: Path = Path("/proc/self/cgroup")
 ) -> dict[str, int]:
     """The memory limits below the machine's. Workers that are under the same one give it the same name."""
-    found = {}
+    found: dict[str, int] = {}
     for line in listing.read_text().splitlines():
         _, controllers, group = line.split(":", 2)
         if controllers == "":
-            mount, name = root, "memory.max"
+            mount, names = root, ["memory.max", "memory.high"]  # The kernel throttles above the second.
         elif "memory" in controllers.split(","):
-            mount, name = root / "memory", "memory.limit_in_bytes"
+            mount, names = root / "memory", ["memory.limit_in_bytes"]
         else:
             continue
-        for level in (Path(group), *Path(group).parents):
+        for level, name in product((Path(group), *Path(group).parents), names):
             with suppress(OSError, ValueError):  # No such level is mounted here, or it says "max".
                 folder = Path(f"{mount}{level}")
                 # Paths do not tell groups apart, because each container sees its own group as the root.
                 identity = folder.stat()
-                found[f"cgroup {identity.st_dev}:{identity.st_ino}"] = int((folder / name).read_text())
+                key = f"cgroup {identity.st_dev}:{identity.st_ino}"
+                limit_bytes = int((folder / name).read_text())
+                found[key] = min(limit_bytes, found.get(key, limit_bytes))
     if data_bytes := ulimit(resource.RLIMIT_DATA):
         found[f"ulimit -d {secrets.token_hex(4)}"] = data_bytes
     if address_bytes := ulimit(resource.RLIMIT_AS):
