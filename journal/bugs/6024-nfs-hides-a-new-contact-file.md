@@ -1,6 +1,6 @@
 # 6024: NFS hides a new contact file
 
-State: open. Harm: promise. Found by a model that tested 0.7.0.
+State: fixed. Harm: promise. Found by a model that tested 0.7.0.
 
 ## How it showed
 
@@ -10,6 +10,10 @@ With NFS's cache imitated, a process that had looked too early missed the file f
 
 The client of NFS remembers a failed look-up until the folder's attributes are read again.
 
+## Fix
+
+After a miss, `contact.has_appeared` opens the nearest folder that exists, which makes NFS read its attributes, and looks again. The mount option `nocto` would defeat that.
+
 ## Test
 
-An expected failure in `tests/known`.
+`tests/unit/net/test_cached_lookups.py`. The cache is imitated after nfs(5), and no real NFS was tried.

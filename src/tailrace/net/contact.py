@@ -105,13 +105,27 @@ def check(address: Address) -> str:
     return os.path.abspath(os.path.expanduser(text))
 
 
+def has_appeared(path: Path) -> bool:
+    """Whether a file that another machine makes is there yet.
+
+    NFS remembers a failed look-up for up to a minute, unless the folder in which it failed is opened.
+    """
+    if os.path.exists(path):
+        return True
+    for folder in path.parents:
+        with suppress(OSError):
+            os.close(os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+            break
+    return os.path.exists(path)
+
+
 def read(address: Address) -> Contact:
     """Raises ClusterError while the contact file is missing or unfinished."""
     text = check(address)
     if "://" in text:
         return Contact(*split(text), os.environ[TOKEN_VARIABLE])
     try:
-        return msgspec.json.decode(Path(text).read_bytes(), type=Contact)
+        return msgspec.json.decode(_content(Path(text)), type=Contact)
     except IsADirectoryError:
         raise ClusterError(
             f"the contact file {text} cannot be read: Is a directory. If it is a pool's, a simulation "
@@ -123,6 +137,15 @@ def read(address: Address) -> Contact:
         raise MalformedError(
             f"the contact file {text} is empty, unfinished or not the scheduler's own: {error}"
         ) from None
+
+
+def _content(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        if not has_appeared(path):
+            raise
+        return path.read_bytes()
 
 
 def log_folder(contact_file: Path) -> Path:
@@ -156,7 +179,7 @@ def write_workers(own: Contact, addresses: list[str]) -> None:
 def read_workers(scheduler: Contact) -> list[str]:
     """The addresses at which ranks may join. There are none if this machine does not see that file."""
     with suppress(OSError, ValueError):
-        content = _workers_file(scheduler).read_bytes()
+        content = _content(_workers_file(scheduler))
         cluster, addresses = msgspec.json.decode(content, type=tuple[str, list[str]])
         if cluster == scheduler.cluster:
             return addresses
