@@ -544,7 +544,7 @@ def give_up(address: str, who: str, timeout: float) -> None:
         client.give_up(None if who == "ranks" else who)
 
 
-@app.command(epilog=f"{ADDRESS} A directory in its place is a recording to show.")
+@app.command(epilog=f"{ADDRESS} It may be a recording or a pool's folder too.")
 @click.argument("address")
 @options.host
 @options.interface
@@ -555,10 +555,10 @@ def dashboard(address: str, host: str | None, interface: str | None, port: int, 
     host = listen_on(host, interface) or LOOPBACK
     _interrupt_once()
     log_as("dashboard")
-    from tailrace.cli.dashboard import of_cluster, of_recording
+    from tailrace.cli.dashboard import of_cluster, of_directory
 
     if (directory := Path(address).expanduser()).is_dir():
-        with of_recording(directory, host, port) as (link, token_file):
+        with of_directory(directory, host, port) as (link, token_file):
             _stay_up(link, f"The page needs the token in its link, or the one in the file {token_file}.")
         return
     with _connect(address, timeout) as client, of_cluster(client, host, port) as (link, token_file):

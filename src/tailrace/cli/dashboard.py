@@ -10,7 +10,7 @@ from tempfile import NamedTemporaryFile
 
 from tailrace.client import Client
 from tailrace.dashboard.monitor import Monitor
-from tailrace.dashboard.server import PageSource, link, serving, viewing_token
+from tailrace.dashboard.server import PageSource, ScanSource, link, serving, viewing_token
 from tailrace.net import contact
 
 
@@ -22,19 +22,23 @@ def of_cluster(client: Client, host: str, port: int) -> Iterator[tuple[str, Path
 
 
 @contextmanager
-def of_recording(directory: Path, host: str, port: int) -> Iterator[tuple[str, Path]]:
-    """As `of_cluster`, for a directory of `--keep`."""
+def of_directory(directory: Path, host: str, port: int) -> Iterator[tuple[str, Path]]:
+    """As `of_cluster`, for a directory of `--keep` or a pool's folder."""
     if not (find_spec("xarray") and find_spec("zarr")):
         raise ValueError("showing a recording needs xarray and zarr: install tailrace[tables]")
     from tailrace.dashboard.recorded import Recording
+    from tailrace.dashboard.scan import Scan, is_scan
 
     token = contact.chosen_token() or secrets.token_hex()
-    with Recording(directory) as recording, _served(recording, lambda: token, host, port) as access:
+    source = Scan(directory) if is_scan(directory) else Recording(directory)
+    with source, _served(source, lambda: token, host, port) as access:
         yield access
 
 
 @contextmanager
-def _served(source: PageSource, token: Callable[[], str], host: str, port: int) -> Iterator[tuple[str, Path]]:
+def _served(
+    source: PageSource | ScanSource, token: Callable[[], str], host: str, port: int
+) -> Iterator[tuple[str, Path]]:
     """Only a terminal gets the token in its link, since others can often read a log."""
     with (
         serving(source, token, host, port) as url,

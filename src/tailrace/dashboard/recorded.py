@@ -125,29 +125,27 @@ class Recording:
             panels = {panel.key: panel for panel in self._panels}
             return compose(panels[key], view, [panel for panel in self._panels if panel.alerts])
 
+    def read_rest(self) -> None:
+        while any(panel.unread_rows for panel in self._panels) and not self._closed.wait(0.01):
+            self._replay()
+
     def _follow(self) -> None:
         wait_s = 0.0
         while not self._closed.wait(wait_s):
             wait_s = RELOAD_S
             try:
-                if self._dates_ns() != self._opened_ns:
+                if dates_ns(self._directory) != self._opened_ns:
                     started = time.monotonic()
                     self._open()
                     wait_s = max(RELOAD_S, (time.monotonic() - started) / RELOAD_SHARE)
                     self._replay()
-                while any(panel.unread_rows for panel in self._panels) and not self._closed.wait(0.01):
-                    self._replay()
+                self.read_rest()
             except (OSError, ValueError) as error:
                 log.warning("Cannot read the recording again: %s", error)
 
-    def _dates_ns(self) -> dict[Path, int]:
-        """A store's `zarr.json` is written last whenever rows are added, and a capture changes its folder."""
-        files = [*self._directory.glob("*.zarr/zarr.json"), *self._directory.glob(f"{CAPTURES}/*")]
-        return {file: file.stat().st_ctime_ns for file in files}
-
     def _open(self) -> None:
         """The panels go on if rows have only been added. After a restart they begin again."""
-        written_ns, about = self._dates_ns(), manifest.read(self._directory)
+        written_ns, about = dates_ns(self._directory), manifest.read(self._directory)
         datasets = read_datasets(self._directory, gaps_as_nan=False)
         paths = stores.by_analysis(self._directory)
         results = {name: RecordedResults(data, schemas.read(paths[name])) for name, data in datasets.items()}
@@ -202,6 +200,12 @@ class Recording:
             alerts=listed_stretches(panels),
             panels=[PanelView.of(panel, Condition("recorded", "neutral")) for panel in panels],
         )
+
+
+def dates_ns(directory: Path) -> dict[Path, int]:
+    """A store's `zarr.json` is written last whenever rows are added, and a capture changes its folder."""
+    files = [*directory.glob("*.zarr/zarr.json"), *directory.glob(f"{CAPTURES}/*")]
+    return {file: file.stat().st_ctime_ns for file in files}
 
 
 def _saved_captures(directory: Path, analysis: str) -> list[HeldCapture]:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Protocol
+from typing import Annotated, Protocol, runtime_checkable
 
 import msgspec
 import numpy as np
@@ -40,6 +40,16 @@ class PageSource(Protocol):
         """Raises KeyError for a panel that is not shown."""
 
 
+@runtime_checkable
+class ScanSource(Protocol):
+    """A pool, or the directory of a pool's job."""
+
+    def overview(self, chosen: str | None) -> object: ...
+
+    def member(self, page: str) -> PageSource:
+        """Raises KeyError for a member that has no page."""
+
+
 class SheetQuery(msgspec.Struct, frozen=True):
     """What the page asks of `/sheet`. `Viewpoint` says what each part means."""
 
@@ -59,7 +69,7 @@ def link(url: str, token: str) -> str:
     return f"{url}#token={viewing_token(token)}"
 
 
-def application(source: PageSource, present_token: Callable[[], str]) -> web.Application:
+def application(source: PageSource | ScanSource, present_token: Callable[[], str]) -> web.Application:
     """`present_token` gives the token of the cluster that `source` follows, which may be replaced."""
 
     def authorise(request: web.Request) -> str:
@@ -80,35 +90,51 @@ def application(source: PageSource, present_token: Callable[[], str]) -> web.App
         body = msgspec.json.encode(content, enc_hook=_encode_array)
         return web.Response(body=body, content_type="application/json", headers=headers)
 
+    async def page_source(request: web.Request) -> PageSource:
+        if not isinstance(source, ScanSource):
+            return source
+        try:
+            return await asyncio.to_thread(source.member, request.match_info["page"])
+        except (KeyError, OSError, ValueError):
+            raise web.HTTPNotFound(text="No such member has a cluster or a readable recording.\n") from None
+
+    async def scan(source: ScanSource, request: web.Request) -> web.Response:
+        return answer(authorise(request), source.overview(request.query.get("series")))
+
     async def state(request: web.Request) -> web.Response:
-        return answer(authorise(request), source.snapshot())
+        return answer(authorise(request), (await page_source(request)).snapshot())
 
     async def sheet(request: web.Request) -> web.Response:
-        viewing = authorise(request)
+        viewing, shown = authorise(request), await page_source(request)
         try:
             query = msgspec.convert(dict(request.query), SheetQuery, strict=False)
         except msgspec.ValidationError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
         view = Viewpoint(query.step, Span(query.first, query.last), query.whole)
         try:
-            return answer(viewing, await asyncio.to_thread(source.sheet, query.panel, view))
+            return answer(viewing, await asyncio.to_thread(shown.sheet, query.panel, view))
         except KeyError:
             raise web.HTTPNotFound(text="No such panel is shown. /state lists their keys.\n") from None
 
     async def metrics(request: web.Request) -> web.Response:
         authorise(request)
-        body = generate_latest(SnapshotCollector(source.snapshot()))
+        body = generate_latest(SnapshotCollector((await page_source(request)).snapshot()))
         return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
     async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
         for name, value in HEADERS.items():
             response.headers.setdefault(name, value)
 
-    app = web.Application()
-    app.add_routes([web.get("/state", state), web.get("/sheet", sheet), web.get("/metrics", metrics)])
+    app, root = web.Application(), "/member/{page}" if isinstance(source, ScanSource) else ""
+    for handler in state, sheet, metrics:
+        app.router.add_get(f"{root}/{handler.__name__}", handler)
     # Each file has its own route. A route for the folder would refuse files that are installed as links.
     files = {f"/static/{path.relative_to(STATIC)}": path for path in STATIC.rglob("*.*")}
-    for route, path in (files | {"/": STATIC / "index.html"}).items():
+    routes = {root + route: path for route, path in (files | {"/": STATIC / "index.html"}).items()}
+    if isinstance(source, ScanSource):
+        app.router.add_get("/scan", partial(scan, source))
+        routes |= files | {"/": STATIC / "scan.html"}
+    for route, path in routes.items():
         app.router.add_get(route, partial(_send_file, path))
     app.on_response_prepare.append(add_headers)
     return app
@@ -131,7 +157,9 @@ def _encode_array(array: object) -> object:
 
 
 @contextmanager
-def serving(source: PageSource, present_token: Callable[[], str], host: str, port: int) -> Iterator[str]:
+def serving(
+    source: PageSource | ScanSource, present_token: Callable[[], str], host: str, port: int
+) -> Iterator[str]:
     """Serves from the process's background loop, and yields the page's URL."""
     runner = web.AppRunner(application(source, present_token), access_log=None, shutdown_timeout=1)
     with loops.listen(host, port) as listener:

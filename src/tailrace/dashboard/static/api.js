@@ -1,6 +1,6 @@
 // Asking the server, with the token that this tab holds.
 
-const ANSWER_MS = { state: 5000, sheet: 60000 };
+const ANSWER_MS = { state: 5000, sheet: 60000, scan: 20000 };
 const ARRAY_TYPES = { float32: Float32Array, float64: Float64Array };
 
 export class TokenRefused extends Error {}

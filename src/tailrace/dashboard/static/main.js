@@ -1,8 +1,7 @@
 // Polls the server, and hands each snapshot to the parts of the page. The server keeps all history.
 
-import { ask, hasToken, rememberToken, TokenRefused } from "./api.js";
 import { showPanels } from "./cards.js";
-import { byId, write } from "./dom.js";
+import { byId } from "./dom.js";
 import {
   showAlerts,
   showAnalyses,
@@ -14,7 +13,8 @@ import {
   showWorkers,
 } from "./overview.js";
 import { Figure } from "./plots.js";
-import { showToolbar } from "./view.js";
+import { keepAsking } from "./polling.js";
+import { listenToToolbar, showToolbar } from "./view.js";
 
 const POLL_MS = 250;
 const UNKNOWN = { state: "unknown", tone: "warning", detail: "" };
@@ -57,37 +57,7 @@ function showSilence() {
   showPanels(latest?.panels.map((panel) => ({ ...panel, condition: UNKNOWN })) ?? []);
 }
 
-function askForToken(refusal) {
-  sessionStorage.removeItem("token");
-  byId("room").hidden = true;
-  byId("login").hidden = false;
-  write(byId("refusal"), refusal);
-  byId("token").focus();
-}
-
-async function poll() {
-  if (!hasToken()) return askForToken("");
-  const answer = await ask("state").catch((error) => error);
-  if (answer instanceof TokenRefused) return askForToken("That is not this dashboard's token.");
-  setTimeout(poll, POLL_MS);
-  if (answer instanceof Error) showSilence();
-  else show(answer);
-}
-
-byId("login").addEventListener("submit", (event) => {
-  event.preventDefault();
-  rememberToken(byId("token").value);
-  byId("token").value = "";
-  byId("login").hidden = true;
-  poll();
-});
-
-// A link carries the token after its #, which a browser sends to no server.
-if (location.hash.startsWith("#token=")) {
-  rememberToken(location.hash);
-  history.replaceState(null, "", location.pathname);
-}
 // These tables follow the chosen step, so a click shows in them at once.
 addEventListener("viewchange", () => latest && [showAlerts, showCaptures].forEach((part) => part(latest)));
-addEventListener("hashchange", () => location.reload());
-poll();
+listenToToolbar();
+keepAsking({ path: "state", pauseMs: POLL_MS, show, showSilence });

@@ -56,8 +56,10 @@ function plotByTime(byTime) {
   change({ byTime });
 }
 
-byId("pause").onclick = () => (view.step === null ? goTo(held[1]) : change({ step: null, pausedAt: null }));
-byId("slider").oninput = (event) => goTo(event.target.valueAsNumber);
-byId("unzoom").onclick = () => zoomTo(null, null);
-byId("by-step").onclick = () => plotByTime(false);
-byId("by-time").onclick = () => plotByTime(true);
+export function listenToToolbar() {
+  byId("pause").onclick = () => (view.step === null ? goTo(held[1]) : change({ step: null, pausedAt: null }));
+  byId("slider").oninput = (event) => goTo(event.target.valueAsNumber);
+  byId("unzoom").onclick = () => zoomTo(null, null);
+  byId("by-step").onclick = () => plotByTime(false);
+  byId("by-time").onclick = () => plotByTime(true);
+}

@@ -1,0 +1,60 @@
+"""`tailrace dashboard` on a pool and on its recorded directory, in a browser."""
+
+import urllib.error
+import urllib.request
+from contextlib import contextmanager
+
+import pytest
+from playwright.sync_api import expect
+
+import tailrace
+from tailrace.dashboard.server import link
+from tests.cluster.batch_jobs import bridge_at, put
+from tests.cluster.browser import card, hover, open_page
+from tests.cluster.commands import Command
+from tests.cluster.pool.test_pool import alerts, await_end, simulate
+
+MARKUP = "../<b>x</b>"
+
+
+@contextmanager
+def showing(page, directory):
+    with Command("dashboard", directory, "--port", 0, env={"TAILRACE_TOKEN": "t" * 32}) as command:
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            urllib.request.urlopen((url := command.line("http://")) + "scan")
+        page.goto(link(url, "t" * 32))
+        yield
+
+
+def row(page, name):
+    return page.locator("#members tbody tr").filter(has=page.get_by_text(name, exact=True))
+
+
+def check_comparison(page):
+    page.locator("#series").select_option("job / u")
+    expect(row(page, MARKUP).locator("td").nth(4)).to_have_text("103")
+    expect(row(page, "live").locator("td").nth(4)).to_have_text("2")
+    expect(row(page, MARKUP)).to_contain_text("Fired high on 2 steps")
+    expect(hover(page.locator("#against"), 0.9, 0.1)).to_have_text(f"{MARKUP}\ndrive = 7\n103")
+    expect(hover(page.locator("#overlay"), 0.05, 0.95)).to_have_text("live\nstep = 0\n0")
+    for name, latest in (MARKUP, "step 3"), ("live", "step 2"):
+        row(page, name).click()
+        expect(card(page, "u").locator(".when")).to_contain_text(latest)
+        page.go_back()
+
+
+def test_the_page_compares_live_and_ended_members_and_opens_their_pages(tmp_path):
+    with tailrace.LocalPool(2, memory_limit="1GB") as local, tailrace.Pool(local.address) as pool:
+        pool.submit(alerts, "job", keep=tmp_path)
+        simulate(pool.address, MARKUP, range(4), 100, drive=7)
+        await_end(pool, MARKUP)
+        with open_page() as page:
+            with showing(page, pool.address):
+                with bridge_at(pool.address, 0, simulation="live", parameters={"drive": 1}) as bridge:
+                    put(bridge, range(3))
+                    expect(row(page, "live")).to_contain_text("runninghealthy")
+                    check_comparison(page)
+                expect(row(page, "live")).to_contain_text("ended")
+            expect(page.locator("#trouble")).to_contain_text("does not answer")
+            with showing(page, tmp_path):
+                check_comparison(page)
