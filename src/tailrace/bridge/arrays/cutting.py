@@ -113,11 +113,11 @@ class Cut:
         """
         parts: list[Any] = []
         offsets = []
-        is_fortran = {key: is_fortrans(block.shape, block.strides) for key, block in arrays.items()}
         for key, selection, gap, offset, reduction in self._copies:
             if key in arrays:
-                source = arrays[key] if selection is None else arrays[key][selection]
-                parts.append((source, gap, offset, reduction, is_fortran[key]))
+                block = arrays[key]
+                source = block if selection is None else block[selection]
+                parts.append((source, gap, offset, reduction, is_fortrans(block.shape, block.strides)))
                 offsets.append(offset)
         orders: Orders = {}
         calls: list[Any] = []
