@@ -1,5 +1,7 @@
 # Sums on the ranks
 
+The constants under "What it costs", and the sums that they choose, are superseded by [sums-within-the-copy.md](sums-within-the-copy.md).
+
 ## Problem
 
 A gyrokinetic code's diagnostics are weighted sums of a 5-D array over velocity. No slice helps, so 0.7.0 copied and sent all of it, where the partial sums are about 1%.

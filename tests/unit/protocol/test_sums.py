@@ -213,10 +213,11 @@ def outcome(plasma, analyses):
     return forms(plasma.contract(job.analyses).largest), " ".join(contract.arrays["f"].why)
 
 
-def test_three_moments_are_one_loop_and_a_hundredth_of_the_bytes(large):
+def test_three_moments_are_one_loop_and_a_hundredth_of_the_bytes():
+    large = Plasma("float64", (64, 96, 32, 16), (0, 32, 64), (0, 32), ranks=2)
     job = compile_job("", moments(large.arrays["f"]), None)
     cut, contract = large.contract(job.analyses).largest, Contract(job, large.layouts)
-    assert len(cut._kernels) == 1 and cut.size_bytes == cut.bulk_bytes == 3 * 32 * 24 * 8
+    assert len(cut._kernels) == 1 and cut.size_bytes == cut.bulk_bytes == 3 * 32 * 96 * 8
     assert (contract.arrays["f"].sent, contract.nbytes) == ("sums", 2 * cut.nbytes)
     assert "f: the ranks reduce it, since the 3 reductions of all jobs should cost put" in str(contract)
 
@@ -226,6 +227,16 @@ def test_sums_that_together_cost_more_than_the_copy_are_all_left_to_the_workers(
     assert sent == 12 * [{"elements"}] and "the 12 reductions of all jobs and any summaries would" in why
 
 
+@pytest.mark.parametrize(
+    ("dtype", "most"), {"float32": 1, "complex64": 1, "float64": 3, "complex128": 3}.items()
+)
+def test_ranks_make_only_as_many_moments_as_keep_up_with_a_copy_in_fortran_order(dtype, most):
+    plasma = Plasma(dtype, (32, 96, 32, 16), (0, 32), (0, 32), ranks=1)
+    for count, form in (most, "sums"), (most + 1, "elements"):
+        job = compile_job("", moments(plasma.arrays["f"], count), None)
+        assert Contract(job, plasma.layouts).arrays["f"].sent == form
+
+
 def test_a_summary_of_the_whole_block_leaves_no_time_for_sums(large):
     sent, why = outcome(large, moments(f := large.arrays["f"], 1) | {"alert": tailrace.alert(f)})
     assert sent == [{"elements"}, {"summary"}] and "would cost put" in why
@@ -233,8 +244,8 @@ def test_a_summary_of_the_whole_block_leaves_no_time_for_sums(large):
 
 def test_elements_that_are_sent_anyway_replace_no_copy(large):
     f = large.arrays["f"]
-    sent, why = outcome(large, moments(f) | {"change": tailrace.derivative(f).sum(axis=VELOCITY)})
-    assert sent == 4 * [{"elements"}] and "100% of those elements are needed anyway" in why
+    sent, why = outcome(large, moments(f, 2) | {"change": tailrace.derivative(f).sum(axis=VELOCITY)})
+    assert sent == 3 * [{"elements"}] and "100% of those elements are needed anyway" in why
     beside = {"line": f[:, 3, 4, 5], "alert": tailrace.alert(f[:, :, :4]), "phi": large.arrays["phi"]}
     flux = {"flux": (f * large.arrays["phi"][..., None, None]).sum(axis=VELOCITY)}
     assert outcome(large, flux | beside)[0] == [{"sum"}, {"elements"}, {"summary"}, {"elements"}]
@@ -251,6 +262,8 @@ def test_elements_that_are_sent_anyway_replace_no_copy(large):
         (lambda f: (f * f.max(axis=(1, 2, 3, 4), keepdims=True)).sum(axis=VELOCITY), "the workers compute"),
         (lambda f: f[..., :2].sum(axis=4), "not much smaller"),
         (lambda f: np.sqrt(np.sqrt(np.sqrt(f))).sum(axis=VELOCITY), "% of the copy"),
+        (lambda f: f[..., ::-1].sum(axis=VELOCITY), "% of the copy"),
+        (lambda f: f[..., :8].sum(axis=4), "% of the copy"),
         (lambda f: (f * np.ones(f.shape[1:])).sum(axis=VELOCITY), "its constants take over"),
         (lambda f: np.histogram(f, 9, (0, 1))[0], "a histogram"),
     ],

@@ -135,7 +135,7 @@ def _spec(
     partial_bytes: Integers,
 ) -> SumSpec:
     """Also puts the sum's program into the graph."""
-    operands, constants = [], []
+    operands, constants, kinds = [], [], []
     for x in given:
         if isinstance(x, Selection) and fields[x].is_on_ranks:
             layout = fields[x].layout
@@ -143,8 +143,10 @@ def _spec(
             operands.append(
                 Operand(layout.name, x.dtype.itemsize, not layout.static, narrowed, *_geometry(x))
             )
+            kinds.append(x.dtype.kind)
             continue
         constants.append(_packed(values := _constant(x)))
+        kinds.append(values.dtype.kind)
         geometry = _geometry(x) if isinstance(x, Selection) else ((), (), (BROADCAST,) * len(lead.shape))
         operands.append(Operand("", values.itemsize, False, "", *geometry))
     filling = (
@@ -154,8 +156,10 @@ def _spec(
     if sum_costs.LEAST_SHRINKAGE * partial_bytes.sum() > element_bytes * sizes.sum():
         raise _Declined("its partial results are not much smaller than the elements")
     typical = int(sizes.argsort()[len(sizes) // 2])
+    backward = sum(min(x.steps, default=1) < 0 for x in operands if x.array)
+    operations = cost(program, kinds) + sum_costs.BACKWARD_OPERATIONS * backward
     work, start = sum_costs.percents(
-        cost(program), int(sizes[typical]), element_bytes, int(partial_bytes[typical])
+        operations, int(sizes[typical]), element_bytes, int(partial_bytes[typical])
     )
     if (percent := start + max(work, round(100 * sum_costs.READ_SHARE))) > 100:
         raise _Declined(f"it would cost put {percent:,}% of the copy")

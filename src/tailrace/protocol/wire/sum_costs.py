@@ -1,8 +1,8 @@
 """Whether a rank makes its sums: only where they cost `put` no more than the copy that they replace.
 
 Costs are shares of the time that copying the same elements takes. They come from counts alone, so the
-scheduler and every rank find the same on any processor. They suit a core that copies about 10 GB/s, which is
-less than a lone rank does and more than the ranks of a full node do.
+scheduler and every rank find the same on any processor. Counts cannot know an array's order, or how many
+ranks share the memory, so they suit the worst case: a lone rank, whose reduced axes are its slowest.
 
 The sums that have one lead share a pass over memory, and are made either all or not at all. Fewer pipelines
 never turn a sum into elements, which the plan of memory relies on.
@@ -17,8 +17,12 @@ from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.jobs import Read
 
-OPERATION_BYTES = 0.4
+OPERATION_BYTES = 0.75
 """One addition on each element takes as long as copying this many bytes for each."""
+PARTIAL_COPIES = 10
+"""Beginning, folding and storing a partial result takes as long as copying it so many times."""
+BACKWARD_OPERATIONS = 12
+"""A kernel fetches a reversed array's elements one by one, and each takes as long as so many additions."""
 START_BYTES = 512 << 10
 """With the cold caches of a put, starting a pass takes as long as copying this much."""
 READ_SHARE = 0.5
@@ -77,7 +81,7 @@ class _Places:
 def percents(operations: int, elements: int, element_bytes: int, partial_bytes: int) -> tuple[int, int]:
     """As in `SumSpec`. `element_bytes` is for all the changing operands that are not broadcast."""
     work_bytes, copied_bytes = (
-        OPERATION_BYTES * operations * elements + partial_bytes,
+        OPERATION_BYTES * operations * elements + PARTIAL_COPIES * partial_bytes,
         elements * element_bytes,
     )
     return round(100 * work_bytes / copied_bytes), round(100 * START_BYTES / copied_bytes)
