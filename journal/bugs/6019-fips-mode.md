@@ -4,7 +4,7 @@ State: open. Harm: stops. Found by a model that tested 0.7.0.
 
 ## How it showed
 
-Under an imitated FIPS policy no link opens, and the message names no cause.
+Under an imitated FIPS policy no link opens. The message named no cause, and now both ends give the reason of their TLS library.
 
 ## Cause
 

@@ -24,7 +24,7 @@ from tailrace.net.stream import bulk, segments
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import Segments
 from tailrace.net.stream.tags import LinkKeys
-from tailrace.net.stream.tls import Tls
+from tailrace.net.stream.tls import HandshakeError, Tls
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 
 CHECK_S = 0.5
@@ -337,6 +337,9 @@ class Connection(asyncio.BufferedProtocol):
             self._writer.release()  # The peer may have confirmed a payload, whose buffer is then free.
         try:
             parse(*arguments)
+        except HandshakeError as error:
+            self.drain()
+            self._give_up(str(error))
         except ClusterError as error:
             self._give_up(str(error))
         if self._segments and (self._segments.owes_header or self._tls):

@@ -17,6 +17,7 @@ from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
 from tailrace.net.pulses import PulseSender
 from tailrace.net.pump import Pump
+from tailrace.net.stream import tls
 from tailrace.protocol.state_machine import (
     SCHEDULER,
     TICK_S,
@@ -71,6 +72,7 @@ class Shell(Generic[M]):
         """The links to the scheduler that have not passed the handshake."""
         self._lock = lock or threading.RLock()
         self._log = logger
+        self._logged_refusals: set[str] = set()
         self._watched_link: Link | None = None
         """A worker's latest link to the scheduler."""
         self._unanswered: dict[Link, bool] = {}
@@ -150,6 +152,9 @@ class Shell(Generic[M]):
         self._reread_contact(link)
         if link < 0 and reason == connection.REJECTED:  # A restarted scheduler may have changed the token.
             self._locator.failed()
+        if link >= 0 and reason.startswith(tls.HANDSHAKE_FAILED) and reason not in self._logged_refusals:
+            self._logged_refusals.add(reason)
+            self._log.warning("a peer cannot connect: %s", reason)
         is_news = reason != self.trouble and (not self.trouble or self._locator.is_given(self._contact))
         if link == self._scheduler_link and is_news:
             self.trouble = reason

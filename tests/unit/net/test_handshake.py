@@ -127,6 +127,22 @@ def test_the_holder_of_a_forwarded_port_can_send_nothing_of_their_own(use, forge
     uvloop.run(exchange())
 
 
+def test_both_ends_say_why_their_tls_handshake_has_failed(monkeypatch):
+    def context(token, name, dialled, make=tls._context.__wrapped__):
+        made = make(token, name, dialled)
+        made.set_ecdh_curve("secp384r1" if dialled else "prime256v1")
+        return made
+
+    async def reasons():
+        async with wire(Use.ANALYST, name=SCHEDULER, names=A_SCHEDULER) as link:
+            return await link.near.get(), await link.far.get()
+
+    monkeypatch.setattr(tls, "_context", context)
+    near, far = uvloop.run(reasons())
+    assert near.startswith(tls.HANDSHAKE_FAILED) and "ALERT" in near
+    assert far.startswith(tls.HANDSHAKE_FAILED)
+
+
 @pytest.mark.parametrize(
     "forge",
     [

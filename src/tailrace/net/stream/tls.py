@@ -14,7 +14,6 @@ import secrets
 import ssl
 import struct
 from collections import deque
-from contextlib import suppress
 from functools import lru_cache
 
 from tailrace.errors import ClusterError
@@ -38,6 +37,11 @@ NONCE = bytes(12)
 _FULL_BATCHES = Pool(BATCH_BYTES + TAG_BYTES, pages.allocate)
 """A few buffers are used again, since fresh pages cost more than the cipher."""
 _FULL_BATCHES.idle = deque(maxlen=4)
+HANDSHAKE_FAILED = "the token is right, but the TLS handshake failed"
+
+
+class HandshakeError(ClusterError):
+    """The two ends' TLS libraries did not agree."""
 
 
 class Tls(Reader):
@@ -116,11 +120,19 @@ class Tls(Reader):
             raise ClusterError("somebody has changed the traffic on its way (a sealed batch)") from None
 
     def _shake(self) -> None:
-        with suppress(ssl.SSLWantReadError):
+        try:
             self._session.do_handshake()
             self.is_ready = True
-        if self._outgoing.pending:
-            self._unsent.append(self._outgoing.read())
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError as error:
+            raise HandshakeError(
+                f"{HANDSHAKE_FAILED} ({error.reason}). Both machines' OpenSSL must allow TLS 1.3 with "
+                "Ed25519, which FIPS mode may not"
+            ) from None
+        finally:
+            if self._outgoing.pending:  # After a failure, this is the alert that tells the peer why.
+                self._unsent.append(self._outgoing.read())
 
 
 def _buffer_for(batch_bytes: int) -> memoryview:
