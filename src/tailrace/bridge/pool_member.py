@@ -120,7 +120,7 @@ class Applicant:
         locator.longest_pause_s = self._longest_pause_s  # A place may be free at any moment.
         if self._launch and not self._is_described:
             self._describe(self._launch)
-        if not os.path.exists(self._files.contact_file):
+        if not contact.has_appeared(self._files.contact_file):
             raise ClusterError(
                 f"the pool has yet to give {self._description.name!r} a place. "
                 f"`tailrace status {self._address}` shows its queue"

@@ -4,9 +4,11 @@ import io
 import os
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from tailrace.bridge.pool_member import Applicant, Description, MemberFiles
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 
@@ -52,3 +54,14 @@ def test_a_contact_file_is_found_by_a_process_that_has_looked_too_early(nfs, tmp
     assert nfs
     write_elsewhere(tmp_path / name)
     assert contact.read(tmp_path / name) == SCHEDULER
+
+
+def test_a_waiting_member_of_a_pool_finds_the_cluster_that_it_is_given(nfs, tmp_path):
+    files, locator = MemberFiles.named(tmp_path, "a"), SimpleNamespace()
+    for folder in files.folder.parent, files.folder:
+        folder.mkdir()
+    Applicant(str(tmp_path), Description("a"), 2, None).guide(locator)
+    with pytest.raises(ClusterError, match="yet to give"):
+        locator.present_address()
+    write_elsewhere(files.contact_file)
+    assert locator.present_address() == str(files.contact_file)
