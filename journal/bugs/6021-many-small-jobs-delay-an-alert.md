@@ -18,4 +18,4 @@ The scheduler reviews [only the jobs that something has happened to](../serving-
 
 ## Test
 
-`test_a_job_that_only_takes_in_steps_is_not_reviewed` in `tests/simulated/jobs/test_records.py`. The delay that is left has no expected failure, since it needs a hundred jobs on real processes.
+`test_a_job_that_only_takes_in_steps_is_not_reviewed` in `tests/simulated/jobs/test_records.py`. What is left has `test_small_lower_jobs_add_little_to_what_the_stores_do_before_an_alerts_result` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. It counts the stores' calls, and not seconds: 21,397 beside ten lower jobs, and 5,852 beside one.

@@ -12,4 +12,4 @@ The old workers are only silent, so the new scheduler takes them for possible ho
 
 ## Test
 
-It has no expected failure yet.
+`test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_power` in `tests/simulated/recovery/test_takeover.py` is an expected failure. It passes if an operator gives the old workers up.

@@ -19,3 +19,4 @@ See [old legs](../serving-and-proposed.md#old-legs). With 25 recorded analyses t
 ## Test
 
 `test_a_worker_resumes_the_small_states_of_built_in_analyses_in_one_process` in `tests/simulated/jobs/test_records.py`, and that of [5301](5301-some-records-grow-with-each-leg.md).
+The likely cause of the pause's rise has `test_the_stores_decode_no_more_pipelines_in_a_later_leg_than_in_an_early_one` in `tests/simulated/jobs/test_old_legs.py`, as an expected failure. The growth of memory has none.

@@ -159,6 +159,8 @@ def job_spec(size, names):
         }
     if "eighth" in names:
         analyses["eighth"] = x[:, ::8].sum(axis=1)
+    if "alternate" in names:
+        analyses["alternate"] = x[:, ::2].sum(axis=1)
     if "tail" in names:  # It needs a second rank.
         analyses["tail"] = x[:, length(0) :].sum(axis=1)
     if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.

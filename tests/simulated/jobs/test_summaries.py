@@ -1,5 +1,6 @@
 """A summary waits behind no bulk data, neither for a link nor for a buffer."""
 
+import cProfile
 import random
 
 import pytest
@@ -229,6 +230,45 @@ def test_a_higher_job_that_needs_half_of_a_slow_link_skips_no_step(has_lower_job
         story.world.bulk_s_per_byte = 4 * PERIOD_S / PIECE_BYTES
         story.world.run(60 * PERIOD_S)
     assert {got.status for got in story.results} == {"ok"}
+
+
+@pytest.mark.parametrize(
+    "has_lower_job",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")),
+    ],
+)
+def test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link(has_lower_job):
+    """The links carry all that it reads, but not all that the lower job does."""
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story = Story(analysis="alternate", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 1000)
+        if has_lower_job:
+            story.submit(200, "total", priority=-1)
+        story.world.run(5)
+        SharedLinks(story.world, SIZE * PIECE_BYTES / 2.5 / PERIOD_S)
+        story.world.run(40 * PERIOD_S)
+    assert story.results[-1].step >= story.simulation.position - 3
+    assert {got.status for got in story.results} == {"ok"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6021")
+def test_small_lower_jobs_add_little_to_what_the_stores_do_before_an_alerts_result():
+    """A store's work takes no simulated time, so this counts its calls from a put to that step's result."""
+
+    def calls_beside(lower_jobs):
+        story, profile = Story(analysis="peak", period_s=2.0), cProfile.Profile()
+        for number in range(lower_jobs):
+            story.submit(200 + 100 * number, "total", priority=-1)
+        story.world.run(10)
+        step = story.simulation.position
+        story.world.run(3, lambda: story.simulation.position > step)
+        with profile:
+            story.world.run(3, lambda: story.results[-1].step >= step)
+        stats = profile.getstats()
+        return sum(n.callcount for n in stats if "tailrace/worker/" in getattr(n.code, "co_filename", ""))
+
+    assert calls_beside(10) < 2 * calls_beside(1)
 
 
 @pytest.mark.parametrize("holds_gil", [False, True])

@@ -202,6 +202,30 @@ def test_ranks_whose_workers_all_lose_power_form_a_run_on_the_next_cluster():
     assert world.run(10, lambda: cluster.scheduler.machine.placement.run)
 
 
+@pytest.mark.parametrize(
+    "is_given_up",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6022")),
+    ],
+)
+def test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_power(is_given_up):
+    story = Story()
+    world, cluster = story.world, story.cluster
+    old = list(cluster.workers)
+    for node in cluster.scheduler, *old:
+        world.lose_power(node)
+    world.run(5)
+    cluster.restart_scheduler()
+    for _ in old:
+        cluster.add_worker()
+    world.run(15)
+    give_up(story, old if is_given_up else [])
+    world.run(LONG_S)
+    results = story.submit(200, "total").reading.results
+    assert world.run(LONG_S, lambda: any(got.status == "ok" for got in results))
+
+
 def test_ranks_that_close_while_the_schedulers_machine_is_away_get_every_verdict():
     story = Story()
     world, cluster = story.world, story.cluster
