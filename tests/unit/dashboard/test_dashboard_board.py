@@ -232,7 +232,7 @@ def test_a_noisy_alert_does_not_push_a_rare_one_out_of_the_table():
 def test_an_alert_on_a_number_has_no_place():
     room = Room()
     room.put(Alert(True, 1, 5.0, ()))
-    assert room.snapshot.banner.detail == "job / hot: peak 5, 1 cell, since step 0"
+    assert room.snapshot.banner.detail == "job / hot: peak 5, 1 value, since step 0"
     assert (room.snapshot.alerts[0].worst.place, room.sheet().summary) == ("", "FIRED in 1 value, peak 5")
 
 

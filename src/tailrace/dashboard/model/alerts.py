@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from msgspec import Struct, structs
 
 from tailrace.analyses.values import Alert
-from tailrace.dashboard.views.values import coordinates, indices, number
+from tailrace.dashboard.views.values import coordinates, element_noun, indices, number
 
 MOST_STRETCHES = 1000
 
@@ -18,6 +18,8 @@ class AlertFinding(Struct, frozen=True):
     peak: str
     place: str
     count: int
+    noun: str
+    """What it has counted."""
 
 
 class FiringStretch(Struct, frozen=True):
@@ -88,9 +90,8 @@ class AlertLog:
     def _extend(self, step: int, alert: Alert, maybe_earlier: bool) -> None:
         # The index is needed only where the coordinates do not fix the place.
         index = "" if len(alert.coords) == len(alert.index) else indices(alert)
-        found = AlertFinding(
-            step, number(alert.peak), f"{index} {coordinates(alert)}".strip(), int(alert.count)
-        )
+        place = f"{index} {coordinates(alert)}".strip()
+        found = AlertFinding(step, number(alert.peak), place, int(alert.count), element_noun(alert))
         if not (stretch := self.firing):
             self.stretches.append(FiringStretch(self._job, self._analysis, step, maybe_earlier, found, found))
             self.stretch_count += 1

@@ -109,7 +109,7 @@ def of_analysis(
     if firing:
         since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
         found = firing.latest
-        detail = f"{peak_at(found.peak, found.place)}, {counted(found.count, 'cell')}, {since}"
+        detail = f"{peak_at(found.peak, found.place)}, {counted(found.count, found.noun)}, {since}"
         return Condition(
             "firing",
             "bad",

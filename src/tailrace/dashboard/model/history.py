@@ -78,10 +78,13 @@ class Series(_Table):
 
     def __init__(self, capacity: int = 1) -> None:
         """`capacity` multiplies the usual limit."""
-        super().__init__(capacity * SERIES_ROWS, ("value", np.float64), ("fired", np.float32))
+        fields = ("value", np.float64), ("fired", np.float32), ("error", np.float64)
+        super().__init__(capacity * SERIES_ROWS, *fields)
 
-    def append(self, step: int, time: float | None, value: float, fired: bool = False) -> None:
-        self._append(step, time, value, fired)
+    def append(
+        self, step: int, time: float | None, value: float, fired: bool = False, error: float = np.nan
+    ) -> None:
+        self._append(step, time, value, fired, error)
 
     def count_fired_from(self, step: int) -> int:
         return int(self._within(Span(step))["fired"].sum())
@@ -100,7 +103,8 @@ class Series(_Table):
             zip(rows["step"][turns[::2]].tolist(), rows["step"][turns[1::2] - 1].tolist(), strict=True)
         )
         x = PlotAxis("step", rows["step"], times=rows["time"])
-        lines, thinned = [plots.Line("", rows["value"])], "some steps are left out" * is_thinned
+        errors = None if np.isnan(rows["error"]).all() else rows["error"]
+        lines, thinned = [plots.Line("", rows["value"], errors)], "some steps are left out" * is_thinned
         return plots.Lines("series", title, x, lines, fired=fired, thinned=thinned)
 
     def _thinned(self, rows: NDArray[np.void], most_rows: int) -> NDArray[np.void]:

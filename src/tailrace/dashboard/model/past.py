@@ -73,6 +73,7 @@ class Past:
         """Adds a step to every plot over time. A member that the drawing lacks leaves a gap."""
         self.end = step + 1
         numbers = {legend.title(name): number for name, number in drawing.numbers.items()}
+        errors = {legend.title(name): error for name, error in drawing.errors.items()}
         for title in numbers:
             if title not in self.series:
                 self.series[title] = Series(self._capacity)
@@ -85,7 +86,7 @@ class Past:
         _limit(self.series, numbers, plots.MOST_NUMBERS)
         _limit(self.waterfalls, drawing.bands, plots.MOST_ARRAYS)
         for title, series in self.series.items():
-            series.append(step, time, numbers.get(title, math.nan), fired)
+            series.append(step, time, numbers.get(title, math.nan), fired, errors.get(title, math.nan))
         for title, forms in self.waterfalls.items():
             forms[-1].append(step, time, drawing.bands.get(title))
 

@@ -17,6 +17,28 @@ function shares(values, scale) {
   return Array.from(values, (value) => (Number.isFinite(scale.share(value)) ? scale.share(value) : null));
 }
 
+// The lower and the upper edge of a line's band. On a logarithmic scale they are those of its magnitude.
+function edges({ values, errors }, logarithmic) {
+  const edge = (side) => (value, at) =>
+    logarithmic ? Math.max(0, Math.abs(value) + side * errors[at]) : value + side * errors[at];
+  return [-1, 1].map((side) => Array.from(values, edge(side)));
+}
+
+// All three arrays are shares of the axes. A point without an error leaves a gap.
+function paintBand(ctx, width, height, across, lower, upper) {
+  const path = new Path2D();
+  const isKnown = (at) => Number.isFinite(upper[at]);
+  const corner = (edge, at) => [width * across[at], height * (1 - Math.max(-1, edge[at]))];
+  for (let at = 1; at < across.length; at++) {
+    if (!isKnown(at - 1) || !isKnown(at)) continue;
+    path.moveTo(...corner(lower, at - 1));
+    for (const point of [corner(lower, at), corner(upper, at), corner(upper, at - 1)]) path.lineTo(...point);
+  }
+  ctx.clip(new Path2D(`M 0 0 H ${width} V ${height} H 0 Z`));
+  ctx.fillStyle = `${COLOURS[0]}40`;
+  ctx.fill(path);
+}
+
 export function drawLines(tile, first) {
   const series = first.lines.map((_, place) => ({
     stroke: COLOURS[place],
@@ -51,8 +73,10 @@ export function drawLines(tile, first) {
 
   function alongAxis({ x: axis }) {
     const whole = axis.values.every(Number.isInteger);
-    const x = new Scale(...(tile.zoomed?.x ?? [axis.values[0], axis.values.at(-1)]), { whole });
-    const zoom = (ends) => tile.zoomTo({ x: ends.map((share) => x.value(share)) });
+    // A zoom is kept as distances from the curve's start, so that it goes along with a moving window.
+    const start = axis.values[0];
+    const x = new Scale(...(tile.zoomed?.x.map((at) => at + start) ?? [start, axis.values.at(-1)]), { whole });
+    const zoom = (ends) => tile.zoomTo({ x: ends.map((share) => x.value(share) - start) });
     const place = (at) => `${axis.name} = ${x.spell(axis.values[at], 6)} ${axis.units}`;
     return { x, xLabel: axisLabel(axis), zoom, positions: axis.values, place };
   }
@@ -61,10 +85,18 @@ export function drawLines(tile, first) {
     const scene = plot.kind === "series" ? overSteps(plot, sheet.restarts) : alongAxis(plot);
     const across = shares(scene.positions, scene.x);
     const lines = plot.lines.filter((_, place) => isShown[place]());
-    const inView = lines.map((line) => line.values.filter((_, at) => across[at] >= 0 && across[at] <= 1));
+    const visible = (values) => values.filter((_, at) => across[at] >= 0 && across[at] <= 1);
+    const inView = lines.map((line) => visible(line.values));
     const hasNegatives = inView.some((values) => values.some((value) => value < 0));
-    const y = Scale.around(inView, isLogarithmic(first.logarithmic && !hasNegatives));
-    tile.footnote(y.logarithmic && hasNegatives ? "magnitudes" : "");
+    const logarithmic = isLogarithmic(first.logarithmic && !hasNegatives);
+    const band = lines[0]?.errors?.some(Number.isFinite) ? edges(lines[0], logarithmic) : [];
+    const y = Scale.around([...inView, ...band.map(visible)], logarithmic);
+    const notes = [logarithmic && hasNegatives && "magnitudes", band.length && "band: ± error"];
+    tile.footnote(notes.filter(Boolean).join(" · "));
+    const paintBehind = (...frame) => {
+      scene.paintBehind?.(...frame);
+      if (band.length) paintBand(...frame, across, ...band.map((edge) => edge.map((value) => y.share(value))));
+    };
     const data = [
       across,
       ...plot.lines.map((line, place) =>
@@ -73,15 +105,17 @@ export function drawLines(tile, first) {
     ];
     const describe = (share) => {
       const at = nearest(across, share);
-      const values = lines.map((line) => `${line.name} ${y.spell(line.values[at] ?? NaN, 7)}`.trim());
+      const error = ({ errors }) => (Number.isFinite(errors?.[at]) ? `± ${number(errors[at], 3)}` : "");
+      const values = lines.map((line) => `${line.name} ${y.spell(line.values[at] ?? NaN, 7)} ${error(line)}`.trim());
       return across.length ? [scene.place(at), ...values].join("\n") : "";
     };
-    chart.show({ ...scene, y, data, describe });
+    chart.show({ ...scene, y, data, describe, paintBehind });
   }
 
   function table({ x, lines, title, thinned }) {
     const columns = [[axisLabel(x), x.values], ...(x.times?.some(Number.isFinite) ? [["time", x.times]] : [])];
     columns.push(...lines.map((line) => [valueHeading(line.name || title || "value", thinned), line.values]));
+    if (lines[0].errors) columns.push(["error", lines[0].errors]);
     const rows = Array.from(x.values, (_, at) => columns.map(([, values]) => values[at]));
     return [columns.map(([heading]) => heading), ...rows];
   }

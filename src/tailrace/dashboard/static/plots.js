@@ -11,7 +11,12 @@ import { view, viewQuery } from "./view.js";
 function drawWords(tile) {
   const text = element("pre");
   tile.area.append(text);
-  return { update: (plot) => write(text, plot.text) };
+  const update = (plot) => {
+    // A table scrolls sideways, since a wrapped row would stand under the wrong headings.
+    text.style.whiteSpace = plot.text.includes("\n") ? "pre" : "";
+    write(text, plot.text);
+  };
+  return { update };
 }
 
 // There is one for each type of plot in plots.py. Each returns its `chart`, how to `update` it, and its `table`.

@@ -9,9 +9,11 @@ from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA, Alert
+from tailrace.client.columns import fields_of
 from tailrace.dashboard.views import thinning
 from tailrace.dashboard.views.axes import Legend, PlotAxis
 from tailrace.dashboard.views.values import coordinate, counted, describe, members, summary, tabulated
+from tailrace.protocol.arrays.labels import FREQUENCY
 from tailrace.protocol.arrays.row_tables import FOUND, RowTable
 
 CURVE_POINTS = 2048
@@ -32,6 +34,8 @@ TRIGGERED = "triggered"
 class Line(Struct, frozen=True):
     name: str
     values: NDArray[Any]
+    errors: NDArray[Any] | None = None
+    """How far a band reaches to each side of the values. NaN leaves a gap in the band."""
 
 
 class Lines(Struct, frozen=True, tag=True):
@@ -121,6 +125,8 @@ class Drawing(NamedTuple):
     """What the value has beyond the limits above, in words."""
     bands: dict[str, Band] = {}
     """By the title of their curves."""
+    errors: dict[str, float] = {}
+    """Those of the `numbers` that have one."""
 
     @property
     def size_bytes(self) -> int:
@@ -128,6 +134,7 @@ class Drawing(NamedTuple):
         for plot in self.plots:
             if isinstance(plot, Lines):
                 arrays += [plot.x.values, *(line.values for line in plot.lines)]
+                arrays += [line.errors for line in plot.lines if line.errors is not None]
             elif isinstance(plot, Image):
                 arrays += [plot.x.values, plot.y.values, plot.values]
         return sum(array.nbytes for array in arrays)
@@ -170,12 +177,19 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
     if isinstance(value, RowTable):
         table: list[Plot] = [Words("", tabulated(value))] if whole else []
         return Drawing(summary(value), {"particles": value.rows}, table)
+    if FREQUENCY in legend.labels:
+        value, legend = _along_frequency(value, legend)
+    parts = list(members(value))
+    errors = _errors_of_means(dict(parts))
     numbers: dict[str, float] = {}
+    errors_of_numbers = {}
     others: list[tuple[str, object]] = []
-    for name, part in members(value):
+    for name, part in parts:
         if isinstance(part, np.ndarray) and part.size == 1:
             title, number = _drawable(name, part)
             numbers[title] = float(number.item())
+            if name in errors:
+                errors_of_numbers[title] = float(errors[name].item())
         else:
             others.append((name, part))
     plots: list[Plot] = []
@@ -194,14 +208,34 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
             part = part if found is None else np.where(is_real, part, np.nan)
         title, array = _drawable(legend.title(name), part)
         array, axes = legend.arrange(name, array)
-        if whole:
+        if whole and name in errors and array.ndim == 1:
+            plots.append(_curves(title, axes[0], {"": array}, legend.arrange(name, errors[name])[0]))
+        elif whole:
             plots += _array(title, array, axes)
         if array.ndim == 1:
             bands[title] = _band(array, axes[0])
     hidden = [*list(numbers)[MOST_NUMBERS:], *(name for name, _ in others[MOST_ARRAYS:])]
     left_out = f"Not shown: {counted(len(hidden), 'more member')}, from {hidden[0]!r} on." if hidden else ""
     numbers = dict(islice(numbers.items(), MOST_NUMBERS))
-    return Drawing(summary(value) if whole else "", numbers, plots, left_out, bands)
+    return Drawing(summary(value) if whole else "", numbers, plots, left_out, bands, errors_of_numbers)
+
+
+def _along_frequency(value: object, legend: Legend) -> tuple[object, Legend]:
+    """A spectrum's frequencies come with each value, and become the coordinates of its other members."""
+    fields = list(fields_of(value, legend.labels))
+    labels = {field.name: field.labels for field in fields if field.labels}
+    return {field.name: field.value for field in fields}, structs.replace(legend, labels=labels)
+
+
+def _errors_of_means(parts: Mapping[str, object]) -> dict[str, NDArray[Any]]:
+    """By the name of each `mean` that has an `error` of its shape beside it, as in `time_statistics`."""
+    errors = {}
+    for name, mean in parts.items():
+        if name.rpartition(".")[2] == "mean" and isinstance(mean, np.ndarray):
+            error = parts.get(name.removesuffix("mean") + "error")
+            if isinstance(error, np.ndarray) and error.shape == mean.shape and error.dtype.kind == "f":
+                errors[name] = error
+    return errors
 
 
 def _drawable(name: str, array: NDArray[Any]) -> tuple[str, NDArray[Any]]:
@@ -238,11 +272,15 @@ def _array(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> list[Plot]:
     ]
 
 
-def _curves(title: str, x: PlotAxis, lines: dict[str, NDArray[Any]]) -> Lines:
+def _curves(
+    title: str, x: PlotAxis, lines: dict[str, NDArray[Any]], errors: NDArray[Any] | None = None
+) -> Lines:
     kept = np.arange(len(x.values))
     if len(kept) > CURVE_POINTS:
         kept = thinning.extremes(kept, list(lines.values()), CURVE_POINTS // (2 * len(lines)) - 1)
-    shown = [Line(name, values[kept]) for name, values in lines.items()]
+    shown = [
+        Line(name, values[kept], None if errors is None else errors[kept]) for name, values in lines.items()
+    ]
     thinned = f"{len(kept)} of {len(x.values)} points" * (len(kept) < len(x.values))
     x = structs.replace(x, values=x.values[kept])
     return Lines("curve", title, x, shown, _spans_decades(shown[0].values), thinned=thinned)

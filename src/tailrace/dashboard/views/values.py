@@ -29,6 +29,10 @@ def peak_at(peak: str, place: str) -> str:
     return f"peak {peak} at {place}" if place else f"peak {peak}"
 
 
+def element_noun(alert: Alert) -> str:
+    return "cell" if alert.index else "value"  # Particles and single numbers have no index.
+
+
 def indices(alert: Alert) -> str:
     """The peak's index. An alert on a single number has none."""
     if all(alert.is_global):
@@ -58,7 +62,7 @@ def coordinates(alert: Alert) -> str:
 @np.errstate(all="ignore")
 def summary(value: object) -> str:
     if isinstance(value, Alert):
-        noun = "cell" if value.index else "value"  # Particles and single numbers have no index.
+        noun = element_noun(value)
         state = f"FIRED in {value.count} {noun}{'s' * (value.count != 1)}" if value.fired else "quiet"
         where = ", ".join(filter(None, [indices(value), coordinates(value)]))
         return f"{state}, {peak_at(number(value.peak), where)}"
