@@ -14,7 +14,7 @@ A curve's zoom was kept in coordinates, which the window left behind. All text t
 
 A zoom is kept as distances from the curve's start, as that of a picture was. A table scrolls sideways. An alert without an index counts values. A recording's cards get no "now".
 
-The "101%" stays. It is the bytes that the ranks send over the bytes of their arrays, and a job that needs a whole array and also summaries of it gets more than all. That is the likely case here, but the tester's job was not run again.
+The "101%" stays. It is the bytes that the ranks send over the bytes of their arrays, and a job that needs a whole array and also summaries of it gets more than all. Such a job on a field of 64 by 64 cells showed 100.2%. The tester's own job was not run again.
 
 ## Test
 
