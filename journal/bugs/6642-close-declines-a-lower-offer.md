@@ -1,6 +1,6 @@
 # 6642: A close declines a lower job's offer that every rank had voted for
 
-State: open. Harm: promise. Found by the fixer `jobs`, a model.
+State: fixed. Harm: promise. Found by the fixer `jobs`, a model.
 
 ## How it showed
 
@@ -12,6 +12,10 @@ The alert above it had the step, so the ranks called it `accepted`. Nothing was 
 One worker's report with those votes was 0.28 s late. A rank that closes waits for its step's verdict, which the alert's offer had already given, and not for that of a later offer of the same step.
 The scheduler then heard that a rank had left, which declines every open offer (`StepTable._is_declined`).
 
+## Fix
+
+A closing rank sends its end marker only once no step that it has put is still on offer. As for a step's first offer, it waits until it is `OVERDUE` at the most.
+
 ## Test
 
-`test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late` in `tests/simulated/jobs/test_borders.py` is an expected failure.
+`test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late` in `tests/simulated/jobs/test_borders.py`.

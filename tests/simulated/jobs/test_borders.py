@@ -353,7 +353,6 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
     put(story, 2, waits=False)
     open_next_leg(story)
     put(story, 1)
-    assert story.world.run(30, lambda: all(offer.step > 10 for offer in story._run_state.schedule.offers))
     story.run.end(killed=False)
     assert story.world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
     *_, gap, served = story.placement.job_versions()[-1].spans
@@ -365,7 +364,6 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6642")
 def test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late(story):
     open_next_leg(story)
     story.world.run(

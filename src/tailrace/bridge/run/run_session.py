@@ -139,7 +139,7 @@ class RunSession:
         buffers.adopt_contract()
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_replicated()
-        if is_ending and not self.sent_end_marker and not outbox.pending():
+        if is_ending and not (self.sent_end_marker or outbox.pending() or self._awaits_verdict(solver)):
             self._send_end_marker(solver)
         if self.links.primary is None:
             return
@@ -213,6 +213,11 @@ class RunSession:
             self._send_end_marker(solver)
         for copy in self._end_marker():
             self.links.tell_holders(copy)
+
+    def _awaits_verdict(self, solver: SolverState) -> bool:
+        """Whether a step that it has put is still on offer to further readers. Leaving would decline that."""
+        is_on_offer = any(offer.step < solver.position for offer in self.schedule.offers)
+        return is_on_offer and solver.phase is m.RankPhase.CLOSING and not self.schedule.aborted
 
     def _give_way(self) -> None:
         """Gives up the particles that wait for a lower priority's room, which hold up the next leg."""
