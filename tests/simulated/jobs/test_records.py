@@ -173,12 +173,22 @@ def test_a_worker_resumes_the_small_states_of_built_in_analyses_in_one_process()
     assert len(orders) <= len(story.cluster.workers)
 
 
-def test_neither_the_placement_nor_the_saved_history_grows_with_the_legs(monkeypatch, tmp_path):
+@pytest.mark.parametrize(
+    "has_checkpoint",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5301")),
+    ],
+)
+def test_neither_the_placement_nor_the_saved_history_grows_with_the_legs(
+    monkeypatch, tmp_path, has_checkpoint
+):
     monkeypatch.setattr("tailrace.scheduler.jobs.borders.spans.EXACT_SPANS", 2)
     monkeypatch.setattr("tailrace.scheduler.jobs.registry.RETAINED_JOBS", 4)
     monkeypatch.setattr("tailrace.protocol.state.lineage.RECENT_LEGS", 2)
-    monkeypatch.setattr("tests.simulated.campaign.CHECKPOINT_EVERY", 1000)
+    monkeypatch.setattr("tests.simulated.campaign.CHECKPOINT_EVERY", 3 if has_checkpoint else 1000)
     story, sizes = started(lambda arrays: {"total": sums(arrays)["total"]}), []
+    monkeypatch.setattr("tests.simulated.campaign.CHECKPOINT_EVERY", 1000)
     for _ in range(2):
         for _ in range(8):
             open_next_leg(story)

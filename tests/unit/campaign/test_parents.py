@@ -114,6 +114,18 @@ def test_a_restart_follows_its_only_candidate(runs, first_step, follows):
     assert parent(runs, first_step, first_step) == follows
 
 
+@pytest.mark.parametrize("steps_in_last_leg", [0, 1])
+def test_a_run_that_crashed_before_its_first_mark_is_no_candidate_once_its_old_legs_are_dropped(
+    steps_in_last_leg, monkeypatch
+):
+    monkeypatch.setattr(lineage, "RECENT_LEGS", 1)
+    crashed = [ran("b", 40, 41, (), "a"), *(ran(f"b+{n}", 40 + n, 41 + n, (), "b") for n in range(1, 20))]
+    crashed.append(ran("b+20", 60, 60 + steps_in_last_leg, (), "b"))
+    runs = [PRODUCTION, *crashed, ran("d", 40, 45, (45,), "a")]
+    assert len(fewer := lineage.recent(runs)) < 6
+    assert parent(fewer, 45, 45) == parent(runs, 45, 45) == "d"
+
+
 def uneven(run, seed, first_step, end, start=0, **facts):
     random = Random(seed)
     times = accumulate((random.uniform(0.9, 1.1) for _ in range(first_step + 1, end)), initial=start)

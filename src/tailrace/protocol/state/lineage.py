@@ -131,9 +131,13 @@ def interleaved(older: Sequence[str], newer: Sequence[str]) -> list[str]:
 
 
 def without_old_legs(segments: Sequence[Segment], in_use: Set[str]) -> list[Segment]:
-    """A run's first and last legs speak for the old ones that have no checkpoint, and are not in use."""
+    """Leaves out the old legs that know of no checkpoint, and are not in use.
+
+    A run's first leg, its last, and its last with a timestamp speak for them.
+    """
     last_legs = {legs.whole_run(segment.run): segment.run for segment in segments}
     needed = {*last_legs, *last_legs.values(), *in_use, *(segment.run for segment in segments[-RECENT_LEGS:])}
+    needed.update({legs.whole_run(leg.run): leg.run for leg in segments if leg.clock.times}.values())
     return [segment for segment in segments if segment.run in needed or segment.clock.checkpoints]
 
 

@@ -39,7 +39,7 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
     def may_have_checkpoint(run: _WholeRun) -> bool:
         if run in last_ones:
             return step <= run.end or not run.has_ended
-        has_no_mark = run.parts[0].run in marking and run.has_timestamp_before(step)
+        has_no_mark = run.parts[0].run in marking and run.knows_marks_up_to(step)
         return step == run.end or (step < run.end and not has_no_mark)
 
     found = [*filter(may_have_checkpoint, runs)]
@@ -92,11 +92,9 @@ class _WholeRun:
         self.has_put_nothing = self.has_ended and self.end == self.first_step
         self.last_checkpoint = max(1, self.first_step, *clock.checkpoints)
 
-    def has_timestamp_before(self, step: int) -> bool:
-        """Marks come with the timestamps, so without one nothing shows whether the step before was marked."""
-        return any(
-            part.first_step < step <= last.step + 1 for part in self.parts for last in part.clock.times[-1:]
-        )
+    def knows_marks_up_to(self, step: int) -> bool:
+        """Whether a mark of the step before would be known. Each timestamp brings the ranks' last marks."""
+        return any(step <= last.step + 1 for part in self.parts for last in part.clock.times[-1:])
 
 
 def _start_of(part: Segment) -> str:
