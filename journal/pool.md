@@ -49,3 +49,15 @@ One fork server for all members' executors would save about 4 MB a member, but i
 ## Left out
 
 The review's collector, which feeds members' results into one more cluster, is not built. `Pool.table` joins recordings instead.
+
+## Watching members that leave
+
+The pool stops a member's cluster as soon as its results are recorded. A `watch` that is a moment behind would then miss the last results, which are the ones that matter after a blow-up.
+
+| Option | Verdict |
+|---|---|
+| Keep the cluster until every watcher has read it | Not built. A paused terminal would hold a place. |
+| Read only the recordings | Not built. It would serve no job without `keep`, and alerts would wait for the disk. |
+| Read the cluster, and then the rest from the recording | Chosen. A test pauses the watch until the member has ended, and each result is still printed once. |
+
+The dashboard does the same. A member with a cluster gets the ordinary monitor, and any other the ordinary reader of recordings, of which only the thinned series are kept. So a member's own page is the ordinary page under a longer path.
