@@ -29,7 +29,7 @@ from tests.promises.harness.faults import FAULTS
 from tests.promises.harness.processes import Python
 from tests.promises.harness.run import is_whole
 from tests.promises.harness.site import Site
-from tests.system import eventually
+from tests.system import eventually, sums_on_workers
 
 PERIOD_S = 0.1
 LARGE = Field(size=4, chunk_bytes=15_500_000, heavy=1)
@@ -130,7 +130,8 @@ def hangs(scene: Scene) -> str:
 def too_slow(times: float, priority: int, scene: Scene, period_s: float = PERIOD_S) -> str:
     """The ideal share is 1 / `times`. The first third is left out, while the window fills."""
     slow = dawdling(scene.phi[:, :1], times * period_s).sum(axis=(1, 2)) + scene.phi.sum(axis=(1, 2))
-    scene.submit("slow", slow, priority=priority)
+    with sums_on_workers():
+        scene.submit("slow", slow, priority=priority)
     scene.play(steps := round(45 / period_s), period_s)
     scene.finish()
     if priority < 0:

@@ -191,8 +191,11 @@ class Executor(Rebuilding):
         if hung:
             self.world.after(0.5, self._work, began, is_stuck)
         else:
-            self.busy = False
-            for output in self.runner.work():
+            self.busy, step = False, self.runner.next_step()
+            emitted = self.runner.work()
+            if self.pipeline in self.world.charged_once and not emitted and self.runner.next_step() == step:
+                emitted = self.runner.work()
+            for output in emitted:
                 self.send(1, *output)
         self.world.flush(self.node)
 
@@ -244,6 +247,8 @@ class World:
         """Pairs of nodes: nothing gets from the first to the second."""
         self.walls, self._silenced = set(), set()
         """The cuts that answer with resets, and the ends of single links on which nothing arrives."""
+        self.charged_once = set()
+        """Pipelines for which a batch takes one task's time, although a scan splits it in two."""
         self.lost_datagrams = set()
         """Pairs of nodes: TCP gets from the first to the second, but no pulse does."""
         self.delivers_late = False

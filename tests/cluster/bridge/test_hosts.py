@@ -123,6 +123,7 @@ LENGTH, JOBS, FIRST_STEP = 1_000_000, 8, 14
 
 
 @pytest.mark.usefixtures("patient_bridges")
+@sums_on_workers()
 def test_jobs_that_begin_late_skip_no_step_while_the_solver_holds_the_gil(cluster, client):
     field = np.ones(LENGTH)
     blocks = {

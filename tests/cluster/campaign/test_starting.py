@@ -88,7 +88,8 @@ def alarm(arrays):
 def counter(gate, arrays):
     while not gate.exists():
         time.sleep(0.01)
-    return {"count": tailrace.scan(lambda n, x: (n + x,) * 2, 0.0, arrays["u"].mean(axis=1))}
+    mean = np.sin(arrays["u"]).mean(axis=1)  # No rank computes a sine, so the job needs large pieces.
+    return {"count": tailrace.scan(lambda n, x: (n + x,) * 2, 0.0, mean)}
 
 
 def await_the_alerts_first_step(bridge):

@@ -199,7 +199,7 @@ def test_a_lower_priority_that_overflows_the_room_skips_alone():
 
 
 @pytest.mark.parametrize("lower", ["fast", "total", "chunked"])
-def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower):
+def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower, charged_once=()):
     """The top job needs 85% of its room. "fast" reads a third as much, and fits in the next one's."""
     rows = int(0.85 * ROOM_STEPS * particles.MOST_ROWS / 2)
     passes = np.where(np.arange(rows) % 3, -1, 1).astype("f4")
@@ -207,10 +207,17 @@ def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower)
     with mock.patch.object(particles, "by_rank", lambda size, *_: [columns] * size):
         story = Story(period_s=0.5)
         story.world.pipeline_task_s[200] = 2.0  # It holds its tiles while the top job's next ones come.
+        story.world.charged_once.update(charged_once)
         middle, _ = story.submit(200, "fast", priority=-1), story.submit(300, lower, priority=-2)
         story.world.run(20)
     assert statuses(story.reader) == {"ok"} and len(story.results) > 40
     assert statuses(middle) - {"skipped"} == {"ok"}
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 6780")
+def test_nor_does_it_lose_one_if_the_slow_job_below_it_has_another_pace():
+    """Few seeds show it, so any change of the draws may make this pass."""
+    test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities("fast", charged_once={200})
 
 
 def test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room():

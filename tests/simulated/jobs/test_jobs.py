@@ -48,12 +48,11 @@ def test_a_lower_job_never_costs_a_higher_one_a_step(trouble):
     if trouble == "hangs":
         story.world.hung.add(200)
     else:
-        story.world.pipeline_task_s[200] = 0.5
+        story.world.pipeline_task_s[200], story.world.charged_once = 0.5, {200}
     lower = story.submit(200, "total", priority=-1)
     story.world.run(40)
     story.world.hung.clear()
     story.world.run(30)
-    story.world.run(60, lambda: "skipped" in statuses(lower))  # Its skips are published behind its backlog.
     assert statuses(story.reader) == {"ok"}
     assert statuses(lower) == {"ok", "skipped"}
     assert {got.reason for got in lower.reading.results} == {

@@ -71,7 +71,9 @@ def subsets(ndim):
 
 
 @layouts
-@pytest.mark.parametrize("lanes", [16], indirect=True)  # tests/unit/simd shows that the others give its bits.
+@pytest.mark.parametrize(
+    "lanes", [16, *(pytest.param(lanes, marks=pytest.mark.slow) for lanes in LANES[1:])], indirect=True
+)
 @pytest.mark.parametrize(("given", "dtype"), [("f4", "f4"), ("f4", "f8"), ("f8", "f8"), ("f8", "f4")])
 @pytest.mark.parametrize("shape", [(1,), (256,), (3, 31, 17), (100, 3), (40_001,)])
 def test_a_chain_equals_numpy_however_it_is_broadcast_and_reduced(rng, layout, given, dtype, shape):

@@ -132,8 +132,10 @@ def assert_reductions(fused, chunks, expected, axes):
 
 
 @pytest.mark.parametrize("batch", range(2))
-def test_a_fused_expression_has_numpys_elements_and_reductions(lanes, batch):
-    for number in range(60 if lanes == 16 else 10):
+@pytest.mark.parametrize("is_rest", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_a_fused_expression_has_numpys_elements_and_reductions(lanes, batch, is_rest):
+    quick = 60 if lanes == 16 else 10
+    for number in range(quick, 100) if is_rest else range(quick):
         rng = np.random.default_rng(seed := (lanes, batch, number))
         shape = random_shape(rng)
         y_shape, mask_shape = np.where(rng.random((2, len(shape))) < 0.3, 1, shape)
