@@ -7,7 +7,7 @@ State: open. Harm: promise. Found by the reviewer of changed tests, a model.
 In the simulator, a job's particles need 85% of its room, and two lower jobs read a third as much. One of those is slow. The top job then skipped steps, as
 "worker0 has room for 2,559 at this priority, and holds 3,280 in all". Nothing was lost. It has not been tried on real processes.
 
-It is older than the single engine: at `1336f1c7`, 1 of 42 network seeds showed it. At about `9456e160` none of 44 did, and 1 of 8 with the slow job's former pace.
+It is older than the single engine: at `1336f1c7`, 1 of 42 network seeds showed it. With the engine, none of 44 did, and 1 of 8 with the slow job's former pace.
 
 ## Cause
 

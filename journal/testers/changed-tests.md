@@ -1,6 +1,6 @@
 # The reviewer of changed tests, on the engine, the pump, the ranks' sums and the job records
 
-I am a model, and wrote none of these changes. I read every change to an existing test from `1336f1c7` to `CHECKED`, and played the doubtful stories on both ends. One bug came of it: [6780](../bugs/6780-a-slow-lower-job-takes-the-room-for-particles.md).
+I am a model, and wrote none of these changes. I read every change to an existing test from `1336f1c7` to `19411271`, and played the doubtful stories on both ends. One bug came of it: [6780](../bugs/6780-a-slow-lower-job-takes-the-room-for-particles.md).
 
 ## Restored
 
@@ -17,7 +17,7 @@ I am a model, and wrote none of these changes. I read every change to an existin
 | `test_evidence.py` | The old one asked for more than the guarantee. If all ranks die while only some have heard `accepted`, it fails at `1336f1c7` too, in 6 of 6 seeds. |
 | `test_silence.py` | The expected failure now needs four seeds to pass, which is stricter. Eight seeds failed on both ends. |
 | `test_borders.py`, 32 buffers | With 8, a late vote skips a step or two in 3 of 21 seeds before and 6 of 21 after. That sample cannot tell the two apart. The takeover's assertion is unchanged. |
-| `test_borders.py`, 6642 | It shows in 4 of 6 seeds on both ends, so it is old. Its strict expected failure may pass when the draws change. |
+| `test_borders.py`, 6642 | It shows in 4 of 6 seeds on both ends, so it was old. It has since been fixed, and the wait that had avoided it is gone. |
 | `test_clocks.py` | The same seeds, and one more assertion. |
 | 1007 | Weaker about the state's size, which no float64 mean can meet. The new test bounds the least limit, which was the harm. Its yardstick is a float32 window under the old plan: under the new one, float64 still needs twice as much. |
 | `test_collector.py` | It fails if `put` leaves the collector on. |
