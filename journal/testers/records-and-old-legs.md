@@ -21,7 +21,7 @@ Which steps a version without a program owes (`spans._present`, with `joined` an
   Each of the 889 steps had exactly one result for each job's name, and every value and running sum was right.
 - Five scripted stories gave the same results as on 0.7.0: a faulty replacement between runs and as a run ends, a refusal on top of a slow proposal, a cancel of the old version with a takeover, and replacements with short memory.
 - Two rollbacks into old legs, after 70 legs without a mark, left the right rows.
-- Of 69 old cases, 66 passed at once. 4129 is open, and the plan refuses the job of 4131, as on 0.7.0. In 4132 the recorder grew by 51 MB and then by 43 MB, where 50 are allowed. On 0.7.0 it grew by 47 MB.
+- I read the verdicts of 62 old cases, and 59 passed at once. Those of 309, 322, 323, 337, 516, 601 and 615 were started, but I did not see them all end. 4129 is open, and the plan refuses the job of 4131, as on 0.7.0. In 4132 the recorder grew by 51 MB and then by 43 MB, where 50 are allowed. On 0.7.0 it grew by 47 MB.
 
 Two things are as on 0.7.0, and may surprise. A faulty replacement that has yet to be compiled when its run ends takes the old recipe's place.
 And a recipe starts afresh, with a reason, if it replaces a dict that had yet to take over from the recipe before.
