@@ -15,6 +15,7 @@ About half of the puts handed their frames straight to the native thread. No val
 - A put inside another, just before the outer step's launch, left all 25 steps right.
 - A rank that hung with the GIL was named after 6.3 s, and `give_up` ended its run.
 - `tests.promises.mixed`, with C and Fortran ranks, particles, six faults and links of 200 Mbit/s, had no violation in 111 steps.
+- The old cases 124, 511 and 513 pass. That of 512, a stated limit, took 0.22 s and 0.20 s for its worst put, and 0.96 s in 0.7.0. A run of 4415, 4513, 4519 and 4529 was cut short, with no verdict seen.
 
 ## What is doubtful
 
@@ -35,4 +36,4 @@ A try then takes about as long as the gap between flips, so we take it for a lin
 
 ## What was not tried
 
-Hundreds of ranks on a flooded link, signal handlers that raise, the old cases of earlier testers, and Arm. Links were to be reset with `ss -K`, but nothing showed that this took effect.
+Hundreds of ranks on a flooded link, signal handlers that raise, and Arm. Links were to be reset with `ss -K`, but nothing showed that this took effect.
