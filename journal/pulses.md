@@ -65,9 +65,9 @@ A bridge that is awake ticks ten times a second, and 256 of those fill their pro
   The scheduler's pulse then still inherited the batch policy of the thread that started it. Without that, the second run had neither.
 - In that second run pulses stayed away for up to 0.2 s, 15 times. That is close to a verdict, and is why rule 4 exists. The run was not repeated with it.
 
-**The heartbeats still cascade.** The study's `growth.py` with 4,096 ranks and eight workers on four shared cores had not begun its first step after 130 s, and no fault had been made.
+**The heartbeats cascaded.** The study's `growth.py` with 4,096 ranks and eight workers on four shared cores had not begun its first step after 130 s, and no fault had been made.
 Healthy workers lost their work about 30 times, as silent or cut off. No pulse ended an epoch. I did not run 0.7.0 beside it, in which the study saw two such evictions.
-The likely cure is the converse rule: a peer whose pulse still comes is busy, so its silent links get the `stall` timeout. That is not built.
+0.7.0 has since been seen to do the same. [6721](bugs/6721-busy-workers-are-evicted-one-after-another.md) ended the evictions, and [6722](bugs/6722-ranks-leave-a-busy-primary.md) is what remains.
 
 ## Wrong guesses
 

@@ -83,6 +83,8 @@ class Store(Machine):
         """The links on which every try comes damaged. The shell sets it before each tick."""
         self.pulse_counts: Mapping[str, int] = {}
         """By sender: the pulses that have come since the last tick. The shell sets it likewise."""
+        self.busy_ticks = 0
+        """For how long work has kept it from this tick. The shell sets it likewise."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
@@ -269,6 +271,7 @@ class Store(Machine):
         self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks, missed_pulses)
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
+        self._reachability.note_busy(self.busy_ticks)
         self._peers.watch_damage(self.hopeless_links)
         for link in self._peers.watch(heard, has_piece=has_piece, has_rank_beat=bool(controls)):
             self.hangup(link)

@@ -171,3 +171,33 @@ def test_a_reader_follows_its_coordinators_loss_within_a_second(with_scheduler):
         cut_off(story, lost + [story.cluster.scheduler] * with_scheduler)
         world.run(4)
     assert max(later - earlier for earlier, later in pairwise([*heard_at, world.now])) < 1
+
+
+@pytest.mark.parametrize(("busy_ticks", "for_s"), [(15, 0.1), (4, 0.4)])
+def test_a_worker_that_has_lately_been_busy_gets_longer_to_answer(busy_ticks, for_s):
+    story = settled_story(workers=3, machines=3)
+    busy = story.primary(0)
+    busy.machine.busy_ticks = busy_ticks
+    story.world.run(for_s)
+    busy.machine.busy_ticks, busy.paused = 0, True
+    story.world.run(3)
+    story.world.resume(busy)
+    story.world.run(35)
+    assert story.scheduler.membership.evictions == 0
+    busy.paused = True
+    assert goes_on_without(story, [busy], 0.5)
+    story.world.resume(busy)
+    assert story.finish() == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 6722")
+def test_a_busy_worker_keeps_its_ranks_however_late_its_heartbeats_to_them_are():
+    story = settled_story(workers=3, machines=3)
+    busy, epoch = story.primary(0), story.scheduler.placement.epoch
+    busy.machine.busy_ticks = 20
+    for _ in range(10):  # Each tick takes 2 s, so a heartbeat takes 8.
+        story.world.run(0.1)
+        busy.paused = True
+        story.world.run(1.9)
+        story.world.resume(busy)
+    assert story.scheduler.placement.epoch == epoch

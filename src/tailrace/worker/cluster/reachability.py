@@ -48,6 +48,8 @@ class Reachability:
         """By other machine: the latest of this worker's ticks that has come back from there in this epoch."""
         self._round_trips = deque([0], maxlen=TIMEOUTS.abandon)
         """For each recent tick: the round trip that ended in it, if any."""
+        self._overruns = deque([0], maxlen=TIMEOUTS.beat)
+        """For each tick of the latest heartbeat: by how many ticks work has made it late."""
         self._busy_ticks = 0
         """For how long data has been pouring in without a break."""
         self._catching_up_until = 0
@@ -145,6 +147,14 @@ class Reachability:
         if sent_at >= max([self._cut_off_at, *self._echoes.values()]):
             self._round_trips[-1] = max(0, self._machine.ticks - sent_at - CLOCK_ERROR_TICKS)
         self._echoes[peer.machine] = max(sent_at, self._echoes.get(peer.machine, 0))
+
+    def note_busy(self, busy_ticks: int) -> None:
+        """The time by which work delays this worker's own heartbeat counts as a round trip.
+
+        No echo shows it, since a busy worker's ticks are as late as its messages.
+        """
+        self._overruns.append(max(0, busy_ticks - 1))
+        self._round_trips[-1] = max(self._round_trips[-1], sum(self._overruns) - CLOCK_ERROR_TICKS)
 
     def answered(self, probe: Link) -> None:
         self._machine.hangup(probe)
