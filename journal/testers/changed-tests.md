@@ -1,6 +1,6 @@
 # The reviewer of changed tests, on the engine, the pump, the ranks' sums and the job records
 
-I am a model, and wrote none of these changes. I read every change to an existing test from `1336f1c7` to `19411271`, and played the doubtful stories on both ends. One bug came of it: [6780](../bugs/6780-a-slow-lower-job-takes-the-room-for-particles.md).
+I am a model, and wrote none of these changes. I read every change to an existing test from `1336f1c7` to `85650d82`, and played the doubtful stories on both ends. One bug came of it: [6780](../bugs/6780-a-slow-lower-job-takes-the-room-for-particles.md).
 
 ## Restored
 
@@ -8,7 +8,7 @@ I am a model, and wrote none of these changes. I read every change to an existin
   In 30 s the job had 59 results before, 24 after, and 56 with one charge (`World.charged_once`). The test has its old timing again.
   One charge for all slow pipelines passed 102 of their 103 quick tests, and the other is 6780. I could not run the slow seeds, so the other stories keep the double charge.
 - **The kernels' random tests** had lost 440 of 600 seeds, and the chains' test its two narrower widths. The test that was to stand in for those compares widths for one product only. All are back, marked `slow`, and pass.
-- **Large pieces that had become sums:** the late jobs in `test_hosts.py`, the late recipe in `test_starting.py`, and `too_slow` in the promises' `neighbours.py`, which I did not run.
+- **Large pieces that had become sums:** the late jobs in `test_hosts.py`, the late recipe in `test_starting.py`, and `too_slow` in the promises' `neighbours.py`.
 
 ## As strict, or rightly changed
 
