@@ -21,7 +21,7 @@ An answer from one that stays begins the 10 s anew. If all retire, nobody gives 
 
 A flag in the heartbeats was rejected on paper. A worker has links to only a few peers, which may all be retiring, and to none while it is sealed.
 
-A worker that started after the last placement is not asked. The simulator's workers without a stand-in's address still leave as soon as the scheduler is gone.
+A worker that started after the last placement is not asked. The simulator's workers without a stand-in's address still left as soon as the scheduler was gone, until [6825](6825-retiring-without-a-stand-in-drops-results.md).
 
 ## Cost
 

@@ -165,10 +165,13 @@ class Store(Machine):
         return irreplaceable_data(self.view.placement, self._results.followed)
 
     @property
+    def _has_scheduler(self) -> bool:
+        """Whether a scheduler answers, or a stand-in could take its place."""
+        return self._scheduler_link.is_answered or any(peer.stand_in for peer in self.view.placement.members)
+
+    @property
     def may_leave(self) -> bool:
-        has_stand_in = any(member.stand_in for member in self.view.placement.members)
-        has_scheduler = self._scheduler_link.is_answered or has_stand_in
-        is_handing_over = self.departure.is_handing_over(self.view, has_scheduler=has_scheduler)
+        is_handing_over = self.departure.is_handing_over(self.view, has_scheduler=self._has_scheduler)
         return bool(self.refusal) or not (self.last_copies or is_handing_over)
 
     def leads_to_rank(self, link: Link) -> bool:
@@ -259,7 +262,12 @@ class Store(Machine):
             self._drop_scheduler_link()
         self._downloads.watch(heard)
         is_sending = not (self.is_drained or self.suspects or self._scheduler_link.stale_ticks)
-        self.departure.watch(self.view, is_sending=is_sending, has_results=bool(self._replicas.results))
+        self.departure.watch(
+            self.view,
+            is_sending=is_sending,
+            has_results=bool(self._replicas.results),
+            has_scheduler=self._has_scheduler,
+        )
         self.stand_in.watch_cluster(
             is_stale=self._stale,
             has_scheduler=self._scheduler_link.is_answered,

@@ -165,6 +165,25 @@ def test_nor_does_a_scheduler_whose_successor_comes_late(stall_s):
     assert_results_kept(story)
 
 
+@pytest.mark.parametrize("paused_s", [0, 5])
+def test_nor_does_a_scheduler_without_a_stand_in_that_is_restarted_late(paused_s):
+    story = Story(workers=4)
+    end_the_run(story)
+    world, leaving = story.world, coordinators(story)
+    staying = [node for node in story.cluster.workers if node not in leaving]
+    world.kill(story.cluster.scheduler)
+    for node in staying:
+        node.paused = True
+    have_left = retire(story, leaving)
+    world.run(paused_s)
+    for node in staying:
+        world.resume(node)
+    world.run(LONG_S)
+    story.cluster.restart_scheduler()
+    assert world.run(20, have_left)
+    assert_results_kept(story)
+
+
 @pytest.mark.parametrize("others", ["retire", "lose power"])
 def test_it_waits_with_those_results_only_while_it_hears_a_peer_that_stays(others):
     story = Story(workers=5, has_stand_ins=True)

@@ -6,9 +6,9 @@ of finished jobs to a peer that is there. It waits with them as long as it hears
 and otherwise no longer than the cluster needs to get over one fault.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
-from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Probe, WorkerStats
@@ -47,32 +47,44 @@ class Departure:
         self._waited_ticks = 0
         """For how long in all its handover has stood still, since a peer last said that it stays."""
         self._is_postponed = False
+        self._has_staying_peer: bool | None = None
+        """Whether a peer has said in this epoch that it stays. It is None until the peers are asked."""
 
     def install(self, placement: Placement) -> None:
         """An epoch ahead of the log has had to keep this worker, and so is no answer to its request."""
         self._is_postponed = self.is_wanted and bool(placement.ahead_of)
         self.is_released, self._is_placed = False, self.is_wanted and not self._is_postponed
+        self._has_staying_peer = None
 
     def postpone(self) -> None:
         """The log cannot take an epoch without this worker, so leaving would stop the peers that stay."""
         self._is_postponed = True
 
-    def watch(self, view: View, *, is_sending: bool, has_results: bool) -> None:
-        """Once a handover of results is overdue, asks the workers whether they stay, a few in each tick."""
+    def watch(self, view: View, *, is_sending: bool, has_results: bool, has_scheduler: bool) -> None:
+        """Once a handover of results is overdue, asks the workers whether they stay, a few in each tick.
+
+        With neither a scheduler nor a stand-in, it asks them all at once.
+        """
+        if self.is_wanted and not has_scheduler and self._has_staying_peer is None:
+            self._has_staying_peer = False
+            self._probe(view.workers)
         if not self.is_wanted or (is_sending and self._is_placed):
             return
         self._waited_ticks += 1
         overdue_ticks = self._waited_ticks - TIMEOUTS.failover
         if (has_results or self._is_postponed) and 0 <= overdue_ticks < TIMEOUTS.failover:
-            for worker in view.workers[overdue_ticks :: TIMEOUTS.failover]:
-                self.probes.add(link := self._machine.dial(worker.address))
-                self._machine.send(link, Probe())
+            self._probe(view.workers[overdue_ticks :: TIMEOUTS.failover])
+
+    def _probe(self, workers: Iterable[Member]) -> None:
+        for worker in workers:
+            self.probes.add(link := self._machine.dial(worker.address))
+            self._machine.send(link, Probe())
 
     def hear(self, probe: Link, stats: WorkerStats) -> None:
         """A peer that stays begins the wait anew, and the other answers are then not needed."""
         done = {probe}
         if not stats.is_leaving:
-            self._waited_ticks, done = 0, self.probes
+            self._has_staying_peer, self._waited_ticks, done = True, 0, self.probes
         for link in sorted(done):
             self._machine.hangup(link)
             self.probes.remove(link)
@@ -83,5 +95,6 @@ class Departure:
         It ends with the scheduler's release, or that would go on waiting for this worker's silent standby.
         """
         has_no_taker = self._is_placed and view.serving
-        is_answered = has_scheduler and self._waited_ticks <= TIMEOUTS.rejoin
+        are_all_leaving = self._has_staying_peer is False and not self.probes
+        is_answered = (has_scheduler or not are_all_leaving) and self._waited_ticks <= TIMEOUTS.rejoin
         return bool(view.epoch) and is_answered and not (self.is_released or has_no_taker)
