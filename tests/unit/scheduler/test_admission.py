@@ -147,6 +147,18 @@ def test_a_suspended_pipeline_gets_no_step_and_fills_no_window():
     assert driven.run_state.why_skipped(100, 2)[0] == skips.SUSPENDED
 
 
+@pytest.mark.parametrize(("stuck", "reason"), [([], skips.AWAITING + "worker0"), ([2], skips.SUSPENDED)])
+def test_a_pipeline_that_waited_for_workers_is_blamed_after_their_return_only_if_it_hangs(stuck, reason):
+    driven = behind([job(1), job(2)], {1: 0, 2: 4}, suspended=[2])
+    driven.admission.reasons.awaited = "worker0"
+    driven.step()
+    driven.admission.reasons.awaited = ""
+    driven.hear(stuck=frozenset(stuck))
+    driven.step()
+    assert driven.run_state.why_skipped(100, 2)[0] == skips.AWAITING + "worker0"
+    assert driven.run_state.why_skipped(101, 2)[0] == reason
+
+
 def test_the_ranks_keep_a_step_that_came_slowly_until_one_pipeline_is_long_behind_another():
     driven = behind([job(1), job(2)], {1: 4, 2: 4})
     for _ in range(3):

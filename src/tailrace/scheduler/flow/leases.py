@@ -147,9 +147,7 @@ def renew(
             is_suspended = cursor.suspended and (is_waiting or is_stuck or bool(pipeline.left_out))
             missed = [skip for skip in cursor.skips if skip.stop > watermark.step]
             if cursor.suspended and not (is_suspended or cursor.is_draining):
-                reason = cursor.skips[-1].reason if cursor.skips else ""
-                if not reason.startswith(skips.AWAITING):
-                    reason = skips.why_suspended(pipeline, cursor)
+                reason = skips.why_suspended(pipeline, cursor, is_stuck=is_stuck)
                 promised = Skip(schedule.reached, schedule.after_promised, reason)
                 missed = skips.with_skip(missed, promised)
             cursors[pipeline.id] = replace(

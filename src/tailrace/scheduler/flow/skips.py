@@ -34,10 +34,12 @@ GAVE_WAY = "overload: a rank kept its link or its buffers for a higher priority"
 NO_MEMORY = "overload: the workers' memory is taken up by other steps"
 
 
-def why_suspended(pipeline: Pipeline, cursor: Cursor) -> str:
-    if not cursor.is_held_up:
-        return pipeline.left_out or SUSPENDED
-    return UNREAD if pipeline.readers else UNRECORDED
+def why_suspended(pipeline: Pipeline, cursor: Cursor, *, is_stuck: bool) -> str:
+    """One that waited for workers stays suspended until it commits. That is no hang, unless a task sticks."""
+    if cursor.is_held_up:
+        return UNREAD if pipeline.readers else UNRECORDED
+    latest = cursor.skips[-1].reason if cursor.skips else ""
+    return pipeline.left_out or (latest if latest.startswith(AWAITING) and not is_stuck else SUSPENDED)
 
 
 class Reasons:
@@ -56,6 +58,8 @@ class Reasons:
         """As in the books of that round."""
         self._common = ""
         """What keeps steps from every pipeline, if anything does."""
+        self._stuck: Set[int] = frozenset()
+        """As in the latest progress report."""
         self._resumed_at = 0
         """The step that had been reached when the ranks last came back to the workers."""
         self._refusals: dict[int, list[tuple[int, str]]] = {}
@@ -65,6 +69,7 @@ class Reasons:
         self, run_state: RunState, progress: ProgressReport, budget: Budget, *, was_present: bool
     ) -> None:
         """Steps are passed between two reports, so `was_present` says whether every rank was in the last."""
+        self._stuck = progress.pipelines.stuck
         is_flowing = was_present and progress.present
         if is_flowing:
             self.interruption = RECOVERY
@@ -142,8 +147,10 @@ class Reasons:
         return replace(after, cursors=cursors, latest_skip=latest if jobs else None)
 
     def _why(self, step: int, pipeline: Pipeline, priority: int, cursor: Cursor) -> str:
+        if cursor.suspended and self.awaited:
+            return AWAITING + self.awaited
         if cursor.suspended:
-            return AWAITING + self.awaited if self.awaited else why_suspended(pipeline, cursor)
+            return why_suspended(pipeline, cursor, is_stuck=pipeline.id in self._stuck)
         if pipeline.id in self.crowded_out and not self._common:
             return CROWDED_OUT
         late = f"overload: {self.bottlenecks[LINK]}" if LINK in self.bottlenecks else LATE_OFFER
