@@ -23,6 +23,11 @@ class Holds:
 
     def __init__(self, machine: Machine, registry: JobRegistry) -> None:
         self._machine, self._registry = machine, registry
+        self._ticks = self._swept_at = 0
+        """How many of the machine's ticks have had a sweep, and the latest of them.
+
+        Only those count as a reader's silence. A scheduler that awaits its workers may be the one cut off.
+        """
         self._heard_at: dict[int, dict[int, float]] = {}
         """By job and reader: the tick of its latest `Hold`, or minus infinity once it has let go."""
         self._finished: dict[int, dict[int, int]] = {}
@@ -30,7 +35,7 @@ class Holds:
 
     def hold(self, hold: m.Hold) -> None:
         if hold.reader in (readers := self._heard_at.get(hold.job, {})):
-            readers[hold.reader] = self._machine.ticks if hold.keep else -inf
+            readers[hold.reader] = self._ticks if hold.keep else -inf
             self._finished[hold.job][hold.reader] = hold.finished
         elif not hold.keep:  # A stream has no program if its ranks have redistributed before it started.
             self._cancel_version(hold.job)
@@ -45,6 +50,8 @@ class Holds:
             self.hold(m.Hold(job_id, heard_at > -inf, reader))
 
     def sweep(self) -> None:
+        self._ticks += self._machine.ticks > self._swept_at
+        self._swept_at = self._machine.ticks
         table, held = self._registry.table, defaultdict[int, list[JobEntry]](list)
         for version in (version for version in table.versions.values() if version.is_dict):
             for job in table.programs(version.name):
@@ -52,7 +59,7 @@ class Holds:
                     held[version.id].append(job)
         self._heard_at = {
             first: self._heard_at.get(first)
-            or dict.fromkeys(range(jobs[0].pipelines[0].readers or 1), self._machine.ticks)
+            or dict.fromkeys(range(jobs[0].pipelines[0].readers or 1), self._ticks)
             for first, jobs in held.items()
         }
         self._finished = {first: self._finished.get(first, {}) for first in held}
@@ -67,7 +74,7 @@ class Holds:
         own = {job.id for job in jobs}
         for pipeline, reader in progress.pipelines.readers if progress else ():
             if pipeline in own and heard_at.get(reader, -inf) > -inf:
-                heard_at[reader] = max(heard_at[reader], self._machine.ticks - TIMEOUTS.reader)
+                heard_at[reader] = max(heard_at[reader], self._ticks - TIMEOUTS.reader)
 
     def _free_finished(self, first: int, jobs: list[JobEntry]) -> None:
         """Drops the steps of a job that every reader has finished, which lets the stream's next job start."""
@@ -78,7 +85,7 @@ class Holds:
     def _end_if_deserted(self, first: int, jobs: list[JobEntry]) -> None:
         """Cancels what lacks a reader. Forgets it once it has none, and all workers know of its end."""
         registry, progress = self._registry, self._registry.admission.progress
-        since = self._machine.ticks - (HOLD_TICKS if jobs[0].is_peek else STREAM_HOLD_TICKS)
+        since = self._ticks - (HOLD_TICKS if jobs[0].is_peek else STREAM_HOLD_TICKS)
         is_present = [heard_at >= since for heard_at in self._heard_at[first].values()]
         if all(is_present):
             return
