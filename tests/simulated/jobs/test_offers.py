@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.run_state import Offer
 from tailrace.scheduler.flow import leases
+from tailrace.scheduler.flow.invariants import broken
 from tailrace.scheduler.flow.offering import Round
 from tailrace.scheduler.flow.rate import AHEAD_S, FIRST_AHEAD, MIN_AHEAD
 from tailrace.scheduler.flow.steps import StepTable
@@ -198,3 +199,17 @@ def test_each_planted_bug_breaks_its_invariant(monkeypatch, complaint):
     story.simulation.nodes[1].paused = True
     world.after(1, world.resume, story.simulation.nodes[1])
     assert any(world.run(0.002) or has_complained() for _ in range(10_000)) == bool(complaint)
+
+
+@pytest.mark.parametrize(("uncommitted", "is_broken"), [(0, False), (1, True)])
+def test_an_offer_passes_a_higher_priority_only_if_that_has_steps_of_its_run_left(uncommitted, is_broken):
+    story = Story()
+    story.submit(200, "peak", priority=-1)
+    assert story.world.run(10, lambda: 200 in story.cursors)
+    before = replace(
+        story.scheduler.registry.admission.run_state, end=story.cursors[100].watermark.step + uncommitted
+    )
+    offer = Offer(before.next_offer, before.schedule.after_promised, (200,))
+    after = replace(before, schedule=replace(before.schedule, offers=[*before.schedule.offers, offer]))
+    complaints = [*broken(before, after, story.scheduler.placement.fed(), None)]
+    assert complaints == [f"step {offer.step} was offered past a higher priority"] * is_broken

@@ -46,5 +46,7 @@ def _of_new_offer(
         higher = [
             other for other in asking if asking[other] > priority and not after.cursors[other].suspended
         ]
-        if higher and not any(offer.step in after.steps_of(other) for other in higher):
+        # A pipeline that has committed the whole of an ended run needs no further step.
+        is_any_unfinished = any(after.cursors[other].watermark.step < after.end for other in higher)
+        if is_any_unfinished and not any(offer.step in after.steps_of(other) for other in higher):
             yield f"step {offer.step} was offered past a higher priority"
