@@ -109,8 +109,10 @@ class Analysts:
                     self._read(job, handle, name, job.read_again.setdefault(name, []))
 
     def _new_job(self, name, kind, priority, **details):
+        runs = self.record.runs
+        latest_put = runs[-1].puts.get(runs[-1].end - 1) if runs else None
         self.record.jobs.append(
-            job := Job(name, kind, self.day.number, priority, len(self.record.runs), **details)
+            job := Job(name, kind, self.day.number, priority, len(runs), latest_put, **details)
         )
         return job
 

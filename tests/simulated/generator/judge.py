@@ -178,10 +178,19 @@ class Analysis:
                     yield "saved", step, f"it is {status}: {got.reason}"
             elif put.is_accepted and self.priority(run) is not None:
                 is_contracted = self.kind == "recipe" or self.has_begun(run, step)
-                if is_top and (put.leg in started_legs or (_has_waited(run, put.leg) and is_contracted)):
+                is_awaited = _has_waited(run, put.leg) and is_contracted and not self._is_joining(run, step)
+                if is_top and (put.leg in started_legs or is_awaited):
                     yield "saved", step, f"the step was accepted, and its result is {got}"
                 elif put.must_reach_all and is_contracted and self.kind != "visitor":
                     yield "progress", step, f"the step was put in the calm, and its result is {got}"
+
+    def _is_joining(self, run, step):
+        """Whether a replacement came in the leg before, and no version has had any result in this run yet.
+
+        It is then like a new recipe, for which the ranks wait only after its second redistribution.
+        """
+        legs = {job.latest_put.leg for job in self.jobs if job.first_run == run.number + 1 and job.latest_put}
+        return run.puts[step].leg - 1 in legs and all(got.step > step for got in self.sequences[run])
 
     def _judge_values(self, run):
         for got in self.sequences[run]:

@@ -82,6 +82,8 @@ class Job:
     priority: int
     first_run: int
     """The number of the first run that began after it was submitted."""
+    latest_put: Put | None = None
+    """The last step that the latest run had put when it was submitted."""
     edition: tuple = ()
     refusals: list[str] = field(default_factory=list)
     is_faulty: bool = False
