@@ -3,10 +3,12 @@
 from itertools import count, pairwise, product
 
 import pytest
+from msgspec.structs import replace
 
 from tailrace.client.poller import Poller
+from tailrace.protocol.timeouts import PULSES_PER_TICK, STOPPED_PULSES
 from tailrace.protocol.wire.messages import Difference
-from tailrace.worker.cluster.pulses import WATCHERS, ring_from
+from tailrace.worker.cluster.pulses import WATCHERS, Pulses, ring_from
 from tests.simulated.programs import Programs
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
@@ -134,6 +136,22 @@ def test_no_second_worker_is_hurried_out_before_the_copies_are_in_their_places()
     world.after(0.7, world.resume, second)
     world.after(0.8, world.resume, slow)
     assert stays_in_its_epoch(story, 5)
+
+
+def test_a_pulse_that_was_missed_during_the_repair_is_doubted_before_it_counts_as_stopped():
+    worker = settled_story().cluster.workers[0].machine
+    view, pulses = worker.view, Pulses(worker.member, worker.view)
+    pulses.install(view)
+    counts = {member.id: PULSES_PER_TICK for member in view.placement.members}
+    pulses.watch(counts, "")
+    del counts[paused := ring_from(view.placement.members, view.me)[-1].id]
+    doubts = []
+    for complete in [False] * 20 + [True] * 3:
+        view.run_state = replace(view.run_state, complete=complete)
+        pulses.watch(counts, "")
+        doubts.append(pulses.doubted().get(paused, 0))
+    assert not any(doubts[:20])
+    assert 0 < next(filter(None, doubts)) < STOPPED_PULSES <= doubts[-1]
 
 
 def test_where_no_datagram_passes_the_heartbeats_find_the_fault():

@@ -45,6 +45,8 @@ class Pulses:
         """By the id of each sender that has been heard in this epoch: how many pulses it has missed since."""
         self._wary_ticks = 0
         """For how much longer it misses nobody, because a doubted pulse has come back."""
+        self._complete_ticks = 0
+        """For how long every copy has been in its place in this epoch."""
 
     def install(self, view: View) -> None:
         self.view = view
@@ -52,12 +54,14 @@ class Pulses:
         self.watchers, watched = tuple(member.address for member in ring[:WATCHERS]), ring[-WATCHERS:]
         self._near = {member.id for member in watched if member.machine == self._machine_name}
         self._far, self._missed = {member.id for member in watched} - self._near, {}
+        self._complete_ticks = 0
 
     def watch(self, counts: Mapping[str, int], leader: str) -> None:
         """`counts` has the pulses that have come since the last tick, by their senders' ids."""
         # A late tick counts for little more than one, so that a doubt always comes before a verdict.
         due = min(PULSES_PER_TICK + 1, max((counts.get(name, 0) for name in self._far), default=0))
         self._wary_ticks = max(0, self._wary_ticks - 1)
+        self._complete_ticks = self._complete_ticks + 1 if self.view.run_state.complete else 0
         for name in (*self._near, *self._far, leader):
             if counts.get(name):
                 if name != leader and self._missed.get(name, 0) >= DOUBTFUL_PULSES:
@@ -74,7 +78,9 @@ class Pulses:
     def doubted(self) -> dict[str, int]:
         """By id, the workers that have missed enough pulses for the scheduler to hear of it.
 
-        There are none until every copy is in its place, so one worker's loss never hastens that of the next.
+        Only pulses missed since every copy is in its place count, so one worker's loss never hastens that of
+        the next. A worker that wakes may itself complete the copies, before its first pulse is counted.
         """
-        watched = sorted(self._near | self._far) if self.view.run_state.complete else []
-        return {name: self.missed(name) for name in watched if self.missed(name) >= DOUBTFUL_PULSES}
+        due = self._complete_ticks * PULSES_PER_TICK
+        missed = {name: min(due, self.missed(name)) for name in sorted(self._near | self._far)}
+        return {name: pulses for name, pulses in missed.items() if pulses >= DOUBTFUL_PULSES}
