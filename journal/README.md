@@ -15,6 +15,9 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [quiet-rank.md](quiet-rank.md) | How does a rank get through a step with one waking of Python? |
 | [copy-and-survey.md](copy-and-survey.md) | Can an alert's survey share the copy's loop? |
 | [sums-on-ranks.md](sums-on-ranks.md) | How do ranks send partial sums, and when does that pay? |
+| [sums-within-the-copy.md](sums-within-the-copy.md) | Which sums keep up with the copy in the worst layout? |
+| [figures-of-the-engine.md](figures-of-the-engine.md) | What did the engine, the pump and the sums gain on a quiet host, step by step? |
+| [gpu-arrays.md](gpu-arrays.md) | How might `put` take arrays on a GPU? Nothing is built. |
 | [cheap-installs.md](cheap-installs.md) | What does a new epoch leave alone? |
 | [pulses.md](pulses.md) | How is a silent fault noticed in 0.4 s, without evicting a busy worker? |
 | [serving-and-proposed.md](serving-and-proposed.md) | How does one record describe a job and its replacement, and what does an unchanged job or an old leg cost? |
