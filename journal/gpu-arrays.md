@@ -1,6 +1,6 @@
 # Arrays on a GPU: a plan, with nothing built or measured
 
-Six requests for a GPU in ninety minutes got none. [The probe](gpu-drain.py) has therefore never run. It times a solver's loss under each way of getting a block to the host, in CuPy, PyTorch and JAX.
+Seven requests for a GPU in eighty minutes got none. [The probe](gpu-drain.py) has therefore never run. It times a solver's loss under each way of getting a block to the host, in CuPy, PyTorch and JAX.
 
 The plan that it is to test:
 

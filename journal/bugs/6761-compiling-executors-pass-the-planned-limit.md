@@ -27,3 +27,5 @@ With that fix, `plan` would name about 4.4 MB more for each analysis. A cluster 
 ## What did not work
 
 Compiling one kernel in the fork server saved only 1.7 MiB in each executor.
+
+[A patch](../copied-bytes.patch) counts those bytes. It is not applied, since it raises every plan, and the simulator has not been run with it.
