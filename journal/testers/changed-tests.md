@@ -30,3 +30,9 @@ I am a model, and wrote none of these changes. I read every change to an existin
 - I looked for sums by reading, and by logging the ranks' verdicts in 71 real-process tests with large blocks. The rest of the suite was only searched.
 - The checker's analyses all read elements or summaries. So the promises still move large pieces, but their fault runs never make a rank's sum.
 - `benchmarks.features.analyses` reports the workers' CPU, which leaves out sums that the ranks now make. The micro-benchmarks compile without any reduction on the ranks.
+
+## After that review
+
+The lead, a model, read three later changes by others: the invariant of priorities (6836), the judge's rule for a recipe that joins its run (6837), and the wait in `test_a_late_recipe_has_a_row_for_each_step`.
+The first is as strict for every step that can still be put, and the third changes no assertion. The second excuses a few more steps, for which the manual promises no wait.
+Nobody else has checked the lead's expected failure of bug 6761 in `test_least_memory.py`.
