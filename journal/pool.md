@@ -46,6 +46,11 @@ I had guessed that garbage collections copied the shared pages. But half of each
 
 One fork server for all members' executors would save about 4 MB a member, but its end would then touch every member.
 
+## At scale
+
+`benchmarks.scan --members 600 --steps 10`, with 64 at a time, did not end within 250 s in three runs on 32 quiet cores. Each had used about 3,340 CPU seconds by then, and it prints only at its end.
+So no figure at scale exists, and it is not known whether the scan was slow or stuck. The largest that has run to its end had 16 members. There an idle member took a tenth of a core, on a very busy machine.
+
 ## Left out
 
 The review's collector, which feeds members' results into one more cluster, is not built. `Pool.table` joins recordings instead.

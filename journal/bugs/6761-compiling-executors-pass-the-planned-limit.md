@@ -33,5 +33,5 @@ Compiling one kernel in the fork server saved only 1.7 MiB in each executor.
 Seed 5 of `test_least_memory.py` has two jobs at their planned limit of 469 MB. A worker took 101 to 114% of that in five runs, where 0.7.0 took 89% in one. It is an expected failure now, for that figure alone.
 LLVM's code takes 66 MiB once a kernel is compiled, which the processes of a machine share and no plan counts. The engine also held 86 to 107 MB, against 61 in 0.7.0's two executors, and that is not explained.
 
-The larger `EXECUTOR_COPIED_BYTES` does not change that plan. [A patch](../copied-bytes.patch) also raises `BASE_BYTES` by 80 MiB, and the seed then passed in one run.
-But 26 tests with small limits failed with it, and users' small limits would be refused too. So it is not applied. Compiling in one short-lived process, and keeping only the machine code, would avoid the memory instead.
+The larger `EXECUTOR_COPIED_BYTES` does not change that plan. [A patch](../copied-bytes.patch) also raises `BASE_BYTES` by 80 MiB. The seed was not run with that.
+Of 787 tests about memory, 26 failed with it, and users' small limits would be refused too. So it is not applied. Compiling in one short-lived process, and keeping only the machine code, would avoid the memory instead.
