@@ -13,7 +13,7 @@ import psutil
 import tailrace
 from benchmarks.scale import workload
 from tailrace.campaign import files, recipes
-from tailrace.campaign.file_formats import Parts
+from tailrace.campaign.file_formats import StateParts
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import JobSpec
@@ -42,7 +42,7 @@ def measure(ranks: int, layout: str) -> dict[str, float]:
     with tempfile.TemporaryDirectory() as states:
         folder = tempfile.mkdtemp(dir=states)
         began = time.process_time()
-        files.write_parts(Path(folder), Parts(old.states, dict.fromkeys(old.state_bytes, NO_VALUES)))
+        files.write_parts(Path(folder), StateParts(old.states, dict.fromkeys(old.state_bytes, NO_VALUES)))
         writing_s = time.process_time() - began
         origin = Snapshot("x", old.states.signature, 1, "run", 1, 1, 0, 1, True, held=False, folder=folder)
         own = list(range(ranks // 3, ranks // 3 + workload.RANKS_PER_WORKER))

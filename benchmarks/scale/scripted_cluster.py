@@ -199,7 +199,7 @@ class ScriptedCluster:
         answers, known = [], dict[str, list[tuple[Message, Payload]]]()
         for link, message, payload in sends:
             self._count_placements(message, payload)
-            if isinstance(message, m.Answer) and message.refusal:
+            if isinstance(message, m.Reply) and message.refusal:
                 raise tailrace.JobRefused(message.refusal)
             if isinstance(message, m.Probe | m.Seal | m.Fetch):
                 if (question := "probe" if isinstance(message, m.Probe) else repr(message)) not in known:
@@ -226,7 +226,9 @@ class ScriptedCluster:
         sends = self._turn_worker([(link, *item) for item in items])
         wanted = [(peer, key) for peer, want, _ in sends if isinstance(want, m.Want) for key in want.keys]
         if wanted:
-            copies = [(peer, m.Copy(key), self._fragments[key.pipeline][key.step]) for peer, key in wanted]
+            copies = [
+                (peer, m.ItemCopy(key), self._fragments[key.pipeline][key.step]) for peer, key in wanted
+            ]
             self._turn_worker(copies, heard=set(self.worker.machine._peers.workers))
         return [(send.message, send.payload) for send in sends if send.link == link]
 

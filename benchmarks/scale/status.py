@@ -71,7 +71,7 @@ class Scripted(Machine):
                 self.send(link, m.Overview(None if version else placement, placement.run, "", "", []))
             case m.Fetch(name):
                 self.send(link, m.Fetched(name), self._run)
-            case m.Count():
+            case m.AskCounts():
                 self.send(link, m.Counted(SchedulerStatistics(0, 0, 0, 0, 1, 0)))
 
     def closed(self, link: Link, ending: Ending) -> None:

@@ -222,20 +222,20 @@ class DrivenStore(Driver):
 
     def confirm(self):
         """The standby confirms all that it has been sent or offered. Returns those keys."""
-        sent = self.take("b", m.Copy | m.StateCopies | m.Have)
+        sent = self.take("b", m.ItemCopy | m.StateCopies | m.Have)
         keys = [
             key
             for message in sent
-            for key in ([message.key] if isinstance(message, m.Copy) else message.keys)
+            for key in ([message.key] if isinstance(message, m.ItemCopy) else message.keys)
         ]
         self.hear("b", m.Got(keys))
         return keys
 
     def holds(self, key):
         """Asks as its standby would."""
-        self.take("b", m.Copy | m.StateCopies | m.Lack)
+        self.take("b", m.ItemCopy | m.StateCopies | m.Lack)
         self.hear("b", m.Want([key]))
-        (answer,) = self.take("b", m.Copy | m.StateCopies | m.Lack)
+        (answer,) = self.take("b", m.ItemCopy | m.StateCopies | m.Lack)
         return not isinstance(answer, m.Lack)
 
     def progress(self):

@@ -2,7 +2,7 @@
 
 import ast
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from graphlib import TopologicalSorter
 
 import pytest
@@ -128,3 +128,20 @@ def test_readers_know_a_job_only_through_its_feed(reader):
 def test_the_feed_does_no_io(module):
     outside = ("tailrace.net", "tailrace.client.directory", "tailrace.client.poller", "asyncio", "time")
     assert not [name for name in imports_of(f"client/feed/{module}") if name.startswith(outside)]
+
+
+def nodes_of_source(kind):
+    """Each node of that kind in the source, with its file."""
+    for path in sorted(SOURCE.rglob("*.py")):
+        nodes = ast.walk(ast.parse(path.read_text()))
+        yield from ((path.relative_to(SOURCE).as_posix(), node) for node in nodes if isinstance(node, kind))
+
+
+def test_no_two_classes_share_a_name():
+    """So a name in a comment, a traceback or a search means one thing."""
+    files = defaultdict(list)
+    for file, module in nodes_of_source(ast.Module):
+        for node in module.body:
+            if isinstance(node, ast.ClassDef):
+                files[node.name].append(file)
+    assert {name: found for name, found in files.items() if len(found) > 1} == {}

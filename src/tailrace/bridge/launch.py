@@ -20,7 +20,7 @@ import psutil
 from msgspec.structs import replace
 
 from tailrace.bridge.names import Names
-from tailrace.protocol.wire.places import Place
+from tailrace.protocol.wire.places import ProcessPlace
 
 
 class Launcher(NamedTuple):
@@ -62,15 +62,15 @@ _PROGRAM_ID = secrets.token_hex(8)
 """With the pid, it tells this process from its forked children and from those of other machines."""
 
 
-def find_launch(names: Names, rank: int, size: int, comm: object) -> tuple[str, Place]:
+def find_launch(names: Names, rank: int, size: int, comm: object) -> tuple[str, ProcessPlace]:
     """Returns the rank's launch id, and where it lies in that launch."""
     # A launch of fewer processes is only part of the simulation, or each process has several ranks.
     large = [launcher for launcher in _launchers() if (_number_in(launcher.size) or size) >= size]
     ids = {launcher: launch_id for launcher in large if (launch_id := _id_of(launcher))}
-    place = _place_among(list(ids), rank, size, comm) if ids else Place()
+    place = _place_among(list(ids), rank, size, comm) if ids else ProcessPlace()
     launch_id = names.launch or " ".join(dict.fromkeys(ids.values())) or names.simulation
     if not launch_id:
-        return f"process {_PROGRAM_ID} {os.getpid()}", Place(is_lone_process=True)
+        return f"process {_PROGRAM_ID} {os.getpid()}", ProcessPlace(is_lone_process=True)
     is_stated = bool(names.launch or names.simulation)
     return launch_id, replace(place, is_ambiguous=False) if is_stated else place
 
@@ -120,18 +120,18 @@ def _id_of(launcher: Launcher) -> str:
     return "" if INTEL_MPI in _launchers() else _port_of_inherited_socket()
 
 
-def _place_among(launchers: list[Launcher], rank: int, size: int, comm: object) -> Place:
+def _place_among(launchers: list[Launcher], rank: int, size: int, comm: object) -> ProcessPlace:
     """Tells apart the simulations that one launch may hold."""
     if _number_in("PMI_SPAWNED") and any(not launcher.ids for launcher in launchers):
         # Each world that MPICH spawns numbers its processes from 0, and all of them share the launch's id.
-        return Place(is_ambiguous=True)
+        return ProcessPlace(is_ambiguous=True)
     if (processes := _processes_of(comm)) is not None:
-        return Place.of_communicator(processes) if processes else Place()
+        return ProcessPlace.of_communicator(processes) if processes else ProcessPlace()
     numbers = [(_number_in(launcher.process), _number_in(launcher.size)) for launcher in launchers]
     # A launch that does not tell its size has at least the processes up to this one.
     is_part = any((launched or (process or 0) + 1) > size for process, launched in numbers)
     process, *others = {process for process, _ in numbers}
-    return Place(None if others else process, is_ambiguous=is_part and (rank, size) not in numbers)
+    return ProcessPlace(None if others else process, is_ambiguous=is_part and (rank, size) not in numbers)
 
 
 def _processes_of(comm: object) -> list[int] | None:

@@ -23,7 +23,7 @@ from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.room_votes import Refusal, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import Copy, Have, Key, Kind, Lack, Replicate, TileCopy
+from tailrace.protocol.wire.messages import Have, ItemCopy, Key, Kind, Lack, Replicate, TileCopy
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
@@ -37,7 +37,7 @@ class OutboxEntry:
     """What one step sends, or a job's static arrays, or the end marker."""
 
     receipt: Receipt | None = None
-    copies: dict[Key, tuple[Copy, Payload]] | None = None
+    copies: dict[Key, tuple[ItemCopy, Payload]] | None = None
     """The copies that two workers are not yet known to hold. None while `put` is still copying."""
     takes_slot: bool = False
     """Whether it has elements, and so one of the rank's large buffers."""
@@ -146,7 +146,7 @@ class Outbox:
         self.entries |= self.parked
         self.parked.clear()
 
-    def fill(self, step: int, copies: Sequence[tuple[Copy, Payload]]) -> None:
+    def fill(self, step: int, copies: Sequence[tuple[ItemCopy, Payload]]) -> None:
         if entry := self.entries.get(step) or self.parked.get(step):
             entry.copies = {copy.key: (copy, payload) for copy, payload in copies}
             entry.unconfirmed = {key for key in entry.copies if key.kind is not Kind.EMPTY}
@@ -382,7 +382,7 @@ class Outbox:
             entry.unconfirmed.remove(key)
             entry.waiting.discard(key)
             if not (entry.copies or entry.sent):
-                self.fill(step, [(Copy(Key(Kind.EMPTY, step, key.partition)), b"")])
+                self.fill(step, [(ItemCopy(Key(Kind.EMPTY, step, key.partition)), b"")])
 
     def _send(self, entry: OutboxEntry, but_for: frozenset[int] = frozenset()) -> None:
         if keys := [key for key in entry.unsent if not _is_only_for(key, but_for)]:

@@ -21,7 +21,7 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
-from tailrace.protocol.arrays.assembly import Packed
+from tailrace.protocol.arrays.assembly import PackedDeclaration
 from tailrace.protocol.arrays.declaration import Declaration, as_list
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
@@ -273,7 +273,7 @@ class Rank(Machine):
         self,
         step: int,
         time: float,
-        tiles: Sequence[tuple[m.Copy, Payload]],
+        tiles: Sequence[tuple[m.ItemCopy, Payload]],
         shift: Shift = (),
         *,
         is_sent: bool = False,
@@ -283,7 +283,7 @@ class Rank(Machine):
         if not self._end_put(step):
             return
         tiles = self.copies(step, time, tiles, marked, shift)
-        self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
+        self.outbox.fill(step, tiles or [(m.ItemCopy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
         if is_sent:
             self.outbox.note_sent(step)
             return
@@ -294,10 +294,10 @@ class Rank(Machine):
         self,
         step: int,
         time: float,
-        tiles: Sequence[tuple[m.Copy, Payload]],
+        tiles: Sequence[tuple[m.ItemCopy, Payload]],
         checkpoints: tuple[int, ...],
         shift: Shift = (),
-    ) -> Sequence[tuple[m.Copy, Payload]]:
+    ) -> Sequence[tuple[m.ItemCopy, Payload]]:
         """All that a step sends. The first rank's timestamp goes ahead of its tiles."""
         if self.join.rank:
             return tiles
@@ -318,7 +318,7 @@ class Rank(Machine):
         if self.session:
             self.session.report_again()
 
-    def redistribute(self, blocks: Declaration, declared: Packed, statics: Statics) -> None:
+    def redistribute(self, blocks: Declaration, declared: PackedDeclaration, statics: Statics) -> None:
         """Holds these blocks from the next step on. The caller does the slow work, which needs no lock."""
         self.note_puts()
         self.blocks, self.statics, self.promise = blocks, statics, Promise(self.position)

@@ -40,7 +40,7 @@ _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
 
 
-class Parts(NamedTuple):
+class StateParts(NamedTuple):
     """What a state's folder holds."""
 
     map: StateMap
@@ -111,7 +111,7 @@ class _Identity(Struct):
     has_picked_blocks: bool = False
 
 
-class _State(Struct):
+class _StoredState(Struct):
     analysis: str
     signature: _Identity
     line: int
@@ -138,7 +138,7 @@ class _State(Struct):
 
 class _History(Struct):
     segments: list[_Run] = field(name="legs")
-    snapshots: list[_State]
+    snapshots: list[_StoredState]
 
 
 class _Manifest(formats.Versioned, frozen=True):
@@ -170,7 +170,7 @@ class _Map(Struct):
     blocks: dict[str, list[list[int]]] = {}
 
 
-class _Parts(formats.Versioned, frozen=True, omit_defaults=True):
+class _StoredParts(formats.Versioned, frozen=True, omit_defaults=True):
     map: _Map
     files: dict[int, str]
     pages: list[boxes.Box] = []
@@ -203,7 +203,7 @@ def encode_history(history: History) -> bytes:
     ]
     states = [
         _stored(
-            _State,
+            _StoredState,
             state,
             signature=_stored(_Identity, state.signature, coverage=""),
             folder=Path(state.folder).name,
@@ -217,7 +217,7 @@ def encode_history(history: History) -> bytes:
     return formats.with_checksum(formats.encode(_Manifest(FORMAT, _History(runs, states))))
 
 
-def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
+def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StateParts]) -> History:
     manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
         Segment(
@@ -279,7 +279,7 @@ def _clock(run: _Run) -> Clock:
     return Clock(run.checkpoints, tuple(map(Moment._make, run.times)), irregular_step=irregular_step)
 
 
-def _remark(state: _State) -> str:
+def _remark(state: _StoredState) -> str:
     if state.stray is None:
         return state.remark
     doubt = f"has left out step {state.stray}, whose time went back, and mixes two clocks if one began there"
@@ -328,7 +328,7 @@ def _first_step(state: Snapshot, history: History) -> int:
     return min((segment.first_step for segment in history.segments if segment.run in runs), default=0)
 
 
-def encode_parts(parts: Parts) -> bytes:
+def encode_parts(parts: StateParts) -> bytes:
     def chunk(slot: StateSlot) -> _Chunk:
         start, strides = tuple(axis[0] for axis in slot.box), tuple(axis[2] for axis in slot.box)
         shape = boxes.shape(slot.box)
@@ -344,10 +344,12 @@ def encode_parts(parts: Parts) -> bytes:
         states.keys,
         states.blocks,
     )
-    return formats.with_checksum(msgspec.json.encode(_Parts(FORMAT, stored, parts.files, list(parts.pages))))
+    return formats.with_checksum(
+        msgspec.json.encode(_StoredParts(FORMAT, stored, parts.files, list(parts.pages)))
+    )
 
 
-def decode_parts(text: bytes, path: Path) -> Parts:
+def decode_parts(text: bytes, path: Path) -> StateParts:
     def slot(chunk: _Chunk) -> StateSlot:
         axes = zip(chunk.start, chunk.shape, chunk.strides or (1,) * len(chunk.shape), strict=True)
         box = tuple(boxes.span(range(start, start + n * stride, stride)) for start, n, stride in axes)
@@ -356,7 +358,7 @@ def decode_parts(text: bytes, path: Path) -> Parts:
 
     if text.startswith(b'{"map":'):  # Up to format 3, this file did not say which format it has.
         text = b'{"format":3,' + text[1:]
-    parts = formats.decode_checked(text, _Parts, FORMAT, path)
+    parts = formats.decode_checked(text, _StoredParts, FORMAT, path)
     stored = parts.map
     states = StateMap(
         stored.arrays,
@@ -366,4 +368,4 @@ def decode_parts(text: bytes, path: Path) -> Parts:
         keys=stored.keys,
         blocks=stored.blocks,
     )
-    return Parts(states, parts.files, tuple(parts.pages))
+    return StateParts(states, parts.files, tuple(parts.pages))

@@ -31,7 +31,7 @@ from xxhash import xxh3_64_hexdigest
 import tailrace
 from tailrace import storage
 from tailrace.campaign import excerpts, file_formats
-from tailrace.campaign.file_formats import Parts
+from tailrace.campaign.file_formats import StateParts
 from tailrace.protocol import paths, pythons
 from tailrace.protocol.control.jobs import StateMap, StateSlots
 from tailrace.protocol.restarts import adoption
@@ -164,14 +164,14 @@ def copy_state(source: Path, folder: Path) -> None:
     storage.sync(folder)
 
 
-def read_parts(folder: Path) -> Parts:
+def read_parts(folder: Path) -> StateParts:
     index = _read_index(folder)
     return _with_pages(folder, index, range(len(index.pages)))
 
 
 class Excerpt(NamedTuple):
     outline: StateMap
-    near: Parts
+    near: StateParts
     """It may lack the chunks that are far from the reader's own."""
 
 
@@ -182,10 +182,10 @@ def read_parts_near(folder: Path, own: StateMap) -> Excerpt:
     return Excerpt(excerpts.outline(index.map), _with_pages(folder, index, numbers))
 
 
-def write_parts(folder: Path, parts: Parts) -> None:
-    def listing(states: StateMap) -> Parts:
+def write_parts(folder: Path, parts: StateParts) -> None:
+    def listing(states: StateMap) -> StateParts:
         partitions = sorted({slot.partition for slot in (*states.slots, *states.history)})
-        return Parts(states, {partition: parts.files[partition] for partition in partitions})
+        return StateParts(states, {partition: parts.files[partition] for partition in partitions})
 
     if len(pages := list(excerpts.pages(parts.map, PAGE_CHUNKS))) > 1:
         with writing(folder / PAGES) as archive:
@@ -199,11 +199,11 @@ def write_parts(folder: Path, parts: Parts) -> None:
     storage.sync(folder)
 
 
-def _read_index(folder: Path) -> Parts:
+def _read_index(folder: Path) -> StateParts:
     return file_formats.decode_parts((folder / PARTS).read_bytes(), folder / PARTS)
 
 
-def _with_pages(folder: Path, index: Parts, numbers: Iterable[int]) -> Parts:
+def _with_pages(folder: Path, index: StateParts, numbers: Iterable[int]) -> StateParts:
     """Replaces the index's outline by the chunks of these pages. An index without pages lists all itself."""
     if not index.pages:
         return index
@@ -212,7 +212,7 @@ def _with_pages(folder: Path, index: Parts, numbers: Iterable[int]) -> Parts:
     slots = StateSlots.of(slot for page in pages for slot in page.map.slots)
     history = StateSlots.of(slot for page in pages for slot in page.map.history)
     names = {partition: name for page in (index, *pages) for partition, name in page.files.items()}
-    return Parts(replace(index.map, slots=slots, history=history), names)
+    return StateParts(replace(index.map, slots=slots, history=history), names)
 
 
 @contextmanager

@@ -303,7 +303,7 @@ def watch(
     """Print a line for each result of a job, until the job ends."""
     _interrupt_once()
     log_as("watch")
-    from tailrace.cli.watch import Output, ending_with_cluster, print_results
+    from tailrace.cli.watch import Printer, ending_with_cluster, print_results
 
     if _pool_at(address, timeout):
         from tailrace.cli.watch_pool import PoolWatch
@@ -313,7 +313,7 @@ def watch(
         PoolWatch(address, list(analysis), json, on_alert).print_results(job, start)
         return
     with _connect(address, timeout) as client, ending_with_cluster(client):
-        print_results(client, job, list(analysis), start, Output(json, on_alert))
+        print_results(client, job, list(analysis), start, Printer(json, on_alert))
 
 
 @app.command(epilog=ADDRESS_OR_POOL)
@@ -589,9 +589,9 @@ def replay(
     """Play a file's arrays into a cluster as a simulation, at the pace of its jobs."""
     _interrupt_once()
     log_as("replay")
-    from tailrace.cli.replay import Choice, replay
+    from tailrace.cli.replay import ArrayChoice, replay
 
-    replay(address, path.expanduser(), ranks, Choice(names, static, time, time_dim))
+    replay(address, path.expanduser(), ranks, ArrayChoice(names, static, time, time_dim))
 
 
 @app.command()

@@ -27,10 +27,10 @@ def of_directory(directory: Path, host: str, port: int) -> Iterator[tuple[str, P
     if not (find_spec("xarray") and find_spec("zarr")):
         raise ValueError("showing a recording needs xarray and zarr: install tailrace[tables]")
     from tailrace.dashboard.recorded import Recording
-    from tailrace.dashboard.scan import Scan, is_scan
+    from tailrace.dashboard.scan import RecordedScan, is_scan
 
     token = contact.chosen_token() or secrets.token_hex()
-    source = Scan(directory) if is_scan(directory) else Recording(directory)
+    source = RecordedScan(directory) if is_scan(directory) else Recording(directory)
     with source, _served(source, lambda: token, host, port) as access:
         yield access
 

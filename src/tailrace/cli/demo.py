@@ -22,7 +22,7 @@ FAREWELL_S = 5.0
 """The longest that the server outlives the run, so that an open page learns that the run has ended."""
 
 
-class Pages:
+class CountedPages:
     """The source of the dashboard's pages, which counts how often they ask."""
 
     def __init__(self, monitor: Monitor) -> None:
@@ -45,7 +45,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         cluster = stack.enter_context(LocalCluster(workers=workers))
         client = stack.enter_context(Client(cluster.address))
         monitor = stack.enter_context(Monitor(client))
-        url = stack.enter_context(serving(pages := Pages(monitor), monitor.token, "127.0.0.1", port))
+        url = stack.enter_context(serving(pages := CountedPages(monitor), monitor.token, "127.0.0.1", port))
         say(f"Cluster: {cluster.address}")
         say(f"Dashboard: {link(url, cluster.token)}")
         note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")
@@ -77,4 +77,4 @@ def _display() -> Iterator[Callable[[Monitor], None]]:
         with Live(console=console, auto_refresh=False) as live:
             yield lambda monitor: live.update(demo_view.screen(monitor), refresh=True)
     else:
-        yield demo_view.Log().show
+        yield demo_view.PlainView().show

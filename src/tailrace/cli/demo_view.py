@@ -45,7 +45,7 @@ def screen(monitor: Monitor) -> RenderableType:
     return Group("", Text(plain(_progress(snapshot)), "bold"), strip, "", results, "", *alerts)
 
 
-class Log:
+class PlainView:
     """Prints each alert as it begins, and the progress and the latest results now and then."""
 
     def __init__(self) -> None:

@@ -26,7 +26,7 @@ from tailrace.datasets import time_axes
 from tailrace.datasets.arrays import SavedArray, SavedRun
 from tailrace.datasets.files import open_arrays
 from tailrace.datasets.particles import SavedParticles, are_particles
-from tailrace.datasets.stored import Described, Stored
+from tailrace.datasets.stored import Described, PlainArray
 from tailrace.errors import ClusterError
 from tailrace.net.loops import raise_file_limit
 from tailrace.protocol.arrays.declaration import Block
@@ -50,7 +50,7 @@ _OPTIONS = {
 }
 
 
-class Choice(NamedTuple):
+class ArrayChoice(NamedTuple):
     """What the user has said about a file's arrays."""
 
     names: Sequence[str]
@@ -59,7 +59,7 @@ class Choice(NamedTuple):
     time_dim: str | int | None
 
 
-def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
+def replay(address: str, path: Path, ranks: int, choice: ArrayChoice) -> None:
     raise_file_limit()
     with open_arrays(path) as stored, ExitStack() as stack:
         try:
@@ -120,7 +120,7 @@ def _in_options(reason: str) -> str:
     return reason
 
 
-def _opened(stored: dict[str, Any], choice: Choice) -> tuple[SavedRun, list[SavedParticles]]:
+def _opened(stored: dict[str, Any], choice: ArrayChoice) -> tuple[SavedRun, list[SavedParticles]]:
     run = SavedRun(stored, choice.static, choice.time_dim)
     names = choice.names or [name for name in run.names if name != choice.time and _is_data(run, name)]
     numbered = Counter(
@@ -165,7 +165,7 @@ def _times(run: SavedRun, clock: str | None) -> tuple[NDArray[np.float64], str]:
     """Each step's time, and the words for where it is from."""
     given = None if clock is None else run.find(clock)
     if clock == STEP_NUMBERS and not given:
-        given, clock = Stored(np.arange(run.steps)), None
+        given, clock = PlainArray(np.arange(run.steps)), None
     elif clock is not None and not given:
         raise ValueError(f"--time is {clock!r}, but the arrays are {list(run.stored)}")
     if not run.steps:

@@ -16,7 +16,7 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.status import Status
 
 if TYPE_CHECKING:
-    from tailrace.pool.api import Member, Pool
+    from tailrace.pool.api import Pool, PoolMember
 
 _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
 _COLOURS |= {"overloaded": "yellow", "degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
@@ -64,7 +64,7 @@ def show_pool(pool: "Pool", as_json: bool) -> None:
         console.print(Text(plain(f"Waiting for a machine to run `tailrace pool {pool.address}`"), "yellow"))
 
 
-def _member_row(member: "Member") -> tuple[object, ...]:
+def _member_row(member: "PoolMember") -> tuple[object, ...]:
     run, parameters = member.run, " ".join(f"{name}={value}" for name, value in member.parameters.items())
     ending = f"its run {endings.describe(run.reason)}" if run and run.reason else ""
     remark = "; ".join(filter(None, [ending, member.remark]))

@@ -27,7 +27,7 @@ POLL_S = 0.25
 JSON_FIELDS = ("step", "time", "status", "value", "reason", "run", "since")
 
 
-class Output:
+class Printer:
     """Prints one simulation's results, and runs the command for its alerts."""
 
     _printing = threading.Lock()
@@ -68,7 +68,7 @@ class Output:
         return self._command.finish() if self._command else 0
 
 
-def print_results(client: Client, name: str, analyses: list[str], start: int | None, output: Output) -> None:
+def print_results(client: Client, name: str, analyses: list[str], start: int | None, output: Printer) -> None:
     end_reason = follow(client, name, analyses, start, output)
     if failures := output.finish():
         raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
@@ -76,7 +76,7 @@ def print_results(client: Client, name: str, analyses: list[str], start: int | N
         raise ClusterError(endings.warn_of_results(name, end_reason))
 
 
-def follow(client: Client, name: str, analyses: list[str], start: int | None, output: Output) -> str:
+def follow(client: Client, name: str, analyses: list[str], start: int | None, output: Printer) -> str:
     """Shows a job's results until it ends. Returns why its last run counts as aborted, if it does."""
     job, status, was_there = _await_analyses(client, name)
     if unknown := set(analyses) - set(job.analyses):
@@ -115,7 +115,7 @@ def ending_with_cluster(client: Client) -> Iterator[None]:
 class _Watch:
     """Prints the events of a job's feed."""
 
-    def __init__(self, job: Job, analyses: list[str], output: Output) -> None:
+    def __init__(self, job: Job, analyses: list[str], output: Printer) -> None:
         self._name, self._analyses, self._output = job.name, analyses, output
         self.earlier_runs = {run.run for run in job.runs()[:-1]}
         """Of these it prints only the analyses that the job still has."""

@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import replace
 
 from tailrace.cli.text import note
-from tailrace.cli.watch import POLL_S, Output, follow
+from tailrace.cli.watch import POLL_S, Printer, follow
 from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net.calls import ClusterStopped
@@ -45,7 +45,13 @@ class PoolWatch:
                 if job and cluster not in threads and (own := pool.description(key)) and job.is_for(own.name):
                     # All alerts of a member that comes later are news, however soon they have fired.
                     first_step = 0 if start is None and cluster not in earlier_clusters else start
-                    arguments = job, key, cluster, Output(self._as_json, self._on_alert, own.name), first_step
+                    arguments = (
+                        job,
+                        key,
+                        cluster,
+                        Printer(self._as_json, self._on_alert, own.name),
+                        first_step,
+                    )
                     threads[cluster] = threading.Thread(target=self._watch, args=arguments, daemon=True)
                     threads[cluster].start()
             time.sleep(POLL_S)
@@ -58,7 +64,7 @@ class PoolWatch:
         if failures := sum(self._failed_commands):
             raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
 
-    def _watch(self, job: PoolJob, key: str, cluster: str, output: Output, start: int | None) -> None:
+    def _watch(self, job: PoolJob, key: str, cluster: str, output: Printer, start: int | None) -> None:
         try:
             earlier_run = self._pool.report(key).run
             self._follow(job, key, cluster, output, start)
@@ -70,7 +76,7 @@ class PoolWatch:
         except Exception as error:
             self._errors.append(error)
 
-    def _follow(self, job: PoolJob, key: str, cluster: str, output: Output, start: int | None) -> None:
+    def _follow(self, job: PoolJob, key: str, cluster: str, output: Printer, start: int | None) -> None:
         """One member's trouble ends no other's watch."""
         link, folder, said = self._pool.member(key).cluster, self._pool.clusters / cluster, ""
         while cluster in self._seats:
@@ -84,7 +90,7 @@ class PoolWatch:
                     output.note(said)
             time.sleep(POLL_S)
 
-    def _print_rest(self, job: PoolJob, run: str, output: Output, start: int) -> None:
+    def _print_rest(self, job: PoolJob, run: str, output: Printer, start: int) -> None:
         """A cluster is stopped as soon as its results are recorded, which may be before they are printed."""
         from tailrace.dashboard.replay import RecordedResults  # It imports xarray.
 

@@ -240,7 +240,7 @@ class Client:
         steering.check_name(name)
         directory, numbers = self._directory, steering.encode(value)
         request = m.Steer(self._placement().run, name, numbers)
-        answer, _ = loops.call(directory.ask(request, m.Answer, patience_s=directory.timeout_s))
+        answer, _ = loops.call(directory.ask(request, m.Reply, patience_s=directory.timeout_s))
         if answer.refusal:
             raise ClusterError(f"{name!r} cannot be steered: {answer.refusal}")
 
@@ -254,7 +254,7 @@ class Client:
         """
         if worker is None and not any(process.role == "rank" for process in self.status().silent):
             raise ClusterError("no rank is silent, so there is none to give up")
-        if refusal := loops.call(self._directory.ask(m.GiveUp(worker), m.Answer))[0].refusal:
+        if refusal := loops.call(self._directory.ask(m.GiveUp(worker), m.Reply))[0].refusal:
             raise ClusterError(refusal)
 
     def stop_cluster(self) -> None:
@@ -262,7 +262,7 @@ class Client:
         loops.call(self._directory.stop_cluster())
 
     def scheduler_statistics(self) -> SchedulerStatistics:
-        return loops.call(self._directory.ask(m.Count(), m.Counted))[0].statistics
+        return loops.call(self._directory.ask(m.AskCounts(), m.Counted))[0].statistics
 
     def close(self) -> None:
         for subscription in list(self._subscriptions):

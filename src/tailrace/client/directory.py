@@ -108,7 +108,7 @@ class Directory:
         # Once the workers have stopped, a silent one cannot be told from the others.
         probes = (self.probe(worker.address) for worker in workers)
         answers = await asyncio.gather(*probes, return_exceptions=True)
-        if (await self.ask(m.Stop(if_version=if_version), m.Answer))[0].refusal:
+        if (await self.ask(m.Stop(if_version=if_version), m.Reply))[0].refusal:
             return False
         await asyncio.gather(*(self._stop_worker(worker.address) for worker in workers))
         for worker, answer in zip(workers, answers, strict=True):
@@ -118,7 +118,7 @@ class Directory:
 
     async def _stop_worker(self, address: str) -> None:
         with suppress(ClusterError):  # It gives no answer, and its link closes as it ends.
-            await self.caller.ask(address, m.Stop(), m.Answer)
+            await self.caller.ask(address, m.Stop(), m.Reply)
 
     async def probe(self, address: str) -> m.WorkerStats:
         return (await self.caller.ask(address, m.Probe(), m.WorkerStats))[0]

@@ -21,7 +21,7 @@ class ItemReader:
 
     async def read(
         self, take: m.Take, holders: list[int], allocate: Allocate = allocate
-    ) -> tuple[m.Copy, memoryview] | None:
+    ) -> tuple[m.ItemCopy, memoryview] | None:
         """Returns the item and a span of its payload, or None if no holder has it at the moment.
 
         `holders` are indices into the members of the directory's placement.

@@ -130,7 +130,7 @@ class Job(ABC):
         Returns the last step that ranks may send, or have accepted, for its sake. None if there was none.
         """
         directory = self._directory
-        answer, _ = loops.call(directory.ask(m.Cancel(self.id), m.Answer, patience_s=directory.timeout_s))
+        answer, _ = loops.call(directory.ask(m.Cancel(self.id), m.Reply, patience_s=directory.timeout_s))
         return answer.last_step
 
     def _known(self, analysis: str) -> str:

@@ -161,7 +161,7 @@ async def renew_hold(directory: Directory, hold: Callable[[], m.Hold]) -> None:
     while True:
         await asyncio.sleep(RENEW_S)
         with suppress(ClusterError):
-            await directory.caller.ask(SCHEDULER, hold(), m.Answer)
+            await directory.caller.ask(SCHEDULER, hold(), m.Reply)
 
 
 @contextmanager
@@ -177,7 +177,7 @@ def holding(directory: Directory, job_id: int) -> Iterator[None]:
     finally:
         renewing.cancel()
         with suppress(ClusterError):
-            loops.call(directory.caller.ask(SCHEDULER, m.Hold(job_id, keep=False), m.Answer))
+            loops.call(directory.caller.ask(SCHEDULER, m.Hold(job_id, keep=False), m.Reply))
 
 
 def was_dropped(placement: Placement, peek: Job) -> bool:

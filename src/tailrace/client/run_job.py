@@ -62,11 +62,11 @@ class RunJob(Job):
     @property
     def contract(self) -> "Contract":
         from tailrace.graph import Contract  # Reading results needs no Dask.
-        from tailrace.graph.compile.traffic import Reader, readers_of
+        from tailrace.graph.compile.traffic import ReadingPipeline, readers_of
 
         # The other jobs decide whether an alert gets a summary, and which analyses get copies of their own.
         fed = [job for job in loops.call(self._directory.present_placement()).fed() if not job.is_peek]
-        running: list[Reader] = []
+        running: list[ReadingPipeline] = []
         for job in fed if any(job.id == self.id for job in fed) else ():
             spec = self.spec if job.id == self.id else loops.call(self._directory.fetch(job.outline, JobSpec))
             running += readers_of(spec.analyses, job.id, job.priority)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tailrace import storage
 from tailrace.campaign import files, retention
-from tailrace.campaign.file_formats import Parts
+from tailrace.campaign.file_formats import StateParts
 from tailrace.client import resumed_states
 from tailrace.client.directory import Directory
 from tailrace.client.feed import listings
@@ -298,7 +298,7 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
             raise _DisturbedError(
                 f"no worker has all of the state of {state.analysis!r} after step {state.state_version}"
             )
-        await _on_disk(files.write_parts, paths.path_of(state.folder), Parts(state_map, found))
+        await _on_disk(files.write_parts, paths.path_of(state.folder), StateParts(state_map, found))
 
 
 async def _ask(directory: Directory, address: str, order: Write) -> Written:

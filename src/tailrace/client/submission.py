@@ -37,12 +37,12 @@ async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> Listi
 
 async def submit(
     directory: Directory, request: m.Submit, packed: bytes, fragments: list[list[bytes]]
-) -> m.Answer:
+) -> m.Reply:
     """Submits a job and uploads each analysis' `fragments`, and returns the scheduler's answer.
 
     The two go on together, because the scheduler answers only once the job runs, which needs the fragments.
     """
-    asking = asyncio.create_task(directory.ask(request, m.Answer, packed, directory.timeout_s))
+    asking = asyncio.create_task(directory.ask(request, m.Reply, packed, directory.timeout_s))
     waiting = Waiting()
     try:
         while any(fragments) and not (await asyncio.wait([asking], timeout=TICK_S))[0]:

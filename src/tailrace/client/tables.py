@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     import xarray as xr
 
 
-class _Column(NamedTuple):
+class _TableColumn(NamedTuple):
     labels: Labels | None
     cells: dict[int, Any]
     """By row. A step without a value has no cell."""
@@ -116,9 +116,9 @@ def to_xarray(
 
 def _columns(
     rows: list[Result], labels_in: Callable[[str], Mapping[str, Labels]] | None
-) -> dict[str, _Column]:
+) -> dict[str, _TableColumn]:
     """Without `labels_in`, which gives a run's labels, each field has one column, and nothing is padded."""
-    columns: dict[str, _Column] = {}
+    columns: dict[str, _TableColumn] = {}
     longest = max((row.value.rows for row in rows if isinstance(row.value, RowTable)), default=0)
     for position, row in enumerate(rows):
         if isinstance(value := row.value, RowTable):
@@ -128,11 +128,11 @@ def _columns(
             while name in columns and (position in columns[name].cells or columns[name].labels != labels):
                 number += 1
                 name = f"{field.name}#{number}"
-            columns.setdefault(name, _Column(labels, {})).cells[position] = unmasked(field.value)
+            columns.setdefault(name, _TableColumn(labels, {})).cells[position] = unmasked(field.value)
     return columns
 
 
-def _stack(name: str, column: _Column, rows: list[Result]) -> NDArray[Any]:
+def _stack(name: str, column: _TableColumn, rows: list[Result]) -> NDArray[Any]:
     steps_by_shape = {np.shape(cell): rows[position].step for position, cell in column.cells.items()}
     if len(steps_by_shape) > 1:
         (shape, step), (other_shape, other_step), *_ = steps_by_shape.items()

@@ -24,7 +24,7 @@ from tailrace.dashboard.server import PageSource
 from tailrace.dashboard.views.plots import Lines
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.values import counted
-from tailrace.pool.api import STATUS_PATIENCE_S, Member, Pool
+from tailrace.pool.api import STATUS_PATIENCE_S, Pool, PoolMember
 from tailrace.pool.folder import PoolFolder
 from tailrace.protocol.control import endings
 from tailrace.recording import manifest
@@ -39,7 +39,7 @@ OPEN_RECORDINGS = 4
 _UNREAD = Condition("still being read", "warning")
 
 
-class Series(Struct, frozen=True):
+class MemberSeries(Struct, frozen=True):
     steps: NDArray[Any]
     times: NDArray[Any] | None
     values: NDArray[Any]
@@ -55,7 +55,7 @@ class MemberView(Struct, frozen=True):
     alerts: Condition
     page: str | None
     """Its own page is at `member/PAGE/`."""
-    series: Series | None
+    series: MemberSeries | None
 
 
 class ScanView(Struct, frozen=True):
@@ -73,14 +73,14 @@ class _Summary(NamedTuple):
 
     page: str
     alerts: Condition
-    series: dict[str, Series]
+    series: dict[str, MemberSeries]
 
 
-class Scan:
+class RecordedScan:
     def __init__(self, directory: Path) -> None:
         self._directory, self._closed, self._trouble = directory, threading.Event(), ""
         self._pool = None if MemberRecordings(directory).exists() else Pool(directory)
-        self._members: list[tuple[Member, list[_Summary]]] = []
+        self._members: list[tuple[PoolMember, list[_Summary]]] = []
         self._sources: dict[str, Monitor | Path] = {}
         """By page."""
         self._monitors: dict[str, tuple[Monitor, ExitStack]] = {}
@@ -157,7 +157,7 @@ class Scan:
             kept = [job.keep for job in PoolFolder(self._directory).jobs().values() if job.keep]
         else:
             described = MemberRecordings(self._directory).members()
-            members = [Member(own.name, "ended", own.parameters, [], None, "", None) for own in described]
+            members = [PoolMember(own.name, "ended", own.parameters, [], None, "", None) for own in described]
             monitors, kept = {}, [str(self._directory)]
         sources: dict[str, Monitor | Path] = {}
         summarised, self._reading_s = [], 0.0
@@ -222,7 +222,7 @@ def _summary(page: str, source: PageSource) -> _Summary:
             if isinstance(plot, Lines) and plot.kind == "series":
                 name = " / ".join(filter(None, [panel.job, panel.analysis, plot.title]))
                 latest = panel.numbers.get(plot.title)
-                series[name] = Series(plot.x.values, plot.x.times, plot.lines[0].values, latest)
+                series[name] = MemberSeries(plot.x.values, plot.x.times, plot.lines[0].values, latest)
     if not snapshot.recorded:
         return _Summary(page, snapshot.banner, series)
     fired = [
@@ -235,9 +235,9 @@ def _summary(page: str, source: PageSource) -> _Summary:
     )
 
 
-def _thinned(series: Series, most_points: int) -> Series:
+def _thinned(series: MemberSeries, most_points: int) -> MemberSeries:
     """Takes every so many points, counted from the latest."""
     stride = 1 + len(series.steps) // max(1, most_points)
     taken = slice((len(series.steps) - 1) % stride, None, stride)
     times = None if series.times is None else series.times[taken]
-    return Series(series.steps[taken], times, series.values[taken], series.latest)
+    return MemberSeries(series.steps[taken], times, series.values[taken], series.latest)

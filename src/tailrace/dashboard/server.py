@@ -15,7 +15,7 @@ from aiohttp import web
 from prometheus_client import generate_latest
 from yarl import URL
 
-from tailrace.dashboard.model.history import Span
+from tailrace.dashboard.model.history import StepRange
 from tailrace.dashboard.views.metrics import SnapshotCollector
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint
 from tailrace.dashboard.views.snapshots import BoardSnapshot
@@ -28,7 +28,7 @@ HEADERS = {
     "Cache-Control": "no-cache",
 }
 
-Step = Annotated[int, msgspec.Meta(ge=0, le=Span().last)]
+Step = Annotated[int, msgspec.Meta(ge=0, le=StepRange().last)]
 
 
 class PageSource(Protocol):
@@ -54,9 +54,9 @@ class SheetQuery(msgspec.Struct, frozen=True):
     """What the page asks of `/sheet`. `Viewpoint` says what each part means."""
 
     panel: str
-    step: Step = Span().last
-    first: Step = Span().first
-    last: Step = Span().last
+    step: Step = StepRange().last
+    first: Step = StepRange().first
+    last: Step = StepRange().last
     whole: bool = False
 
 
@@ -110,7 +110,7 @@ def application(source: PageSource | ScanSource, present_token: Callable[[], str
             query = msgspec.convert(dict(request.query), SheetQuery, strict=False)
         except msgspec.ValidationError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
-        view = Viewpoint(query.step, Span(query.first, query.last), query.whole)
+        view = Viewpoint(query.step, StepRange(query.first, query.last), query.whole)
         try:
             return answer(viewing, await asyncio.to_thread(shown.sheet, query.panel, view))
         except KeyError:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from tailrace.datasets import time_axes
 from tailrace.datasets.groups import members, members_of_whole_file
 from tailrace.datasets.particles import SavedParticles, are_particles
-from tailrace.datasets.stored import Stored, describe
+from tailrace.datasets.stored import PlainArray, describe
 from tailrace.graph.rules import labelling
 from tailrace.protocol.arrays.boxes import Span
 from tailrace.protocol.arrays.coordinates import canonical, unit_in
@@ -23,7 +23,7 @@ READ_AHEAD_BYTES = 1 << 30
 
 
 class SavedArray:
-    def __init__(self, name: str, stored: Stored, time_axis: int | None) -> None:
+    def __init__(self, name: str, stored: PlainArray, time_axis: int | None) -> None:
         """A static array has no `time_axis`."""
         self.name, self.stored, self.time_axis = name, stored, time_axis
         self.shape = tuple(length for axis, length in enumerate(stored.shape) if axis != time_axis)
@@ -117,7 +117,7 @@ class SavedRun:
         """Those of the arrays of numbers. Text and dates are left out."""
         return [name for name, array in self.stored.items() if array.has_numbers]
 
-    def find(self, name: str) -> Stored | None:
+    def find(self, name: str) -> PlainArray | None:
         """The array of this name, or else such a coordinate of any array."""
         coordinates = (array.coords[name] for array in self.stored.values() if name in array.coords)
         return self.stored.get(name) or next(coordinates, None)
@@ -151,7 +151,7 @@ class SavedRun:
     def _time_name(self) -> str | None:
         return str(self._time_dim) if self._time_dim else time_axes.find_time_dim(self.stored.values())
 
-    def _time_axis(self, name: str, stored: Stored) -> int | None:
+    def _time_axis(self, name: str, stored: PlainArray) -> int | None:
         """An array is static if all of its axes have names, and the time axis is not among them."""
         if name in self._static or not stored.shape:
             return None
@@ -186,10 +186,10 @@ class SavedRun:
             )
         return max(self._lengths.values())
 
-    def _whole_file(self) -> dict[str, Stored]:
+    def _whole_file(self) -> dict[str, PlainArray]:
         return {path: describe(array) for path, array in members_of_whole_file(self._group).items()}
 
-    def times(self, given: Stored | None) -> tuple[NDArray[np.float64], str | None]:
+    def times(self, given: PlainArray | None) -> tuple[NDArray[np.float64], str | None]:
         """Those that are given, or else the file's, with the name that they have there."""
         steps = self.steps
         if given:
@@ -202,7 +202,7 @@ class SavedRun:
         }
         for name, species in self._particles.items():
             if species.times is not None:
-                found[name] = "time", Stored(species.times)
+                found[name] = "time", PlainArray(species.times)
         clocks = list((found or {"": find(None, 0)}).items())
         numbers = [(name, clock[0], time_axes.as_numbers(clock[1], steps)) for name, clock in clocks if clock]
         if not numbers:

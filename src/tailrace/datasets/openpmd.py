@@ -113,7 +113,7 @@ class _Types:
         return np.result_type(dtype, *{value.dtype for value in self._constants if not _holds(dtype, value)})
 
 
-class _Component(BackendArray):
+class _ComponentArray(BackendArray):
     def __init__(self, series: _Series, mesh: str, component: str) -> None:
         self._series, self._mesh, self._component = series, mesh, component
         first = series.iteration(0).meshes[mesh][component]
@@ -132,7 +132,7 @@ class _Component(BackendArray):
         return self._series.load(meshes[self._mesh][self._component], self.dtype, key[1:])
 
 
-class _Species(Sequence["_Table"]):
+class _Species(Sequence["_IterationColumns"]):
     """Each iteration's particles of one kind. Their columns are those of the first iteration that has any."""
 
     def __init__(self, series: _Series, name: str, first_step: int, times: list[float]) -> None:
@@ -153,7 +153,7 @@ class _Species(Sequence["_Table"]):
         return len(self.times)
 
     def __getitem__(self, step: Any) -> Any:
-        return _Table(self, range(len(self))[step])
+        return _IterationColumns(self, range(len(self))[step])
 
     def load(self, step: int, column: str) -> Any:
         key, part, dtype = self.columns[column]
@@ -183,7 +183,7 @@ def _rows(records: Any) -> int:
     return int(max(component.shape[0] for component in stored or components))
 
 
-class _Table(Mapping[str, Any]):
+class _IterationColumns(Mapping[str, Any]):
     """One iteration's columns. Each is read when it is looked up."""
 
     def __init__(self, species: _Species, step: int) -> None:
@@ -234,7 +234,7 @@ def open_series(path: Path) -> Iterator[dict[str, Any]]:
         for name, mesh in series.iteration(0).meshes.items():
             for part, _ in mesh.items():
                 grid = grids[_array_name(name, mesh, part)]
-                values = indexing.LazilyIndexedArray(_Component(series, name, part))
+                values = indexing.LazilyIndexedArray(_ComponentArray(series, name, part))
                 arrays[_array_name(name, mesh, part)] = xr.DataArray(
                     xr.Variable(("time", *grid.dims), values),
                     {"time": times, **_coords(grid, changed)},

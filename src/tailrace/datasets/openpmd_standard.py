@@ -18,7 +18,7 @@ SPACING_BITS = 30
 _BASE_UNITS = ("m", "kg", "s", "A", "K", "mol", "cd")
 
 
-class Axis(NamedTuple):
+class MeshAxis(NamedTuple):
     offset_m: float
     spacing_m: float
     within: float
@@ -32,7 +32,7 @@ class Axis(NamedTuple):
 class Grid(NamedTuple):
     dims: tuple[str, ...]
     """A mesh in cylindrical geometry has a first axis without a label, which counts its modes."""
-    axes: dict[str, Axis]
+    axes: dict[str, MeshAxis]
 
 
 def grid_of(mesh: Mapping[str, Any], position: Sequence[float], shape: Sequence[int]) -> Grid:
@@ -50,7 +50,7 @@ def grid_of(mesh: Mapping[str, Any], position: Sequence[float], shape: Sequence[
     if np.ravel(mesh.get("dataOrder", "C"))[0] == "F":  # The attributes then list the fastest axis first.
         described.reverse()
     axes = {
-        label: Axis(offset * scale, spacing * scale, within, length)
+        label: MeshAxis(offset * scale, spacing * scale, within, length)
         for (label, offset, spacing, scale, within), length in zip(
             described, shape[-len(labels) :], strict=True
         )

@@ -16,7 +16,7 @@ from tailrace.datasets.groups import HDF5_ERRORS
 from tailrace.protocol.arrays import dlpack
 
 
-class Stored:
+class PlainArray:
     """An array that says nothing about itself, such as one of NumPy or Dask."""
 
     def __init__(self, array: Any) -> None:
@@ -53,7 +53,7 @@ class Stored:
         return {}
 
     @cached_property
-    def coords(self) -> Mapping[str, "Stored"]:
+    def coords(self) -> Mapping[str, "PlainArray"]:
         """The arrays that the file attaches to this one's axes."""
         return {}
 
@@ -88,7 +88,7 @@ class Stored:
         return [*filter(None, self.dims), *str(self.attrs.get("coordinates", "")).split()]
 
 
-class Described(Stored):
+class Described(PlainArray):
     """An array with attributes, which are read by the CF conventions. Its missing values are NaN."""
 
     is_netcdf = False
@@ -140,7 +140,7 @@ class _Xarray(Described):
         return {key: value for key, value in self.array.attrs.items() if not str(key).startswith("valid_")}
 
     @cached_property
-    def coords(self) -> Mapping[str, Stored]:
+    def coords(self) -> Mapping[str, PlainArray]:
         return {str(name): _Xarray(coordinate) for name, coordinate in self.array.coords.items()}
 
     @property
@@ -214,9 +214,9 @@ class _NetCDF(Described):
         return {name: self.array.getncattr(name) for name in self.array.ncattrs()}
 
     @cached_property
-    def coords(self) -> Mapping[str, Stored]:
+    def coords(self) -> Mapping[str, PlainArray]:
         """As in xarray, what one variable calls a coordinate is one for its whole group."""
-        found: dict[str, Stored] = {}
+        found: dict[str, PlainArray] = {}
         group, names = self.array.group(), self._coordinate_names()
         while group is not None:
             names += " ".join(getattr(other, "coordinates", "") for other in group.variables.values()).split()
@@ -244,7 +244,7 @@ class _NetCDF(Described):
         return np.asarray(values["r"] + 1j * values["i"]) if values.dtype.names == ("r", "i") else values
 
 
-class _NetCDFSeries(Stored):
+class _NetCDFSeries(PlainArray):
     """A variable of `netCDF4.MFDataset`, which decodes each file's values by that file's own attributes."""
 
     @cached_property
@@ -256,7 +256,7 @@ class _NetCDFSeries(Stored):
         return {name: getattr(self.array, name) for name in self.array.ncattrs()}
 
     @cached_property
-    def coords(self) -> Mapping[str, Stored]:
+    def coords(self) -> Mapping[str, PlainArray]:
         variables = self.array._dset.variables
         return {name: describe(variables[name]) for name in self._coordinate_names() if name in variables}
 
@@ -323,7 +323,7 @@ class _HDF5(Described):
         return _plain_attributes(self.array.attrs)
 
     @cached_property
-    def coords(self) -> Mapping[str, Stored]:
+    def coords(self) -> Mapping[str, PlainArray]:
         found = {}
         for dim, scales in zip(self.dims, self._scales, strict=True):
             for name, scale in scales.items():
@@ -374,7 +374,7 @@ class _Zarr(Described):
         return (_zarr_fill(self.array.fill_value) if any(self.dims) else None) or super().unwritten
 
     @cached_property
-    def coords(self) -> Mapping[str, Stored]:
+    def coords(self) -> Mapping[str, PlainArray]:
         import zarr
 
         found = {}
@@ -385,7 +385,7 @@ class _Zarr(Described):
         return found
 
 
-def describe(array: Any) -> Stored:
+def describe(array: Any) -> PlainArray:
     if hasattr(array, "coords") and hasattr(array, "variable"):
         return _Xarray(array)
     kinds = {
@@ -397,7 +397,7 @@ def describe(array: Any) -> Stored:
     }
     # Each library is known by an attribute of its arrays, since none of them need be installed.
     known = (kind for name, kind in kinds.items() if hasattr(array, name) and hasattr(array, "shape"))
-    return next(known, Stored)(array)
+    return next(known, PlainArray)(array)
 
 
 def _computed(values: Any) -> NDArray[Any]:

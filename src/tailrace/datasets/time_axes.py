@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.datasets.stored import Described, Stored
+from tailrace.datasets.stored import Described, PlainArray
 
 _TIME_ARRAYS = ("time", "times", "Time", "t", "t_array", "XTIME", "sim_time", "time_whole")
 """What a file calls its steps' times. The last four are those of BOUT++, WRF, Dedalus and Exodus."""
@@ -29,7 +29,7 @@ _OF_TIME = re.compile(r"^.?s$|(?i:second|year|yr|time|tau|period|omega|code|norm
 _COUNTERS = re.compile(r"(?i:step|iter|cycle)")
 
 
-def find_time_dim(arrays: Collection[Stored]) -> str | None:
+def find_time_dim(arrays: Collection[PlainArray]) -> str | None:
     """The name of the time axis, or None if no named axis could be it."""
     names = list(dict.fromkeys(name for array in arrays for name in array.dims if name))
     if plain := sorted((name for name in names if name.lower() == "time"), reverse=True):
@@ -51,7 +51,7 @@ def unknown_axis(names: Collection[str | None]) -> ValueError:
     return ValueError(f"cannot tell which of the axes {list(names)} is time: name it with `time_dim`")
 
 
-def are_times(path: str, array: Stored) -> bool:
+def are_times(path: str, array: PlainArray) -> bool:
     """Whether its attributes or its name say so. Only its unit tells if `t` is a temperature or an angle."""
     name, unit = posixpath.basename(path), str(array.attrs.get("units", "s"))
     is_named = name in _TIME_ARRAYS and not (name == "t" and _NOT_OF_TIME.match(unit))
@@ -59,12 +59,12 @@ def are_times(path: str, array: Stored) -> bool:
 
 
 def find_times(
-    array: Stored | None,
+    array: PlainArray | None,
     axis: int,
-    file: Mapping[str, Stored],
+    file: Mapping[str, PlainArray],
     steps: int,
-    whole_file: Callable[[], Mapping[str, Stored]],
-) -> tuple[str, Stored] | None:
+    whole_file: Callable[[], Mapping[str, PlainArray]],
+) -> tuple[str, PlainArray] | None:
     """The times along an array's axis, with their name. It is None if nothing in the file could be them.
 
     If `file` is only a group, `whole_file` lists the arrays around it too. Those may belong to another
@@ -72,7 +72,7 @@ def find_times(
     """
     dim = array.dims[axis] if array and array.dims else None
 
-    def along_time(arrays: Mapping[str, Stored]) -> dict[str, Stored]:
+    def along_time(arrays: Mapping[str, PlainArray]) -> dict[str, PlainArray]:
         series = {path: other for path, other in arrays.items() if other.is_series}
         return {path: x for path, x in series.items() if dim is None or dim in x.dims or not any(x.dims)}
 
@@ -112,7 +112,7 @@ def find_times(
     return own
 
 
-def _only_one(evident: Mapping[str, Stored], steps: int) -> tuple[str, Stored]:
+def _only_one(evident: Mapping[str, PlainArray], steps: int) -> tuple[str, PlainArray]:
     """Links and copies count once. If none fits, it returns one for `as_numbers` to refuse."""
     fitting = {path: x for path, x in evident.items() if np.prod(x.shape) == steps and not _is_text(x)}
     (path, first), *others = [*fitting.items()] or [*evident.items()][:1]
@@ -121,7 +121,7 @@ def _only_one(evident: Mapping[str, Stored], steps: int) -> tuple[str, Stored]:
     return path, first
 
 
-def _rivals_of(dim: str, own: Stored, evident: Mapping[str, Stored]) -> dict[str, Stored]:
+def _rivals_of(dim: str, own: PlainArray, evident: Mapping[str, PlainArray]) -> dict[str, PlainArray]:
     """What may have the times in place of an axis' own whole numbers. In doubt, those are among it."""
     named = {path: other for path, other in evident.items() if posixpath.basename(path) in _TIME_ARRAYS}
     if not _is_count(dim, own):
@@ -132,30 +132,30 @@ def _rivals_of(dim: str, own: Stored, evident: Mapping[str, Stored]) -> dict[str
     return dict(evident)
 
 
-def _has_strange_unit(path: str, array: Stored) -> bool:
+def _has_strange_unit(path: str, array: PlainArray) -> bool:
     """Whether it is a `t` that only its name speaks for."""
     unit = str(array.attrs.get("units", "s"))
     is_known = unit in ("", "1") or _seconds_in(unit) or _OF_TIME.search(unit) or _is_marked(array)
     return posixpath.basename(path) == "t" and not is_known
 
 
-def _is_count(dim: str, whole: Stored) -> bool:
+def _is_count(dim: str, whole: PlainArray) -> bool:
     """Floats such as 0, 10 and 20 are round times, unless the axis' name says otherwise."""
     is_integer = getattr(whole, "stored_dtype", whole.dtype).kind in "iu"
     return is_integer or bool(_COUNTERS.search(dim) or (np.diff(whole.load().ravel()) == 1).all())
 
 
-def _is_whole(array: Stored) -> bool:
+def _is_whole(array: PlainArray) -> bool:
     values, unit = array.load(), str(array.attrs.get("units", ""))
     has_unit = _seconds_in(unit) or (_OF_TIME.search(unit) and not _COUNTERS.search(unit))
     return not has_unit and values.dtype.kind in "iuf" and np.array_equal(values, np.round(values))
 
 
-def _is_text(array: Stored) -> bool:
+def _is_text(array: PlainArray) -> bool:
     return not (array.has_numbers or _is_marked(array))
 
 
-def _is_marked(array: Stored) -> bool:
+def _is_marked(array: PlainArray) -> bool:
     """Whether it holds dates or durations, or the CF conventions mark it as time."""
     attrs = array.attrs
     return (
@@ -167,11 +167,11 @@ def _is_marked(array: Stored) -> bool:
     )
 
 
-def _is_declared(array: Stored) -> bool:
+def _is_declared(array: PlainArray) -> bool:
     return str(array.attrs.get("axis")) == "T" or str(array.attrs.get("standard_name")) == "time"
 
 
-def _could_be_times(path: str, array: Stored) -> bool:
+def _could_be_times(path: str, array: PlainArray) -> bool:
     has_unit = _seconds_in(str(array.attrs.get("units"))) is not None
     return has_unit or bool(re.search(r"(?i:time|clock)|^t$", posixpath.basename(path)))
 
@@ -180,7 +180,7 @@ def _seconds_in(unit: str) -> float | None:
     return next((seconds for names, seconds in _UNITS.items() if re.fullmatch(names, unit)), None)
 
 
-def as_numbers(stored: Stored, steps: int) -> NDArray[np.float64]:
+def as_numbers(stored: PlainArray, steps: int) -> NDArray[np.float64]:
     """Dates of any calendar become the seconds since the first, and durations become seconds."""
     if np.ma.is_masked(times := stored.load()):
         raise ValueError("`time` has masked elements")

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 
-class Text(SourceLoader):
+class ModuleText(SourceLoader):
     """One module's source, and the loader that runs it."""
 
     def __init__(self, file: str, source: bytes) -> None:
@@ -41,7 +41,7 @@ class Text(SourceLoader):
 class OwnModules(MetaPathFinder):
     """Unpickling it makes the process import these modules from it."""
 
-    def __init__(self, texts: Mapping[str, Text]) -> None:
+    def __init__(self, texts: Mapping[str, ModuleText]) -> None:
         self.texts = texts
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -109,7 +109,7 @@ def uninstalled_afterwards() -> Iterator[None]:
         linecache.cache.update(lines)
 
 
-def install(texts: Mapping[str, Text]) -> OwnModules:
+def install(texts: Mapping[str, ModuleText]) -> OwnModules:
     for text in texts.values():
         # Tracebacks and digests read the text from this cache, which keeps an entry that has no date.
         lines = decoded(text.source).splitlines(keepends=True)

@@ -120,7 +120,7 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     arena = shared_pages.map_file(arena_fd, mmap.PROT_READ).data.toreadonly()
     activity = Activity(activity_fd)
     inbox, limit = Inbox(store, arena), MemoryLimit(activity)
-    loop = _TaskLoop(Outbox(store, inbox, arena_fd), inbox, activity, limit)
+    loop = _TaskLoop(StoreSender(store, inbox, arena_fd), inbox, activity, limit)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
     loop.imports.observe()
     guards.around_apply = activity.applying
@@ -175,7 +175,7 @@ _Turn: TypeAlias = tuple[_Pipeline, int]
 class _TaskLoop:
     """Takes the store's messages in, runs the tasks that they make ready, and sends what those emit."""
 
-    def __init__(self, outbox: "Outbox", inbox: "Inbox", activity: Activity, limit: MemoryLimit) -> None:
+    def __init__(self, outbox: "StoreSender", inbox: "Inbox", activity: Activity, limit: MemoryLimit) -> None:
         self._outbox, self._inbox, self._activity, self._limit = outbox, inbox, activity, limit
         self.imports = ImportReads()
         """Those of a pipeline that runs apart. An engine imports nothing of an analyst's."""
@@ -490,7 +490,7 @@ class Inbox:
         self._reader.filled(count)
 
 
-class Outbox:
+class StoreSender:
     """Sends to the store, and leaves large states in its shared memory. See `worker.execution.deposits`."""
 
     def __init__(self, store: socket.socket, inbox: Inbox, arena_fd: int) -> None:

@@ -24,7 +24,7 @@ def most_callers(details: Sequence[Any]) -> int:
 
 
 @dataclass(slots=True)
-class Calls:
+class RemoteCalls:
     """One step's calls, as the coordinator's executor sees them. They are made one after another."""
 
     caller: int | None = None
@@ -35,7 +35,7 @@ class Calls:
     """By task: the values that have come back."""
 
 
-def least_busy(callers: Sequence[int], under_way: Iterable[Calls], turn: int) -> int:
+def least_busy(callers: Sequence[int], under_way: Iterable[RemoteCalls], turn: int) -> int:
     """The caller with the fewest calls. Those that tie take turns."""
     counts, first = Counter(calls.caller for calls in under_way), turn % len(callers)
     return min([*callers[first:], *callers[:first]], key=counts.__getitem__)

@@ -26,7 +26,7 @@ from tailrace.executor.kernels.reducers import contiguous
 from tailrace.executor.kernels.scanning import Pending
 from tailrace.executor.kernels.summaries import Summed
 from tailrace.executor.own_code import noise
-from tailrace.executor.own_code.changes import Changes
+from tailrace.executor.own_code.changes import CopyWatcher
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
@@ -63,9 +63,9 @@ from tailrace.protocol.wire.tasks import (
     Outcome,
     Output,
     Pins,
+    ProgramTable,
     Retain,
     ShardMade,
-    Table,
     Value,
 )
 
@@ -169,7 +169,7 @@ class _Step:
     recipes: dict[int, dict[wire_states.BlobId, wire_states.Recipe]] = field(default_factory=dict)
     unsent_bytes: int = 0
     saved_ranks: int = 0
-    calls: remote_calls.Calls = field(default_factory=remote_calls.Calls)
+    calls: remote_calls.RemoteCalls = field(default_factory=remote_calls.RemoteCalls)
     remark: str = ""
     imports: bytes = b""
     """What the imports of the executors that have worked on it so far have read."""
@@ -228,7 +228,7 @@ class Runner:
                 self._retain(first, lagged)
             case Pins(imports):
                 self.imports.pins = imports
-            case Table(number):
+            case ProgramTable(number):
                 self._tables[number] = payload
             case Load():
                 self._take_load(message, payload)
@@ -350,7 +350,7 @@ class Runner:
         self._load = load
         self._usable = False
         self._copies: list[Opened] = []
-        self._changes = Changes()
+        self._changes = CopyWatcher()
         self._external: dict[_Need, list[_Task]] = {}
         self._sources: list[_Task] = []
         self._remote: dict[int, _Task] = {}
@@ -383,7 +383,7 @@ class Runner:
 
     def _take_load(self, load: Load, payload: Payload) -> None:
         self._reads.observe(bool(load.observed_tasks), self._install, load, payload)
-        self._changes = Changes(self._copies)
+        self._changes = CopyWatcher(self._copies)
 
     def _install(self, load: Load, payload: Payload) -> None:
         self._reset(load)

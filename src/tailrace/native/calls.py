@@ -17,7 +17,7 @@ from tailrace.native.structs import CArray, CBlock, CNames, COptions, CReceipt, 
 from tailrace.protocol.arrays.declaration import Block
 
 if TYPE_CHECKING:
-    from tailrace.native.engine.engines import Engines
+    from tailrace.native.engine.engines import OpenEngines
 
 KEPT_RECEIPTS = 1024
 STATUSES = {"accepted": 0, "skipped": 1, "pending": 2}
@@ -110,7 +110,7 @@ class Calls:
         self._report = report
         self._open: dict[int, OpenBridge] = {}
         self._handles = count(1)
-        self._engines: Engines | None = None
+        self._engines: OpenEngines | None = None
 
     def open(
         self,
@@ -273,9 +273,9 @@ class Calls:
 
     def engine(self, message: bytes) -> int:
         if self._engines is None:  # Other ranks are spared these imports as they start.
-            from tailrace.native.engine.engines import Engines
+            from tailrace.native.engine.engines import OpenEngines
 
-            self._engines = Engines(self._report)
+            self._engines = OpenEngines(self._report)
         self._engines.handle(message)
         return 0
 

@@ -45,7 +45,7 @@ class Work(NamedTuple):
     """The step whose tasks are running, unless it is in such a call."""
 
 
-class Account:
+class StepTimes:
     """The times of one pipeline's steps. The executor writes them, and the store reads them."""
 
     def __init__(self, words: memoryview) -> None:
@@ -89,8 +89,8 @@ class Activity:
         if fd is None:
             self.mark(LOADING)
 
-    def account(self, seat: int) -> Account:
-        return Account(self._words[_ACCOUNTS + seat * _ACCOUNT_WORDS :])
+    def account(self, seat: int) -> StepTimes:
+        return StepTimes(self._words[_ACCOUNTS + seat * _ACCOUNT_WORDS :])
 
     # The executor's side.
 

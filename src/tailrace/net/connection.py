@@ -244,7 +244,7 @@ class Connection(asyncio.BufferedProtocol):
         self._choose_reader()
 
     def publish(self, word: memoryview, size_bytes: int) -> None:
-        """For `allocate` to call, with 8 aligned bytes. They then show the payload's `Progress`."""
+        """For `allocate` to call, with 8 aligned bytes. They then show the payload's `PayloadProgress`."""
         assert self._segments
         self._segments.publish(word, size_bytes)
 

@@ -14,7 +14,7 @@ FIRST_DAEMONS = 3
 """A worker's stand-in occupies one for good, and a stalled file system may hold another."""
 
 
-class Pool(ThreadPoolExecutor):
+class ThreadPool(ThreadPoolExecutor):
     """A pool that makes do with the threads that it can get."""
 
     def started(self) -> Self:

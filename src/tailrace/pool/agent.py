@@ -26,7 +26,7 @@ from tailrace.pool import folder, roles
 from tailrace.pool.folder import POLL_S, SILENT_S, PoolFolder, PoolJob
 from tailrace.pool.hosting import JOB, SCHEDULER, Home
 from tailrace.pool.processes import Processes
-from tailrace.pool.seating import Machine, Plan, Seat, next_plan
+from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan, next_plan
 from tailrace.preload import ONE_THREAD
 from tailrace.scheduler.placement.assignment import MACHINE_SHARE
 from tailrace.worker.execution import executors, starting
@@ -38,8 +38,8 @@ LOOK_S = 0.5
 WORKER = "worker "
 
 
-class Settings(NamedTuple):
-    machine: Machine
+class AgentSettings(NamedTuple):
+    machine: PoolMachine
     host: str | None
     detaches: bool
     """Whether the members' processes leave the agent's process group."""
@@ -59,8 +59,8 @@ def serve(
     """Runs until the pool is stopped, or until this machine has no member left after SIGTERM or SIGINT."""
     machine_bytes = min([psutil.virtual_memory().total, *limits.ceilings().values()])
     limit_bytes = memory_limit_bytes or int(MACHINE_SHARE * machine_bytes / places)
-    own = Machine(machine or socket.gethostname(), rack or "", places, workers, limit_bytes)
-    settings = Settings(own, host, detaches)
+    own = PoolMachine(machine or socket.gethostname(), rack or "", places, workers, limit_bytes)
+    settings = AgentSettings(own, host, detaches)
     (pool := PoolFolder(address)).lay_out()
     own_folder = pool.processes / storage.file_name(settings.machine.name)
     storage.make_folders(own_folder)
@@ -89,7 +89,7 @@ def _despite_errors(turn: Callable[[], None], said: set[str]) -> None:
 
 
 class Agent:
-    def __init__(self, pool: PoolFolder, settings: Settings, own_folder: Path) -> None:
+    def __init__(self, pool: PoolFolder, settings: AgentSettings, own_folder: Path) -> None:
         self.pool, self.settings, self.own_folder = pool, settings, own_folder
         self.plan, self.jobs = pool.plan(), pool.jobs()
         self.is_leaving = self.is_stopped = False
@@ -97,7 +97,7 @@ class Agent:
         """By cluster."""
         self._idle: list[str] = []
         self._file = pool.machine_file(settings.machine.name)
-        self._announced: Machine | None = None
+        self._announced: PoolMachine | None = None
         self._renewed_at = self._swept_at = 0.0
         self._earlier_stop = folder.read(pool.stop_file, str)
 
@@ -167,7 +167,7 @@ class Agent:
                     lock.replace_file(self.pool.plan_file, msgspec.json.encode(following))
                 time.sleep(POLL_S)
 
-    def _sweep(self, plan: Plan, now: float) -> None:
+    def _sweep(self, plan: SeatingPlan, now: float) -> None:
         """Removes the requests of simulations that have died, and the folders of clusters that have ended."""
         self._swept_at = time.monotonic()
         for key in self.pool.requests():
@@ -206,7 +206,7 @@ class Attendant(threading.Thread):
             self.home.close()
         self._processes.end(0.0 if agent.is_stopped and agent.is_leaving else SILENT_S)
 
-    def _turn(self, seat: Seat, jobs: dict[str, PoolJob]) -> None:
+    def _turn(self, seat: MemberSeat, jobs: dict[str, PoolJob]) -> None:
         machine, host, _ = self._agent.settings
         processes, may_start = self._processes, not self._agent.is_leaving
         running = processes.running()

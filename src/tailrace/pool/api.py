@@ -24,7 +24,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.net.waiting import Waiting
 from tailrace.pool.folder import POLL_S, PoolFolder, PoolJob
-from tailrace.pool.seating import Machine
+from tailrace.pool.seating import PoolMachine
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.status import RunStatus, Status
 from tailrace.recording import reading
@@ -40,7 +40,7 @@ STATUS_PATIENCE_S = 2.0
 THREADS = 16
 
 
-class Member(Struct, frozen=True):
+class PoolMember(Struct, frozen=True):
     name: str
     state: Literal["queued", "starting", "running", "finished", "ended"]
     """A finished member still has its cluster, though its run is over. An ended one has freed its place."""
@@ -113,16 +113,16 @@ class Pool:
         """Those that are not cancelled."""
         return {name: job for name, job in self._folder.jobs().items() if not job.is_cancelled}
 
-    def machines(self) -> list[Machine]:
+    def machines(self) -> list[PoolMachine]:
         return self._folder.machines()
 
-    def members(self) -> list[Member]:
+    def members(self) -> list[PoolMember]:
         """All that the pool has heard of, by name. It asks each one's cluster, if there is one."""
         self._folder.require()
         plan, requests, has_machines = self._folder.plan(), self._folder.requests(), bool(self.machines())
         places = {key: place for place, key in enumerate(plan.queue, 1)}
 
-        def member(key: str) -> Member | None:
+        def member(key: str) -> PoolMember | None:
             if (described := self._folder.description(key)) is None:
                 return None
             seat, status = plan.seats.get(key), self._status(self._folder.member(key))
@@ -147,7 +147,7 @@ class Pool:
                 remarks += [ending] * (run is None)
             remarks += ["its cluster does not answer"] * (state == "running" and not status)
             machines = seat.workers if seat else []
-            return Member(
+            return PoolMember(
                 described.name, state, described.parameters, machines, run, "; ".join(remarks), status
             )
 

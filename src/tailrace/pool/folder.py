@@ -25,7 +25,7 @@ from tailrace.bridge.pool_member import MEMBERS, QUEUE, Description, MemberFiles
 from tailrace.cli.recipe_file import RecipeFile
 from tailrace.executor import bytecode
 from tailrace.net import contact
-from tailrace.pool.seating import Machine, Plan
+from tailrace.pool.seating import PoolMachine, SeatingPlan
 from tailrace.protocol.control.status import RunStatus
 from tailrace.recording import manifest
 from tailrace.recording.members import MemberRecordings
@@ -53,7 +53,7 @@ class PoolJob(Struct, frozen=True):
         return member == self.members or fnmatchcase(member, self.members)
 
 
-class Report(Struct, frozen=True):
+class MemberReport(Struct, frozen=True):
     """What a member's home says of it. The last one stays after the member has ended."""
 
     run: RunStatus | None = None
@@ -96,19 +96,19 @@ class PoolFolder:
         if not storage.exists(self.processes):
             raise FileNotFoundError(f"{self.path} is no pool's folder: start `tailrace pool` there first")
 
-    def plan(self) -> Plan:
-        return read(self.plan_file, Plan) or Plan()
+    def plan(self) -> SeatingPlan:
+        return read(self.plan_file, SeatingPlan) or SeatingPlan()
 
     def machine_file(self, name: str) -> Path:
         return self.machines_folder / f"{storage.file_name(name)}.json"
 
-    def machines(self, now: float | None = None) -> list[Machine]:
+    def machines(self, now: float | None = None) -> list[PoolMachine]:
         """Those that are alive. `now` is best the age of a fresh file here, since clocks differ."""
         found, now = [], now or time.time()
         for path in sorted(self.machines_folder.glob("*.json")):
             with suppress(FileNotFoundError), path.open("rb") as file:  # On NFS, opening refreshes the age.
                 if os.fstat(file.fileno()).st_mtime > now - SILENT_S:
-                    found.append(msgspec.json.decode(file.read(), type=Machine))
+                    found.append(msgspec.json.decode(file.read(), type=PoolMachine))
         return found
 
     def requests(self) -> set[str]:
@@ -132,8 +132,8 @@ class PoolFolder:
     def report_file(self, key: str) -> Path:
         return self.member(key).folder / "report.json"
 
-    def report(self, key: str) -> Report:
-        return read(self.report_file(key), Report) or Report()
+    def report(self, key: str) -> MemberReport:
+        return read(self.report_file(key), MemberReport) or MemberReport()
 
     def job_file(self, name: str) -> Path:
         return self.jobs_folder / f"{storage.file_name(name)}.json"

@@ -12,9 +12,9 @@ from tailrace.client.feed.listings import Listing
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.pool import folder, roles
-from tailrace.pool.folder import PoolFolder, PoolJob, Report
+from tailrace.pool.folder import MemberReport, PoolFolder, PoolJob
 from tailrace.pool.processes import Processes
-from tailrace.pool.seating import Seat
+from tailrace.pool.seating import MemberSeat
 from tailrace.protocol.control.placement import Placement
 from tailrace.recording.members import MemberRecordings
 from tailrace.worker.cluster.departure import irreplaceable_data
@@ -42,7 +42,7 @@ class Home:
         """Whether the cluster only stays for results that are in its memory alone."""
         self.has_ended = False
 
-    def turn(self, seat: Seat, jobs: Mapping[str, PoolJob], may_start: bool) -> None:
+    def turn(self, seat: MemberSeat, jobs: Mapping[str, PoolJob], may_start: bool) -> None:
         self.is_idle = False
         is_requested = storage.exists(self._files.request)  # A rank takes this back once its run is open.
         try:
@@ -71,7 +71,7 @@ class Home:
         if not (overview.open_run or is_requested):
             holding = _unsaved(placement, wanted)
             self.is_idle = not holding and any(not listing.saved for listing in listings.submitted(placement))
-        self._note(Report(self._report.run, holding, errors))
+        self._note(MemberReport(self._report.run, holding, errors))
         if not (overview.open_run or is_requested or holding) and (seat.is_wanted_back or not self.is_idle):
             self._stop(client, placement)
 
@@ -132,14 +132,14 @@ class Home:
         draft.replace(self._files.cluster)
         self.is_open = True
 
-    def _note(self, report: Report) -> None:
+    def _note(self, report: MemberReport) -> None:
         if report != self._report:
             contact.write(self._pool.report_file(self._files.key), report)
             self._report = report
 
     def _stop(self, client: Client, placement: Placement) -> None:
         """The scheduler refuses if a run or a job has come since `placement`, so nothing accepted is lost."""
-        self._note(Report(client.status().run or self._report.run, "", self._report.errors))
+        self._note(MemberReport(client.status().run or self._report.run, "", self._report.errors))
         if loops.call(client.directory.stop_cluster(placement.version)):
             self.has_ended = True
             self._files.cluster.unlink(missing_ok=True)

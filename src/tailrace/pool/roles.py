@@ -18,7 +18,7 @@ from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.pool.folder import PoolFolder, PoolJob
-from tailrace.pool.seating import Machine
+from tailrace.pool.seating import PoolMachine
 from tailrace.protocol.control.placement import Member
 from tailrace.recording.members import MemberRecordings
 from tailrace.scheduler.process import stand_in_for
@@ -46,7 +46,7 @@ def run_scheduler(contact_file: Path, host: str) -> None:
     scheduler.serve(host=host, contact_file=contact_file)
 
 
-def run_worker(contact_file: Path, host: str | None, machine: Machine) -> None:
+def run_worker(contact_file: Path, host: str | None, machine: PoolMachine) -> None:
     starting.fork_server_from_here()
     worker.serve(
         contact_file,

@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 
-class Machine(Struct, frozen=True):
+class PoolMachine(Struct, frozen=True):
     """What an agent says of its machine."""
 
     name: str
@@ -30,7 +30,7 @@ class Machine(Struct, frozen=True):
         return ("rack", self.rack) if self.rack else ("machine", self.name)
 
 
-class Seat(Struct, frozen=True):
+class MemberSeat(Struct, frozen=True):
     """One member's cluster."""
 
     cluster: str
@@ -43,16 +43,16 @@ class Seat(Struct, frozen=True):
     """It is idle, and another member waits for its place."""
 
 
-class Plan(Struct, frozen=True):
+class SeatingPlan(Struct, frozen=True):
     """Members go by the names of their files."""
 
-    seats: dict[str, Seat] = {}
+    seats: dict[str, MemberSeat] = {}
     queue: list[str] = []
 
 
 def next_plan(
-    plan: Plan, machines: Sequence[Machine], requests: Collection[str], new_id: Callable[[], str]
-) -> Plan:
+    plan: SeatingPlan, machines: Sequence[PoolMachine], requests: Collection[str], new_id: Callable[[], str]
+) -> SeatingPlan:
     """`machines` are those that are alive, and at least one is. Seated members come before waiting ones."""
     by_name = {machine.name: machine for machine in machines}
     ended = {cluster for machine in machines for cluster in machine.ended}
@@ -63,12 +63,12 @@ def next_plan(
     waiting = dict.fromkeys([*plan.queue, *sorted(requests)])
     queue = [member for member in waiting if member in requests and member not in seats]
     while queue and (workers := room.for_newcomer()):
-        seats[queue.pop(0)] = Seat(new_id(), workers[0], workers)
+        seats[queue.pop(0)] = MemberSeat(new_id(), workers[0], workers)
 
     idle = [cluster for machine in machines for cluster in machine.idle]
     leaving = [cluster for machine in machines if machine.is_leaving for cluster in machine.idle]
     wanted = {*idle[: len(queue)], *leaving}
-    return Plan(
+    return SeatingPlan(
         {key: replace(seat, is_wanted_back=seat.cluster in wanted) for key, seat in seats.items()}, queue
     )
 
@@ -76,7 +76,7 @@ def next_plan(
 class _Room:
     """The free places, which it hands out."""
 
-    def __init__(self, machines: Mapping[str, Machine], seats: Collection[Seat]) -> None:
+    def __init__(self, machines: Mapping[str, PoolMachine], seats: Collection[MemberSeat]) -> None:
         self._machines, self._size = machines, max(machine.workers for machine in machines.values())
         staying = [machine for machine in machines.values() if not machine.is_leaving]
         self._free = Counter({machine.name: machine.places for machine in staying})
@@ -92,7 +92,7 @@ class _Room:
         self._free.update(workers)
         return []
 
-    def mended(self, seat: Seat) -> Seat:
+    def mended(self, seat: MemberSeat) -> MemberSeat:
         """Makes up for lost and leaving machines as far as there is room, and spreads a crowded seat."""
         alive = [name for name in seat.workers if name in self._machines]
         workers = [name for name in alive if not self._machines[name].is_leaving]

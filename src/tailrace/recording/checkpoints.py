@@ -21,7 +21,7 @@ MOST_AWAITED = 16
 """If more checkpoints than this are unsaved, it waits only for the earliest and the latest of them."""
 
 
-class Progress(NamedTuple):
+class RecordedSoFar(NamedTuple):
     """How far one analysis of one job is recorded."""
 
     run: str
@@ -56,7 +56,7 @@ class Announcer:
             self._saved = saved
             self._await({*self._awaited, *new})
 
-    def announce(self, analyses: Sequence[Progress]) -> list[str]:
+    def announce(self, analyses: Sequence[RecordedSoFar]) -> list[str]:
         """Logs the checkpoints that are now saved, and returns a warning for each that is stuck.
 
         `analyses` has the oldest job's first.
@@ -85,19 +85,19 @@ def _checkpoints(saved: History) -> set[tuple[str, int]]:
     return {(legs.whole_run(state.run), state.step) for state in saved.snapshots if state.is_checkpoint}
 
 
-def _why_not_saved(saved: History, run: str, step: int, analyses: Sequence[Progress]) -> str | None:
+def _why_not_saved(saved: History, run: str, step: int, analyses: Sequence[RecordedSoFar]) -> str | None:
     """It is empty if a restart at `step` would find everything, and None while that may yet come."""
 
-    def has_begun(analysis: Progress) -> bool:
+    def has_begun(analysis: RecordedSoFar) -> bool:
         first = analysis.headway.first
         return first is not None and first < step
 
-    def owes_rows(analysis: Progress, stop: int) -> bool:
+    def owes_rows(analysis: RecordedSoFar, stop: int) -> bool:
         start = max(analysis.headway.first or 0, analysis.next_row)
         stop = min(stop, step, stops.get(analysis.run, 0), analysis.headway.end)
         return has_begun(analysis) and bool(analysis.pipeline.steps.between(start, stop))
 
-    def is_suspended(analysis: Progress) -> bool:
+    def is_suspended(analysis: RecordedSoFar) -> bool:
         """Whether the scheduler has given up waiting for it, and all that it has published is on disk."""
         return analysis.headway.is_suspended and not owes_rows(analysis, analysis.headway.watermark.step)
 
@@ -120,7 +120,7 @@ def _why_not_saved(saved: History, run: str, step: int, analyses: Sequence[Progr
     return f"The directory has no state of {', '.join(map(repr, lacking))} after step {step - 1}."
 
 
-def _lacks_state(analysis: Progress, earlier: list[Snapshot], step: int) -> bool:
+def _lacks_state(analysis: RecordedSoFar, earlier: list[Snapshot], step: int) -> bool:
     """Whether a restart at `step` needs a state of the analysis, and none of the `earlier` ones will do."""
     pipeline, past, watermark = analysis.pipeline, analysis.pipeline.past, analysis.headway.watermark
     if past is None or not past.signature.shapes:  # Lags and windows alone can warm up again.

@@ -18,7 +18,7 @@ from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
 from tailrace.protocol.state_machine import SCHEDULER, Message
 from tailrace.protocol.wire.campaign_messages import Follow, Recorded
-from tailrace.protocol.wire.messages import Answer
+from tailrace.protocol.wire.messages import Reply
 
 REPEAT_S = 0.5
 """All is said again after this long, since a message may be lost or a worker be new."""
@@ -83,6 +83,6 @@ class Confirmer:
     async def _tell(self, address: str, message: Message) -> bool:
         """Returns whether it was answered."""
         with suppress(ClusterError, ClusterStopped):
-            await self._directory.caller.ask(address, message, Answer)
+            await self._directory.caller.ask(address, message, Reply)
             return True
         return False

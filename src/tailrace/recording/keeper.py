@@ -35,7 +35,7 @@ from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
-from tailrace.recording.checkpoints import Announcer, Progress
+from tailrace.recording.checkpoints import Announcer, RecordedSoFar
 from tailrace.recording.confirmations import Confirmer
 from tailrace.recording.manifest import STATES
 from tailrace.recording.recorder import Reading, Recorder
@@ -52,7 +52,7 @@ That decides only in which order their rows are stored.
 """
 
 
-class _Task(Thread):
+class _Background(Thread):
     """Work that does not keep the process from exiting."""
 
     def __init__(self, work: Callable[[], object]) -> None:
@@ -75,7 +75,7 @@ class _Follower:
     job: Job
     pipeline: Pipeline
     reading: Reading
-    task: _Task | None = None
+    task: _Background | None = None
     """None while the same analysis of an earlier job is still being recorded."""
     gap: Section | None = None
     """Set if it records a leg that had no program. The job then only describes the rows."""
@@ -142,12 +142,12 @@ class Keeper:
         self._stopped = Event()
         self._confirmer = Confirmer(self._directory, self._positions)
         self._captures = CaptureSaver(recorder.directory, captures_bytes, self._confirmer.wake)
-        self._capturing: dict[int, _Task] = {}
+        self._capturing: dict[int, _Background] = {}
         """By job. It has every job that is followed."""
         self._followers: list[_Follower] = []
         self._turn = Lock()
         """The loop holds it while it judges the followers, so that a save sends none back meanwhile."""
-        self._noting: _Task | None = None
+        self._noting: _Background | None = None
         self._saver = _Saver()
         self._trusted: set[str] = set()
         """As in `saving.save`."""
@@ -244,7 +244,7 @@ class Keeper:
         logger.info("The cluster was stopped.")
         return error
 
-    def _tasks(self) -> list[_Task | None]:
+    def _tasks(self) -> list[_Background | None]:
         return [self._noting, *self._capturing.values(), *(follower.task for follower in self._followers)]
 
     def _positions(self) -> dict[int, tuple[int, int]]:
@@ -345,14 +345,16 @@ class Keeper:
             if not (follower.is_done or follower.is_stalled):
                 busy.add(follower.pipeline.name)
         if not (self._noting and self._noting.is_alive()) and not self._is_noted():
-            self._noting = _Task(self._note)
+            self._noting = _Background(self._note)
 
     def _add(self, section: Section, program: JobEntry) -> None:
         job, gap = self._opened.open(program), None if section.pipeline else section
         pipeline = section.pipeline or program.by_name()[section.analysis]
         self._followers.append(_Follower(job, pipeline, Reading(on_progress=self._confirmer.wake), gap=gap))
         if job.id not in self._capturing:
-            self._capturing[job.id] = _Task(lambda: self._persist(job, lambda: self._captures.follow(job)))
+            self._capturing[job.id] = _Background(
+                lambda: self._persist(job, lambda: self._captures.follow(job))
+            )
 
     def _start(self, follower: _Follower) -> None:
         job, analysis = follower.job, follower.pipeline.name
@@ -369,7 +371,7 @@ class Keeper:
                 self._recorder.note_arrays(loops.call(self._directory.run(job.run)))
             self._recorder.record(job, analysis, asked, follower.reading)
 
-        follower.task = _Task(lambda: self._persist(job, record))
+        follower.task = _Background(lambda: self._persist(job, record))
 
     def _persist(self, job: Job, work: Callable[[], None]) -> None:
         """Tries again for as long as the job is listed. The loop ends the command if the cluster is gone."""
@@ -463,7 +465,7 @@ class Keeper:
     def _announce(self) -> None:
         pipelines = {job: own for recipe in self._recipes for job, own in recipe.pipelines.items()}
         analyses = [
-            Progress(
+            RecordedSoFar(
                 follower.job.run,
                 follower.job.id,
                 pipeline := pipelines[follower.job.id][follower.pipeline.name],
@@ -555,7 +557,7 @@ class _Saver:
     """Makes one save at a time, and tries one that fails again."""
 
     def __init__(self) -> None:
-        self.task: _Task | None = None
+        self.task: _Background | None = None
         self._begun: _Occasion | None = None
         self._saved: _Occasion | None = None
         self._error: Exception | None = None
@@ -569,7 +571,7 @@ class _Saver:
             self._finish(self._begun, self.task.error)
             self.task = None
         if occasion != self._saved and time.monotonic() >= self._retry_at:
-            self._begun, self.task = occasion, _Task(save)
+            self._begun, self.task = occasion, _Background(save)
 
     def has_saved(self, occasion: _Occasion) -> bool:
         if self.task is None:

@@ -39,7 +39,7 @@ class AuditLog:
             logger.info("asked to %s", self._describe(message, payload))
 
     def sent(self, link: Link, message: Message) -> None:
-        if isinstance(message, m.Answer) and (asked := self._unanswered.pop(link, None)) and message.refusal:
+        if isinstance(message, m.Reply) and (asked := self._unanswered.pop(link, None)) and message.refusal:
             logger.warning("refused to %s: %s", self._describe(*asked), message.refusal)
 
     def lost(self, link: Link) -> None:

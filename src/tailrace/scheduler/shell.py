@@ -29,13 +29,13 @@ from tailrace.protocol.state_machine import (
     Payload,
 )
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Answer, Counted, Describe, Stop
+from tailrace.protocol.wire.messages import Counted, Describe, Reply, Stop
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.leadership.folder import LogFolder
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
-from tailrace.scheduler.leadership.log import Operation
+from tailrace.scheduler.leadership.log import LogOperation
 from tailrace.scheduler.leadership.stand_in import StandIn
 from tailrace.scheduler.state_machine import Scheduler
 
@@ -86,7 +86,7 @@ class _LogShell(_RestingShell[M]):
         self._flushed.clear()
         await self._flushed.wait()
 
-    async def _run_on_log(self, operation: Operation) -> None:
+    async def _run_on_log(self, operation: LogOperation) -> None:
         self.machine.log.finish(await loops.in_daemon_thread(partial(operation.run, self._folder)))
         self.flush()
 
@@ -199,9 +199,9 @@ class SchedulerShell(_LogShell[Scheduler]):
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, Stop) and message.if_version not in (None, self.machine.placement.version):
-            self.machine.send(link, Answer("a run, a job or a worker has come or gone since"))
+            self.machine.send(link, Reply("a run, a job or a worker has come or gone since"))
         elif isinstance(message, Stop):
-            self.machine.send(link, Answer())
+            self.machine.send(link, Reply())
             self.machine.is_stopping = True
             jobs = {job.id: job.name for job in self.machine.placement.jobs}
             for client in self._clients - {link}:

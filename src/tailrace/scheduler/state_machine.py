@@ -317,7 +317,7 @@ class Scheduler(Machine):
                 overview = self._overview(message.version)
                 overview.run_state = self._run_state if message.with_run_state else None
                 self.send(link, overview)
-            case m.Count():
+            case m.AskCounts():
                 self.send(
                     link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.membership.evictions))
                 )
@@ -340,9 +340,9 @@ class Scheduler(Machine):
                 self._request_handler.enter(link, message, payload)
             case m.GiveUp(None):
                 self._silent_ranks.give_up()
-                self.send(link, m.Answer("" if self.placement.run else "there is no run"))
+                self.send(link, m.Reply("" if self.placement.run else "there is no run"))
             case m.GiveUp(str(worker)):
-                self.send(link, m.Answer(self.absences.give_up_by_name(worker)))
+                self.send(link, m.Reply(self.absences.give_up_by_name(worker)))
 
     def _welcome(self, link: Link, register: m.Register) -> None:
         known, placement = self.registry.documents, self.placement

@@ -12,7 +12,7 @@ from tailrace.protocol.control.placement import NO_SPEED, PEEK_PRIORITY, Placeme
 from tailrace.protocol.control.progress_report import PipelineSummary
 
 
-class Verdict(NamedTuple):
+class Fitness(NamedTuple):
     relieved: frozenset[int] = frozenset()
     """The workers that are to give up their work."""
     unloadable: frozenset[int] = frozenset()
@@ -22,9 +22,9 @@ def judge(
     summary: PipelineSummary,
     placement: Placement,
     can_spare: Callable[[frozenset[int]], bool],
-) -> Verdict:
+) -> Fitness:
     """Takes the jobs from the highest priority down, since not every job's unfit workers may be spared."""
-    relieved, unloadable = Verdict()
+    relieved, unloadable = Fitness()
     for job in sorted(placement.running(), key=lambda job: -job.priority):
         for pipeline in job.pipelines:
             unfit = {worker for number, worker in summary.unfit if number == pipeline.id}
@@ -35,4 +35,4 @@ def judge(
                 unloadable |= {pipeline.id}
             else:
                 relieved |= unfit
-    return Verdict(relieved, unloadable)
+    return Fitness(relieved, unloadable)

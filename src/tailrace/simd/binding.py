@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from tailrace.simd import _native, loops
 from tailrace.simd.compiler import compiled
 from tailrace.simd.loops import Access, Nest
-from tailrace.simd.programs import DTYPES, Output, Program, Step, check
+from tailrace.simd.programs import DTYPES, KernelProgram, Output, Step, check
 from tailrace.simd.vectors import LANES
 
 OVERFLOWED, UNDERFLOWED, GAVE_UP = 1, 2, 4
@@ -45,22 +45,22 @@ _DOUBLE = np.dtype(np.float64)
 Array: TypeAlias = NDArray[Any]
 
 
-class Layout(NamedTuple):
+class OperandLayout(NamedTuple):
     dtype: np.dtype[Any]
     shape: tuple[int, ...]
     strides: tuple[int, ...]
 
     @staticmethod
-    def of(array: Array) -> "Layout":
-        return Layout(array.dtype, array.shape, array.strides)
+    def of(array: Array) -> "OperandLayout":
+        return OperandLayout(array.dtype, array.shape, array.strides)
 
     @staticmethod
-    def dense(dtype: Any, shape: Sequence[int], order: Sequence[int]) -> "Layout":
+    def dense(dtype: Any, shape: Sequence[int], order: Sequence[int]) -> "OperandLayout":
         """`order` has the axes from the slowest to the fastest."""
         strides, stride = [0] * len(shape), np.dtype(dtype).itemsize
         for axis in reversed(order):
             strides[axis], stride = stride, stride * max(1, shape[axis])
-        return Layout(np.dtype(dtype), tuple(shape), tuple(strides))
+        return OperandLayout(np.dtype(dtype), tuple(shape), tuple(strides))
 
     @property
     def nbytes(self) -> int:
@@ -79,8 +79,8 @@ class Bound:
     address: int
     size: int
     state_bytes: int
-    outputs: tuple[Layout, ...]
-    operands: tuple[Layout, ...]
+    outputs: tuple[OperandLayout, ...]
+    operands: tuple[OperandLayout, ...]
     walk: tuple[tuple[int, int], ...]
     """Each axis' number and length, from the slowest to the fastest. A kernel of several boxes has none."""
     plans: tuple[Array, ...]
@@ -108,7 +108,7 @@ class Bound:
         return end
 
 
-def order_of(layouts: Sequence[Layout]) -> tuple[int, ...]:
+def order_of(layouts: Sequence[OperandLayout]) -> tuple[int, ...]:
     """Follows the memory of the first of the largest. Axes along which it is broadcast keep their places."""
     ndim, largest = max(len(x.shape) for x in layouts), max(layouts, key=lambda x: prod(x.shape))
     distances = {axis: abs(stride) for axis in range(ndim) if (stride := largest.stride(axis, ndim))}
@@ -117,10 +117,10 @@ def order_of(layouts: Sequence[Layout]) -> tuple[int, ...]:
 
 
 def bind(
-    program: Program,
-    layouts: Sequence[Layout],
+    program: KernelProgram,
+    layouts: Sequence[OperandLayout],
     order: Sequence[int] | None = None,
-    outputs: Sequence[Layout] | None = None,
+    outputs: Sequence[OperandLayout] | None = None,
     any_strides: tuple[int, ...] = (),
 ) -> Bound:
     """`order` has the axes from the slowest to the fastest. Only "values" can be given their `outputs`.
@@ -130,19 +130,21 @@ def bind(
     return _bind(program, tuple(layouts), order and tuple(order), outputs and tuple(outputs), any_strides)
 
 
-def run(program: Program, operands: Sequence[Array], out: Array | None = None) -> tuple[list[Array], int]:
+def run(
+    program: KernelProgram, operands: Sequence[Array], out: Array | None = None
+) -> tuple[list[Array], int]:
     """Returns the outputs and the kernel's flags. It walks in the order of `out`, or else of the operands."""
     shapes = {x.shape for x in operands[: program.operands - program.edges]} - {(), (1,)}
     is_mapping = out is None and all(x.kind in ("values", "histogram") for x in program.outputs)
     if is_mapping and len(shapes) == 1 and len(shape := shapes.pop()) == 1:
         return _run_flat(program, operands, shape[0])
     layouts = tuple([(array.dtype, array.shape, array.strides) for array in operands])
-    bound = _bind(program, layouts, None, None if out is None else (Layout.of(out),))
+    bound = _bind(program, layouts, None, None if out is None else (OperandLayout.of(out),))
     outputs = bound.empty() if out is None else [out]
     return outputs, _native.run(bound.address, (*operands, *outputs))
 
 
-def _run_flat(program: Program, operands: Sequence[Array], length: int) -> tuple[list[Array], int]:
+def _run_flat(program: KernelProgram, operands: Sequence[Array], length: int) -> tuple[list[Array], int]:
     """The columns of particles have another length each time, so they are bound once and the plan is cut."""
     count = program.operands - program.edges
     layouts = [
@@ -160,9 +162,13 @@ def _run_flat(program: Program, operands: Sequence[Array], length: int) -> tuple
 
 
 @lru_cache(4096)
-def _bind(program: Program, given: Any, order: Any, outputs: Any, any_strides: tuple[int, ...] = ()) -> Bound:
+def _bind(
+    program: KernelProgram, given: Any, order: Any, outputs: Any, any_strides: tuple[int, ...] = ()
+) -> Bound:
     check(program)
-    layouts = [Layout(np.dtype(dtype), tuple(shape), tuple(strides)) for dtype, shape, strides in given]
+    layouts = [
+        OperandLayout(np.dtype(dtype), tuple(shape), tuple(strides)) for dtype, shape, strides in given
+    ]
     if len(layouts) != program.operands or not all(map(_is_readable, [*layouts, *(outputs or ())])):
         raise ValueError(f"a kernel takes {program.operands} arrays of numbers in this machine's byte order")
     operands = layouts[: program.operands - program.edges]
@@ -175,12 +181,12 @@ def _bind(program: Program, given: Any, order: Any, outputs: Any, any_strides: t
     ]:
         raise ValueError("a kernel's outputs must have its values' shape and types")
     kept = [1 if axis in program.axes else length for axis, length in enumerate(shape)]
-    outputs = outputs or [Layout.dense(output.dtype, kept, order) for output in program.outputs]
+    outputs = outputs or [OperandLayout.dense(output.dtype, kept, order) for output in program.outputs]
     if program.outputs[0].kind in ("histogram", "bincount"):
         plans, outputs = _histogram(program, layouts, shape, order)
     elif program.outputs[0].kind == "variance":
         plans = _variance(program, operands, outputs[0], shape, order, any_strides)
-        outputs = [Layout.dense(outputs[0].dtype, [3, *kept], [0, *[axis + 1 for axis in order]])]
+        outputs = [OperandLayout.dense(outputs[0].dtype, [3, *kept], [0, *[axis + 1 for axis in order]])]
     else:
         plans = [_walk(program, [*operands, *outputs], shape, order, (), any_strides)]
     return bound_by(plans, layouts, outputs, [(axis, shape[axis]) for axis in order])
@@ -189,9 +195,9 @@ def _bind(program: Program, given: Any, order: Any, outputs: Any, any_strides: t
 class Box(NamedTuple):
     """A part of a kernel's work, in which each of a program's operands lies within one array."""
 
-    program: Program
+    program: KernelProgram
     shape: tuple[int, ...]
-    operands: tuple[Layout, ...]
+    operands: tuple[OperandLayout, ...]
     """Each has the shape that the operand has over all boxes, and the strides that it has in this one."""
     places: tuple[tuple[int, int], ...]
     """For each operand: the number of its array, and the offset there in bytes."""
@@ -199,12 +205,14 @@ class Box(NamedTuple):
 
 
 def bind_boxes(
-    boxes: Sequence[Box], arrays: Sequence[Layout], shape: Sequence[int], order: Sequence[int]
+    boxes: Sequence[Box], arrays: Sequence[OperandLayout], shape: Sequence[int], order: Sequence[int]
 ) -> Bound:
     """One kernel for boxes that cover a shape, and store or fold into one output. The largest goes first."""
     boxes = sorted(boxes, key=lambda box: -prod(box.shape))
     (kind, _, dtype), axes = boxes[0].program.outputs[0], boxes[0].program.axes
-    output = Layout.dense(dtype, [1 if axis in axes else length for axis, length in enumerate(shape)], order)
+    output = OperandLayout.dense(
+        dtype, [1 if axis in axes else length for axis, length in enumerate(shape)], order
+    )
     walks, table = [], []
     fastest = next((axis for axis in reversed(order) if shape[axis] > 1), None)
     for program, lengths, operands, places, start in boxes:
@@ -227,15 +235,15 @@ def bind_boxes(
     return bound_by([head, *walks], arrays, [output], ())
 
 
-def _with_stride(layout: Layout, axis: int, stride: int) -> Layout:
+def _with_stride(layout: OperandLayout, axis: int, stride: int) -> OperandLayout:
     strides = [stride if n == axis else own for n, own in enumerate(layout.strides, -len(layout.strides))]
     return layout._replace(strides=tuple(strides))
 
 
 def bound_by(
     plans: Sequence[Array],
-    operands: Sequence[Layout],
-    outputs: Sequence[Layout],
+    operands: Sequence[OperandLayout],
+    outputs: Sequence[OperandLayout],
     walk: Sequence[tuple[int, int]],
 ) -> Bound:
     """The first of the plans is the kernel, and it points to the others."""
@@ -250,13 +258,13 @@ def plan(kind: str, size: int, arrays: int, *fields: int) -> Array:
     return table
 
 
-def _is_readable(layout: Layout) -> bool:
+def _is_readable(layout: OperandLayout) -> bool:
     return layout.dtype in _READABLE and len(layout.shape) == len(layout.strides)
 
 
 def _walk(
-    program: Program,
-    arrays: Sequence[Layout],
+    program: KernelProgram,
+    arrays: Sequence[OperandLayout],
     shape: Sequence[int],
     order: Sequence[int],
     whole: Sequence[int] = (),
@@ -320,13 +328,13 @@ def _walk(
     return plan("walk", size, len(arrays), *head, line * bool(line_axes), block, most_rows, *table)
 
 
-def _filling(kind: str, output: Layout) -> tuple[int, int]:
+def _filling(kind: str, output: OperandLayout) -> tuple[int, int]:
     """How many of an output's bytes are filled before a walk, and the eight that they repeat."""
     pattern = np.full(8, loops.neutral(kind, output.dtype), output.dtype).view(np.int64)[0]
     return 0 if kind == "values" else output.nbytes, int(pattern)
 
 
-def _access(layout: Layout, stride: int, size: int) -> Access:
+def _access(layout: OperandLayout, stride: int, size: int) -> Access:
     dtype = layout.dtype
     spacing, rest = divmod(stride, dtype.itemsize)
     if prod(layout.shape) == 1:
@@ -338,9 +346,9 @@ def _access(layout: Layout, stride: int, size: int) -> Access:
 
 
 def _variance(
-    program: Program,
-    operands: Sequence[Layout],
-    layer: Layout,
+    program: KernelProgram,
+    operands: Sequence[OperandLayout],
+    layer: OperandLayout,
     shape: Sequence[int],
     order: Sequence[int],
     any_strides: Sequence[int],
@@ -370,7 +378,7 @@ def _variance(
         steps.append(Step("square", dtype, (distance,)))
     sums = Output("sum", (distance,), dtype), Output("sum", (count + len(steps),), dtype)
     exact = _walk(
-        Program(count + 1, tuple(steps), sums, program.axes),
+        KernelProgram(count + 1, tuple(steps), sums, program.axes),
         [*operands, *[layer] * 3],
         shape,
         order,
@@ -386,15 +394,15 @@ def _variance(
 
 
 def _histogram(
-    program: Program,
-    layouts: Sequence[Layout],
+    program: KernelProgram,
+    layouts: Sequence[OperandLayout],
     shape: Sequence[int],
     order: Sequence[int],
-) -> tuple[list[Array], list[Layout]]:
+) -> tuple[list[Array], list[OperandLayout]]:
     """The `Histogram` of `histogram.h`, whose walk stores the samples a batch at a time."""
     count, slots = program.operands - program.edges, program.outputs[0].slots
     bins = [prod(edges.shape) - 1 for edges in layouts[count:]] or [program.groups]
-    if any(x != Layout.dense(_DOUBLE, x.shape[:1], [0]) for x in layouts[count:]) or min(bins) < 1:
+    if any(x != OperandLayout.dense(_DOUBLE, x.shape[:1], [0]) for x in layouts[count:]) or min(bins) < 1:
         raise ValueError("a histogram's edges are contiguous float64, with two or more on each axis")
     if prod(bins) > MOST_BINS:
         raise ValueError(f"a histogram has at most {MOST_BINS:,} bins")
@@ -403,11 +411,14 @@ def _histogram(
     outputs = [Output("values", (moved[slot],), "float64") for slot in slots]
     if not program.edges:
         outputs[0] = outputs[0]._replace(dtype="int64")
-    samples = Program(count, steps, tuple(outputs))
+    samples = KernelProgram(count, steps, tuple(outputs))
     walk = _walk(
-        samples, [*layouts[:count], *[Layout.dense(x.dtype, shape, order) for x in outputs]], shape, order
+        samples,
+        [*layouts[:count], *[OperandLayout.dense(x.dtype, shape, order) for x in outputs]],
+        shape,
+        order,
     )
     histogram = plan(
         "histogram", prod(shape), len(layouts) + 1, walk.ctypes.data, prod(bins), program.edges, *bins
     )
-    return [histogram, walk], [Layout.dense(_DOUBLE, [1, *bins], range(len(bins) + 1))]
+    return [histogram, walk], [OperandLayout.dense(_DOUBLE, [1, *bins], range(len(bins) + 1))]

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tailrace.simd.programs import FOLDS, REALS, Output, Step, weighted_term
-from tailrace.simd.vectors import BOOL, LANES, ZERO, Code, Dtype, Value, real_of, scalar_type
+from tailrace.simd.vectors import BOOL, LANES, ZERO, Code, Dtype, Vector, real_of, scalar_type
 
 NUMBER, SCATTERED = -2, -1
 """The spacings of an array that has one element, and of one whose elements have to be fetched one by one."""
@@ -130,7 +130,7 @@ class _Loops(Code):
         for n, output in self._outputs:
             offsets = [(n - self._operands) * RUNNING_BYTES + 8 * LANES * part for part in range(3)]
             *parts, carry = [self._moved("%running", str(offset)) for offset in offsets]
-            saved[n] = Value(dtype := np.dtype(output.dtype), tuple(parts[: 1 + (dtype.kind == "c")])), carry
+            saved[n] = Vector(dtype := np.dtype(output.dtype), tuple(parts[: 1 + (dtype.kind == "c")])), carry
             self._set(self._running[n], self._neutral(output))
         with self._when("icmp eq i64 %begins, 0"):
             for n, _ in self._outputs:
@@ -160,7 +160,7 @@ class _Loops(Code):
         for _, mask, values in self._values(places, self.let(f"sub i64 0, {lane}")):
             self._accumulate(values, mask)
 
-    def _accumulate(self, values: dict[int, Value], mask: str) -> None:
+    def _accumulate(self, values: dict[int, Vector], mask: str) -> None:
         for n, output in self._outputs:
             old = self._get(self._running[n])
             value = self._value(output, values)
@@ -181,7 +181,7 @@ class _Loops(Code):
         while self.lanes > 1:
             vector, half = self.vector(dtype), self.lanes // 2
             halves = [
-                Value(dtype, tuple([self.shuffle(vector, part, "poison", picks) for part in total.parts]))
+                Vector(dtype, tuple([self.shuffle(vector, part, "poison", picks) for part in total.parts]))
                 for picks in (range(half), range(half, self.lanes))
             ]
             self.lanes = half
@@ -190,7 +190,7 @@ class _Loops(Code):
         if output.kind == "sum" and dtype.kind in "fc":
             self._store(n, place, "0", _ALL, self._fold(output, total, old))
             with self._when(f"icmp ne i64 %ends, {_WHOLE_LINE}"):
-                carried = Value(dtype, (carry, self._moved(carry, "8"))[: len(total.parts)])
+                carried = Vector(dtype, (carry, self._moved(carry, "8"))[: len(total.parts)])
                 total = self._fold(output, total, self._get(carried))
                 self._store(n, place, "0", _ALL, new := self._fold(output, total, old))
                 error = self._fold(output, self.apply("subtract", dtype, old, new), total)
@@ -201,14 +201,14 @@ class _Loops(Code):
             self._store(n, place, "0", _ALL, self._fold(output, total, old))
         self.lanes = self._nest.lanes
 
-    def _unless_nan(self, value: Value, other: Value) -> Value:
+    def _unless_nan(self, value: Vector, other: Vector) -> Vector:
         """The other value, except where the first is NaN."""
         return self.choose(self.apply("isnan", value.dtype, value).parts[0], value, other)
 
-    def _neutral(self, output: Output) -> Value:
+    def _neutral(self, output: Output) -> Vector:
         return self.constant(dtype := np.dtype(output.dtype), neutral(output.kind, dtype))
 
-    def _value(self, output: Output, values: dict[int, Value]) -> Value:
+    def _value(self, output: Output, values: dict[int, Vector]) -> Vector:
         dtype, kinds = np.dtype(output.dtype), {slot: value.dtype.kind for slot, value in values.items()}
         if not (slots := weighted_term(output, self._nest.steps, self._operands, kinds)):
             return self.convert(values[output.slots[0]], dtype)
@@ -217,12 +217,12 @@ class _Loops(Code):
         real, (value, weight) = real_of(dtype), (values[slot] for slot in slots)
         parts, (scale,) = self.convert(value, dtype).parts, self.convert(weight, real).parts
         terms = [self._real("fma", real, parts[1 - n], ZERO, parts[n]) for n in (0, 1)]
-        return Value(dtype, tuple([self._real("multiply", real, term, scale) for term in terms]))
+        return Vector(dtype, tuple([self._real("multiply", real, term, scale) for term in terms]))
 
-    def _fold(self, output: Output, new: Value, old: Value) -> Value:
+    def _fold(self, output: Output, new: Vector, old: Vector) -> Vector:
         return self.apply(FOLDS[output.kind], old.dtype, new, old)
 
-    def _values(self, row: Sequence[str], first: str) -> Iterator[tuple[str, str, dict[int, Value]]]:
+    def _values(self, row: Sequence[str], first: str) -> Iterator[tuple[str, str, dict[int, Vector]]]:
         """As `_vectors`, with each slot's value. What is the same all along the row is computed before."""
         known = self._evaluate(self._numbers, row, (0,))
         for at, mask in self._vectors(first):
@@ -230,12 +230,12 @@ class _Loops(Code):
 
     def _evaluate(
         self,
-        known: dict[int, Value],
+        known: dict[int, Vector],
         row: Sequence[str],
         spacings: tuple[int, ...] | None,
         at: str = "0",
         mask: str = _ALL,
-    ) -> dict[int, Value]:
+    ) -> dict[int, Vector]:
         """Adds the operands with these spacings, or else all, and the steps that can then be done."""
         values = dict(known)
         for n, access in enumerate(self._nest.arrays[: self._operands]):
@@ -246,7 +246,7 @@ class _Loops(Code):
                 values[slot] = self.apply(function, np.dtype(dtype), *[values[n] for n in arguments])
         return values
 
-    def _load(self, n: int, row: str, at: str, mask: str) -> Value:
+    def _load(self, n: int, row: str, at: str, mask: str) -> Vector:
         """The lanes that the mask leaves out get NaN, which neither overflows nor underflows."""
         name, spacing, is_fetched = self._nest.arrays[n]
         dtype = np.dtype(name)
@@ -295,9 +295,11 @@ class _Loops(Code):
             names = [
                 self.shuffle(vector, whole, "poison", range(p, self.lanes * apart, apart)) for p in parts
             ]
-        return self.convert(Value(real, tuple(names)), BOOL) if dtype == BOOL else Value(dtype, tuple(names))
+        return (
+            self.convert(Vector(real, tuple(names)), BOOL) if dtype == BOOL else Vector(dtype, tuple(names))
+        )
 
-    def _store(self, n: int, row: str, at: str, mask: str, value: Value) -> None:
+    def _store(self, n: int, row: str, at: str, mask: str, value: Vector) -> None:
         dtype, parts = value = self.convert(value, np.dtype("u1")) if value.dtype == BOOL else value
         real, vector = real_of(dtype), self.vector(dtype)
         suffix = f"{'f' if real.kind == 'f' else 'i'}{8 * real.itemsize}"
@@ -399,18 +401,18 @@ class _Loops(Code):
     def _moved(self, place: str, offset: str) -> str:
         return self.let(f"getelementptr i8, ptr {place}, i64 {offset}")
 
-    def _variable(self, dtype: Dtype) -> Value:
+    def _variable(self, dtype: Dtype) -> Vector:
         """A value whose parts are the addresses of vectors. LLVM keeps these in registers."""
         names = [f"%running{len(self.variables)}.{part}" for part in range(1 + (dtype.kind == "c"))]
         self.variables += [f"{name} = alloca {self.vector(dtype)}" for name in names]
-        return Value(dtype, tuple(names))
+        return Vector(dtype, tuple(names))
 
-    def _get(self, variable: Value) -> Value:
+    def _get(self, variable: Vector) -> Vector:
         vector = self.vector(variable.dtype)
         return variable._replace(
             parts=tuple([self.let(f"load {vector}, ptr {p}, align 1") for p in variable.parts])
         )
 
-    def _set(self, variable: Value, value: Value) -> None:
+    def _set(self, variable: Vector, value: Vector) -> None:
         for place, part in zip(variable.parts, value.parts, strict=True):
             self.lines.append(f"store {self.vector(value.dtype)} {part}, ptr {place}, align 1")

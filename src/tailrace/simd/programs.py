@@ -65,7 +65,7 @@ class Output(NamedTuple):
     dtype: str
 
 
-class Program(NamedTuple):
+class KernelProgram(NamedTuple):
     operands: int
     steps: tuple[Step, ...]
     outputs: tuple[Output, ...]
@@ -77,7 +77,7 @@ class Program(NamedTuple):
     """How many labels a bincount has."""
 
 
-def check(program: Program) -> None:
+def check(program: KernelProgram) -> None:
     """Raises ValueError unless the program is well formed, whatever its operands."""
     operands, steps, outputs, axes, edges, groups = program
     is_short = operands <= MOST_OPERANDS and len(steps) <= MOST_STEPS and len(outputs) <= MOST_OUTPUTS
@@ -107,7 +107,7 @@ def check(program: Program) -> None:
             raise ValueError(f"a kernel cannot give {output} in this program")
 
 
-def fused(programs: Iterable[tuple[Program, Sequence[_Key]]]) -> tuple[Program, list[_Key]]:
+def fused(programs: Iterable[tuple[KernelProgram, Sequence[_Key]]]) -> tuple[KernelProgram, list[_Key]]:
     """One program with the outputs of several that fold the same axes. No bit of an output changes.
 
     Each comes with a key for each of its operands. Equal keys are read once, and equal steps are done once.
@@ -123,7 +123,7 @@ def fused(programs: Iterable[tuple[Program, Sequence[_Key]]]) -> tuple[Program, 
             slots.append(steps.setdefault(moved, len(keys) + len(steps)))
         outputs += [output._replace(slots=(slots[output.slots[0]],)) for output in program.outputs]
     (axes,) = {program.axes for program, _ in programs}
-    check(whole := Program(len(keys), tuple(steps), tuple(outputs), axes))
+    check(whole := KernelProgram(len(keys), tuple(steps), tuple(outputs), axes))
     return whole, keys
 
 
@@ -146,7 +146,7 @@ def weighted_term(
     return []
 
 
-def cost(program: Program, operand_kinds: Sequence[str]) -> int:
+def cost(program: KernelProgram, operand_kinds: Sequence[str]) -> int:
     """Roughly how many additions an element costs, apart from reading it."""
     total = sum(
         _COMPLEX_COSTS.get(function, 2) if dtype in COMPLEXES else _SLOW.get(function, 1)

@@ -22,7 +22,7 @@ _ARITHMETIC = {"add": "fadd", "subtract": "fsub", "multiply": "fmul", "divide": 
 _RELATIONS = dict(zip(COMPARISONS, ["lt", "le", "gt", "ge", "eq", "ne"], strict=True))
 
 
-class Value(NamedTuple):
+class Vector(NamedTuple):
     dtype: Dtype
     parts: tuple[str, ...]
     """The name of a vector, or for complex numbers those of the real and the imaginary parts."""
@@ -72,18 +72,18 @@ class Code:
         one = self.let(f"insertelement <1 x {scalar}> poison, {scalar} {name}, i32 0")
         return self.shuffle(f"<1 x {scalar}>", one, "poison", [0] * self.lanes)
 
-    def constant(self, dtype: Dtype, number: Any) -> Value:
+    def constant(self, dtype: Dtype, number: Any) -> Vector:
         """Both parts of a complex constant are the number."""
         text = f"0x{np.float64(number).view(np.uint64):016X}" if dtype.kind in "fc" else int(number)
-        return Value(dtype, (f"splat ({scalar_type(dtype)} {text})",) * (1 + (dtype.kind == "c")))
+        return Vector(dtype, (f"splat ({scalar_type(dtype)} {text})",) * (1 + (dtype.kind == "c")))
 
-    def choose(self, condition: str, yes: Value, no: Value) -> Value:
+    def choose(self, condition: str, yes: Vector, no: Vector) -> Vector:
         pairs = zip(yes.parts, no.parts, strict=True)
-        return Value(
+        return Vector(
             yes.dtype, tuple([self._select(condition, self.vector(yes.dtype), *pair) for pair in pairs])
         )
 
-    def convert(self, value: Value, dtype: Dtype) -> Value:
+    def convert(self, value: Vector, dtype: Dtype) -> Vector:
         given = value.dtype
         if given == dtype:
             return value
@@ -100,9 +100,9 @@ class Code:
             how = "sext" if given.kind == "i" and grows else "zext" if grows or given == BOOL else "trunc"
         old, new = self.vector(given), self.vector(dtype)
         parts = [part if old == new else self.let(f"{how} {old} {part} to {new}") for part in value.parts]
-        return Value(dtype, (*parts, ZERO)[: 1 + (dtype.kind == "c")])
+        return Vector(dtype, (*parts, ZERO)[: 1 + (dtype.kind == "c")])
 
-    def apply(self, function: str, dtype: Dtype, *arguments: Value) -> Value:
+    def apply(self, function: str, dtype: Dtype, *arguments: Vector) -> Vector:
         if function == "where":
             (condition,) = self.convert(arguments[0], BOOL).parts
             return self.choose(condition, *[self.convert(value, dtype) for value in arguments[1:]])
@@ -115,7 +115,7 @@ class Code:
             return self._complex(function, dtype, *values)
         names = [value.parts[0] for value in values]
         name = (self._real if dtype.kind == "f" else self._integer)(function, dtype, *names)
-        return Value(BOOL if function in _RELATIONS or function.startswith("is") else dtype, (name,))
+        return Vector(BOOL if function in _RELATIONS or function.startswith("is") else dtype, (name,))
 
     def _select(self, condition: str, vector: str, yes: str, no: str) -> str:
         return self.let(f"select {self.vector(BOOL)} {condition}, {vector} {yes}, {vector} {no}")
@@ -155,7 +155,7 @@ class Code:
         intrinsic = f"{'fabs' if function == 'absolute' else function}.v{self.lanes}f{8 * dtype.itemsize}"
         return self.call(vector, intrinsic, *[(vector, name) for name in (a, *others)])
 
-    def _complex(self, function: str, dtype: Dtype, *values: Value) -> Value:
+    def _complex(self, function: str, dtype: Dtype, *values: Vector) -> Vector:
         real = real_of(dtype)
         (a, b), (c, d) = values[0].parts, values[-1].parts
 
@@ -164,26 +164,26 @@ class Code:
 
         match function:
             case "real" | "imag":
-                return Value(real, (a if function == "real" else b,))
+                return Vector(real, (a if function == "real" else b,))
             case "absolute":
-                return Value(real, (self._magnitude(real, do("absolute", a), do("absolute", b)),))
+                return Vector(real, (self._magnitude(real, do("absolute", a), do("absolute", b)),))
             case "squared_size":  # Infinity hides a NaN here too.
-                squares = [Value(real, (do("multiply", part, part),)) for part in (a, b)]
+                squares = [Vector(real, (do("multiply", part, part),)) for part in (a, b)]
                 is_infinite = self._integer("or", BOOL, do("isinf", a), do("isinf", b))
                 return self.choose(
                     is_infinite, self.constant(real, np.inf), self.apply("add", real, *squares)
                 )
             case "conjugate":
-                return Value(dtype, (a, do("negative", b)))
+                return Vector(dtype, (a, do("negative", b)))
             case "multiply":  # NumPy's vector loops leave the first product of each part unrounded.
                 first = do("fma", a, c, do("negative", do("multiply", b, d)))
-                return Value(dtype, (first, do("fma", a, d, do("multiply", b, c))))
+                return Vector(dtype, (first, do("fma", a, d, do("multiply", b, c))))
             case "divide":
-                return Value(dtype, self._quotient(real, a, b, c, d))
+                return Vector(dtype, self._quotient(real, a, b, c, d))
         parts = [do(function, *names) for names in zip(*[value.parts for value in values], strict=True)]
         if function in ("add", "subtract", "negative"):
-            return Value(dtype, tuple(parts))
-        return Value(
+            return Vector(dtype, tuple(parts))
+        return Vector(
             BOOL, (self._integer("and" if function in ("equal", "isfinite") else "or", BOOL, *parts),)
         )
 

@@ -37,7 +37,7 @@ class _Totals(NamedTuple):
     receiving_s: float
 
 
-class _Step(NamedTuple):
+class _Reached(NamedTuple):
     at: float
     reached: int
 
@@ -48,7 +48,7 @@ class Meter:
         self._cpu_s: dict[Link, float] = {}
         """By executor, with those that have ended."""
         self._totals = deque([self._read_totals()], SAMPLES)
-        self._steps: deque[_Step] = deque(maxlen=SAMPLES)
+        self._steps: deque[_Reached] = deque(maxlen=SAMPLES)
         self._run, self._reached = "", 0
         self._shares: dict[int, tuple[int, int]] = {}
         """By pipeline: what `_share_of` has found under the placement `_shares_version`."""
@@ -62,7 +62,7 @@ class Meter:
         if run != self._run or reached < self._reached:
             self._steps.clear()
         elif reached > self._reached and not (self._steps and now - self._steps[-1].at < SAMPLE_S):
-            self._steps.append(_Step(now, reached))
+            self._steps.append(_Reached(now, reached))
         self._run, self._reached = run, reached
 
     def fill_in(self, stats: WorkerStats) -> WorkerStats:

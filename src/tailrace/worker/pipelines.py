@@ -126,7 +126,7 @@ class Pipelines:
         elif isinstance(message, m.Died) and not self._view.is_sealed:
             driver.died(message)
 
-    def from_worker(self, message: m.Routed | m.NextState | m.Ended | m.Saved, payload: Payload) -> None:
+    def from_worker(self, message: m.Routed | m.NextState | m.StepEnded | m.Saved, payload: Payload) -> None:
         """Takes a message from a peer, or from this worker. The tree passes on what is meant for others."""
         if message.pipeline in self._trees:
             self._trees[message.pipeline].receive(message, payload)
@@ -138,7 +138,7 @@ class Pipelines:
                 for driver in self.drivers.values():
                     if driver.state_pipeline == message.pipeline:
                         driver.start_from(message.watermark)
-            case m.Ended() if message.pipeline in self.coordinators:
+            case m.StepEnded() if message.pipeline in self.coordinators:
                 self.coordinators[message.pipeline].receive(message, payload)
 
     def closed(self, link: Link) -> None:

@@ -27,7 +27,7 @@ from tailrace.net.pump import Pump, Turn
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
 from tailrace.net.system.proc_files import ProcFile
-from tailrace.net.threads import Pool
+from tailrace.net.threads import ThreadPool
 from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, Timestamp
@@ -53,11 +53,11 @@ from tailrace.protocol.wire.messages import (
     Assignment,
     Attach,
     Beat,
-    Copy,
     CouldLead,
     Died,
     Dismissed,
     Got,
+    ItemCopy,
     Join,
     Kind,
     Leading,
@@ -112,7 +112,7 @@ _COMMONEST_ARRIVALS = frozenset(
 )
 """The shell only passes these on, so they skip the checks for all the other kinds."""
 _PERIODIC = (Poll, Leading, CouldLead)
-_MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Ingredient | tasks.Table
+_MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Ingredient | tasks.ProgramTable
 """An executor reads the payloads of these in the shared memory, if they lie there."""
 
 
@@ -137,7 +137,7 @@ def serve(
     os.environ.update(ONE_THREAD)
 
     async def main(stop: asyncio.Event) -> None:
-        asyncio.get_running_loop().set_default_executor(Pool(thread_name_prefix="tailrace-pool"))
+        asyncio.get_running_loop().set_default_executor(ThreadPool(thread_name_prefix="tailrace-pool"))
         await asyncio.to_thread(executors.prepare)
         while not stop.is_set():
             await serve_one_cluster(stop)
@@ -208,7 +208,7 @@ class _StoreShell(Shell[Store]):
         self.pump: Pump = Pump()
         self._intake = Intake(self.connections, working_s=self.pump.working_s)
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
-        self._landings = landings.Landings(self._arena, self.connections)
+        self._landings = landings.LandingTiles(self._arena, self.connections)
         self._deposits = Deposits(self._arena, self._make_room_and_take)
         self._executors: dict[Link, Executor] = {}
         self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
@@ -318,7 +318,7 @@ class _StoreShell(Shell[Store]):
             return super().allocate(link, message, size_bytes)
         is_state = isinstance(message, tasks.Carried | tasks.ShardMade | StateCopies | ShardCopy)
         may_be_table = isinstance(message, Upload | Fragment) or (
-            isinstance(message, Copy) and message.key.kind is Kind.PROGRAM
+            isinstance(message, ItemCopy) and message.key.kind is Kind.PROGRAM
         )
         if is_state or may_be_table:
             return self._take_buffer(link, size_bytes)
@@ -375,7 +375,7 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Join):
             self.watch_peers_machine(link)
             self.connections[link].limit_retries()  # Keepalive never runs while a reminder is unanswered.
-        if payload and isinstance(message, Copy):
+        if payload and isinstance(message, ItemCopy):
             self._intake.end(link)
         if isinstance(message, Padding):
             self.connections[link].send(message, PADDING)
@@ -460,7 +460,7 @@ class _StoreShell(Shell[Store]):
             to.send_latest(message)
         elif isinstance(message, Beat):
             to.send_latest(replace(message, intake_s=self._intake.slowest_s))
-        elif isinstance(message, Blob | Copy | StateCopies) and self._may_lend(payload):
+        elif isinstance(message, Blob | ItemCopy | StateCopies) and self._may_lend(payload):
             to.may_lend = self._may_lend
             to.send(message, payload)
         elif isinstance(message, Order):
@@ -599,8 +599,8 @@ class _StoreShell(Shell[Store]):
                 driver.analysis.pipeline.id * (-1 if driver.is_caller else 1),
             )
             waiting_bytes = self._waiting_bytes(analysis) if message.size_bytes is None else 0
-            turn = scratch.Turn(message.step, pipeline, analysis.priority)
-            self._scratch.ask(link, scratch.Request(turn, message.size_bytes, waiting_bytes))
+            turn = scratch.StepTurn(message.step, pipeline, analysis.priority)
+            self._scratch.ask(link, scratch.ScratchRequest(turn, message.size_bytes, waiting_bytes))
         self._lend_scratch()
 
     def _waiting_bytes(self, analysis: Analysis) -> int:
@@ -609,10 +609,10 @@ class _StoreShell(Shell[Store]):
         by_worker = np.bincount(primaries, spec.scratch_bytes.by_rank(len(primaries))[: len(primaries)])
         return int(by_worker.max(initial=0)) + spec.scratch_bytes.get(COORDINATOR, 0) + spec.result_bytes
 
-    def _turns(self) -> dict[Link, scratch.Turn]:
+    def _turns(self) -> dict[Link, scratch.StepTurn]:
         """An engine has no place in that order, since it could wait for a claim that needs it to go on."""
         return {
-            driver.link: scratch.Turn(step, pipeline, driver.analysis.priority)
+            driver.link: scratch.StepTurn(step, pipeline, driver.analysis.priority)
             for pipeline, driver in self.machine.pipelines.drivers.items()
             if not driver.executor.is_engine
             if (cursor := self.machine.view.cursor(pipeline)) and not (cursor.suspended or cursor.is_held_up)

@@ -427,11 +427,11 @@ class Store(Machine):
     def _from_peer(self, link: Link, message: Message, payload: Payload) -> None:
         worker = self._peers.workers[link]
         match message:
-            case m.Copy(m.Key(m.Kind.PROGRAM)) if self._programs.receive(message, payload):
+            case m.ItemCopy(m.Key(m.Kind.PROGRAM)) if self._programs.receive(message, payload):
                 pass
             case states.Blob():
                 self._incoming.add_blob(link, message, payload)
-            case m.Copy():
+            case m.ItemCopy():
                 self._replicas.take(link, [(message, payload, {})])
             case m.StateCopies():
                 self._incoming.add(link, message, payload)
@@ -492,7 +492,7 @@ class Store(Machine):
                 self._results.poll(link, message)
             case campaign_messages.Recorded():
                 self._results.note_recorded(message)
-                self.send(link, m.Answer())
+                self.send(link, m.Reply())
             case m.Upload():
                 self.send(link, self._programs.upload(message, payload))
             case m.Take():
@@ -541,7 +541,7 @@ class Store(Machine):
         match message:
             case m.Routed() | m.NextState():
                 self.pipelines.from_worker(message, payload)
-            case m.Ended() | m.Saved():
+            case m.StepEnded() | m.Saved():
                 self._stirred.add(message.pipeline)
                 self.pipelines.from_worker(message, payload)
             case m.Upload():

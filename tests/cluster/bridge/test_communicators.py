@@ -8,7 +8,7 @@ import pytest
 
 from tailrace.protocol.state_machine import DeferredTask
 from tailrace.protocol.wire.messages import Join, LobbyReport, by_outline
-from tailrace.protocol.wire.places import Place
+from tailrace.protocol.wire.places import ProcessPlace
 from tailrace.scheduler.membership.rendezvous import Rendezvous
 from tests.system import BIN
 from tests.unit.machines import Idle
@@ -67,7 +67,7 @@ def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
 
 @pytest.mark.parametrize("processes", [[3], [1, 2, 3, 5, 6, 7], [7, 5, 3, 4]])
 def test_a_place_lists_the_communicators_processes(processes):
-    assert list(Place.of_communicator(processes).processes()) == processes
+    assert list(ProcessPlace.of_communicator(processes).processes()) == processes
 
 
 @pytest.mark.parametrize("with_comm", [(), (2, 3)])

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 import tailrace
-from tailrace.executor.own_modules import OwnModules, Text
+from tailrace.executor.own_modules import ModuleText, OwnModules
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, run
 
@@ -110,6 +110,6 @@ def test_the_objects_of_a_resumed_state_keep_their_types_and_get_the_recipes_cla
 def test_a_package_whose_text_was_copied_finds_its_data(tmp_path):
     (tmp_path / "gain.txt").write_text("7")
     source = b"from importlib.resources import files\nprint(files(__name__).joinpath('gain.txt').read_text())"
-    modules = OwnModules({"lab": Text(str(tmp_path / "__init__.py"), source)})
+    modules = OwnModules({"lab": ModuleText(str(tmp_path / "__init__.py"), source)})
     command = [sys.executable, "-c", "import pickle, sys; pickle.load(sys.stdin.buffer); import lab"]
     assert subprocess.check_output(command, input=pickle.dumps(modules)) == b"7\n"

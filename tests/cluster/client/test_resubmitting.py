@@ -20,7 +20,7 @@ from tests.system import eventually
 def test_a_job_that_only_a_replaced_scheduler_took_is_submitted_again(cluster, client, monkeypatch):
     async def taken_and_lost(*_):
         monkeypatch.undo()
-        return m.Answer()
+        return m.Reply()
 
     with one_rank(cluster.address) as put:
         monkeypatch.setattr(submission, "submit", taken_and_lost)

@@ -15,7 +15,7 @@ from playwright.sync_api import expect
 import tailrace
 from tailrace import Result
 from tailrace.analyses.values import Alert
-from tailrace.dashboard.model.history import Span
+from tailrace.dashboard.model.history import StepRange
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.recorded import Recording
 from tailrace.dashboard.replay import UNKNOWN_SHAPE
@@ -77,7 +77,7 @@ def test_a_recording_is_drawn_as_its_results_were(tmp_path):
 
 def drawn(source):
     """By analysis: all that the page gets of it, with arrays as lists, for several viewpoints."""
-    views = [Viewpoint(), Viewpoint(2), Viewpoint(7, Span(1, 8), whole=True)]
+    views = [Viewpoint(), Viewpoint(2), Viewpoint(7, StepRange(1, 8), whole=True)]
     found = {}
     for panel in source.snapshot().panels:
         sheets = [source.sheet(panel.key, view) for view in views]

@@ -137,7 +137,7 @@ def test_no_tile_of_a_cancelled_job_is_sent_after_the_step_that_cancel_names():
     last_step = story.cancel(200).last_step
     assert last_step < story.simulation.position
     story.world.run(3)
-    assert max(c.key.step for c in sent if isinstance(c, m.Copy) and 200 in c.key.readers) <= last_step
+    assert max(c.key.step for c in sent if isinstance(c, m.ItemCopy) and 200 in c.key.readers) <= last_step
 
 
 def test_a_replacement_starts_at_the_step_where_the_old_job_ends():

@@ -51,7 +51,9 @@ def test_no_tile_of_a_replaced_job_is_sent_from_its_end_on():
     story.world.trace = lambda now, end, item: sent.append(item[0] if isinstance(item, tuple) else None)
     story.world.run(60)
     end = story.cursors[100].end
-    late = {c.key.step for c in sent if isinstance(c, m.Copy) and 100 in c.key.readers and c.key.step >= end}
+    late = {
+        c.key.step for c in sent if isinstance(c, m.ItemCopy) and 100 in c.key.readers and c.key.step >= end
+    }
     fed = {c.step for c in sent if type(c).__name__ == "Arrived" and c.rank == 1 and c.step >= end}
     assert (len(late), len(fed)) == (0, 0)
 

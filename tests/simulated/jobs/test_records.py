@@ -14,7 +14,7 @@ from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Resume
-from tailrace.scheduler.jobs.changes import Changes
+from tailrace.scheduler.jobs.changes import RecordChanges
 from tailrace.scheduler.jobs.supervisor import Supervisor
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
 from tests.simulated.campaign import LENGTH, Asker, HelperProcess, SimulatedDirectory
@@ -148,7 +148,7 @@ def test_reviewing_every_job_on_every_turn_changes_no_placement(ending):
         return seen
 
     expected = placements()
-    with mock.patch.object(Changes, "take", lambda changes: [*changes._registry.table.records]):
+    with mock.patch.object(RecordChanges, "take", lambda changes: [*changes._registry.table.records]):
         assert placements() == expected
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net import frames
-from tailrace.protocol.arrays.assembly import Packed, pack
+from tailrace.protocol.arrays.assembly import PackedDeclaration, pack
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.wire import documents
@@ -21,7 +21,7 @@ from tests.simulated.story import SIZE, Story
 FROM_RANKS = (m.Attach, m.Detach, m.Complaint, m.RankStatus, m.Have, m.Lack, m.Replicate, m.Beat)
 FROM_RANKS += typing.get_args(m.AnyCopy)
 FROM_ANALYSTS = (m.Poll, m.Upload, m.Probe)
-TO_SCHEDULERS = (m.ListWorkers, m.Describe, m.Count, m.Fetch, m.Submit, m.Cancel, m.Steer, m.GiveUp)
+TO_SCHEDULERS = (m.ListWorkers, m.Describe, m.AskCounts, m.Fetch, m.Submit, m.Cancel, m.Steer, m.GiveUp)
 NUMBERS = [0, 0, 1, 1, 2, 3, 4, 7, 100, 101, 200, -1, -2, -100, 2**31, 2**60, 2**63 - 1, -(2**63)]
 
 
@@ -85,7 +85,7 @@ class Fuzzer(Machine):
                 return {
                     self.draw(kind.key_type): self.draw(kind.value_type) for _ in range(rng.randint(0, 2))
                 }
-            case inspect.StructType(cls=cls) if cls is Packed:
+            case inspect.StructType(cls=cls) if cls is PackedDeclaration:
                 length = rng.choice([1, 5, 2**40])
                 block = Block((length,), (0,), (rng.choice([0, length]),), "f4", static=rng.random() < 0.2)
                 return rng.choice([packed := pack({"x": block}), packed, self.mutate(packed)])

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.wire.places import Place
+from tailrace.protocol.wire.places import ProcessPlace
 from tests.simulated.scenario import Cluster
 from tests.simulated.users import Simulation
 from tests.simulated.world import World, both_ways
@@ -53,7 +53,7 @@ def test_halves_of_two_simulations_form_no_run_and_each_is_served_once_it_is_who
 def test_separate_processes_without_an_id_form_no_run_and_are_told_what_to_write():
     story = ByHand()
     for node in story.first.nodes:
-        story.join(node, launch_id=node.name, place=Place(is_lone_process=True))
+        story.join(node, launch_id=node.name, place=ProcessPlace(is_lone_process=True))
         assert "export TAILRACE_LAUNCH=" in node.machine.waiting.reason
     assert not story.world.run(60, lambda: story.run)
     assert "export TAILRACE_LAUNCH=" in story.cluster.scheduler.machine.waiting_for
@@ -64,7 +64,7 @@ def test_the_ranks_of_one_process_may_come_long_apart():
     story = ByHand()
     for node in story.first.nodes:
         story.world.run(30)
-        story.join(node, launch_id="one process", place=Place(is_lone_process=True))
+        story.join(node, launch_id="one process", place=ProcessPlace(is_lone_process=True))
     assert story.run.instances == ["first0", "first1"]
 
 

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol.wire.messages import Channel, Copy, Kind, StateCopies
+from tailrace.protocol.wire.messages import ItemCopy, Kind, PeerChannel, StateCopies
 from tailrace.worker.storage.replicas import Replicas
 from tests.simulated.story import Story
 
@@ -26,7 +26,7 @@ def losses(story):
 def die_amid_large_items(story):
     """Nothing more gets through on the link for large items, and the coordinator dies some steps later."""
     coordinator, standby = coordinators(story)
-    link = coordinator.machine._peers.link_on(standby.machine.view.me, Channel.RESULTS)
+    link = coordinator.machine._peers.link_on(standby.machine.view.me, PeerChannel.RESULTS)
     story.world.flush(coordinator)
     receiving = coordinator.ends[link].other
     receiving.due = story.world.now + 3
@@ -46,7 +46,7 @@ def test_no_large_result_is_lost_behind_the_record_of_a_skipped_step(monkeypatch
 def test_the_checker_sees_a_result_that_overtakes_its_state():
     def states_apart(replicas, item, worker, usual=Replicas._link_for):
         if item.copy.key.kind is Kind.STATE:
-            return replicas._peers.link_on(worker, Channel.RESULTS)
+            return replicas._peers.link_on(worker, PeerChannel.RESULTS)
         return usual(replicas, item, worker)
 
     assert die_amid_large_items(Story(workers=3)) == []
@@ -62,7 +62,7 @@ def test_a_fault_may_come_between_a_state_its_result_and_their_confirmations(las
 
     def strike(now, end, item):
         match item:
-            case (Copy(key) | StateCopies(keys=[key, *_]), _) if (
+            case (ItemCopy(key) | StateCopies(keys=[key, *_]), _) if (
                 key.kind is last and end.node is standby and not struck
             ):
                 struck.append(key)

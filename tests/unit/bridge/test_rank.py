@@ -77,7 +77,7 @@ class Driven:
         clauses = self.rank.session.buffers.clauses
         return Offer(step, step, tuple(clause.pipeline for clause in clauses if step in clause.steps))
 
-    def flush(self, kind=m.Copy, deferred_tasks=True):
+    def flush(self, kind=m.ItemCopy, deferred_tasks=True):
         actions = latest = self.rank.flush(self.rank.ticks * TICK_S)
         while deferred_tasks and (due := [action for action in latest if isinstance(action, DeferredTask)]):
             for deferred_task in due:
@@ -131,7 +131,7 @@ def test_a_step_can_go_ahead_of_the_report_and_is_not_sent_again_with_it():
     sent = {action.link: action.message for action in driven.rank.take_actions()}
     assert sent.keys() == {driven.links["old"], driven.links["old bulk"]}
     assert sent[driven.links["old"]].key.readers == (3,)
-    (report,) = driven.sent(m.Copy | m.RankStatus)
+    (report,) = driven.sent(m.ItemCopy | m.RankStatus)
     assert report.position == 1
 
 
@@ -149,10 +149,10 @@ def test_a_routine_step_that_the_shell_has_sent_leaves_the_rank_as_if_it_had_sen
     prepared = [Send(rank.session.links.link_for(tile[0]), *tile) for tile in rank.copies(0, 0.0, tiles, ())]
     rank.finish(0, 0.0, tiles, is_sent=True)
     assert prepared == itself.rank.take_actions() and rank.outbox.sent_bytes == itself.rank.outbox.sent_bytes
-    assert resting.sent(m.Copy | m.RankStatus) == itself.sent(m.Copy | m.RankStatus)
+    assert resting.sent(m.ItemCopy | m.RankStatus) == itself.sent(m.ItemCopy | m.RankStatus)
     for driven in (itself, resting):
         driven.fail_over((WHOLE, PEAK))
-    assert resting.sent(m.Copy | m.Have) == itself.sent(m.Copy | m.Have) != []
+    assert resting.sent(m.ItemCopy | m.Have) == itself.sent(m.ItemCopy | m.Have) != []
 
 
 @pytest.mark.parametrize("hindrance", ["no verdict", "awaited", "failover", "vote owed"])
@@ -222,7 +222,7 @@ def test_a_timestamp_names_the_last_two_checkpoints_up_to_its_step_whether_skipp
         driven.rank.begin(checkpoint)
     for step in (2, 3):
         driven.rank.finish(step, 0.0, [])
-    assert [copy.checkpoints for copy in driven.sent(m.Copy)] == [(0, 1), (1, 3)]
+    assert [copy.checkpoints for copy in driven.sent(m.ItemCopy)] == [(0, 1), (1, 3)]
 
 
 def test_one_workers_copy_does_not_make_a_step_accepted_and_its_commit_does(driven):
@@ -296,7 +296,7 @@ def test_a_failover_needs_no_scheduler_and_offers_the_new_primary_what_the_rank_
     assert (have.link, have.message.keys) == (driven.links["new bulk"], [piece(0)])
     assert not any(isinstance(a, Dial) and a.address == "scheduler" for a in driven.actions)
     driven.hear("new bulk", m.Want([piece(0), piece(7)]))
-    assert driven.sent(m.Copy | m.Lack)[1:] == [m.Lack([piece(7)])]
+    assert driven.sent(m.ItemCopy | m.Lack)[1:] == [m.Lack([piece(7)])]
 
 
 def test_a_rank_never_closes_an_open_control_link(driven):
@@ -422,7 +422,7 @@ def test_a_step_waits_for_its_static_array_though_the_rank_closes_at_once():
     driven.hear("old", m.Replicated([empty.message.key]))
     assert (driven.flush(), receipt.status) == ([], "pending")
     driven.hear("old", m.Replicated([STATIC]))
-    assert [copy.key.kind for copy in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
+    assert [copy.key.kind for copy in driven.sent(m.ItemCopy)] == [m.Kind.END_MARKER]
     assert receipt.status == "accepted"
 
 
@@ -433,7 +433,7 @@ def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_t
     driven.hear("old", m.Replicated([STATIC]))
     driven.flush()
     driven.fail_over([MESH])
-    assert driven.sent(m.Have | m.Copy) == [m.Have([STATIC])]
+    assert driven.sent(m.Have | m.ItemCopy) == [m.Have([STATIC])]
     driven.hear("new", m.Assignment(2, 2, []))
     assert driven.flush() == []
     driven.hear("new", m.Assignment(2, 3, [MESH]))
@@ -444,9 +444,9 @@ def test_a_static_array_is_not_sent_until_the_workers_have_room_for_a_step_of_it
     driven = Driven([MESH, CORNER], offers=[])
     driven.rank.statics.keep({"mesh": VALUES})
     driven.hear("old", Schedule(offers=[Offer(0, 0, (2,))]))
-    assert driven.sent(m.Copy) == []
+    assert driven.sent(m.ItemCopy) == []
     driven.hear("old", admitted(0, offers=[1]))
-    assert [copy.key for copy in driven.sent(m.Copy)] == [STATIC]
+    assert [copy.key for copy in driven.sent(m.ItemCopy)] == [STATIC]
 
 
 def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_asked(monkeypatch):
@@ -470,7 +470,7 @@ def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_ask
     driven.hear("old", m.Replicated(keys[:2]))
     driven.flush()
     driven.fail_over(clauses)
-    (offer,) = driven.sent(m.Have | m.Copy)
+    (offer,) = driven.sent(m.Have | m.ItemCopy)
     assert set(offer.keys) == set(keys)
     driven.hear("new bulk", m.Want(keys))
     deliver("new")
@@ -593,7 +593,7 @@ def test_a_closing_rank_hands_over_large_steps_one_at_a_time_and_no_expired_one(
     driven.hear("old", admitted(1, 2, reached=3), m.Replicated([piece(2)]))
     assert [message.keys for message in driven.sent(m.Replicate)] == [[piece(1)]]
     driven.hear("old", m.Replicated([piece(1)]))
-    assert [copy.key.kind for copy in driven.sent(m.Copy)] == [m.Kind.END_MARKER]
+    assert [copy.key.kind for copy in driven.sent(m.ItemCopy)] == [m.Kind.END_MARKER]
 
 
 def test_a_step_that_was_sent_before_its_verdict_does_not_hold_up_the_handover(monkeypatch):
@@ -603,7 +603,7 @@ def test_a_step_that_was_sent_before_its_verdict_does_not_hold_up_the_handover(m
     for _ in range(2):
         driven.put()
     driven.rank.prepare_for_pause()
-    assert [copy.key for copy in driven.sent(m.Copy)] == [piece(0), piece(1)]
+    assert [copy.key for copy in driven.sent(m.ItemCopy)] == [piece(0), piece(1)]
     driven.rank.close()
     assert [message.keys for message in driven.sent(m.Replicate)] == [[piece(0)]]
 
@@ -835,7 +835,7 @@ def test_a_rank_that_runs_only_inside_put_sends_a_new_primary_its_pieces_without
         driven.fail_over()
     else:
         driven.hear("old", m.Route(2, ["old", "standby"]), m.Assignment(2, 1, [WHOLE]))
-    (sent,) = driven.sent(m.Copy | m.Have)
+    (sent,) = driven.sent(m.ItemCopy | m.Have)
     assert sent.key == piece(0) if is_new_primary else sent == m.Have([piece(0)])
 
 

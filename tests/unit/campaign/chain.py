@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.campaign import files, recipes, stored_values
-from tailrace.campaign.file_formats import Parts, encode_history
+from tailrace.campaign.file_formats import StateParts, encode_history
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.executor import packing
 from tailrace.protocol.control.job_records import recipe_document
@@ -111,7 +111,7 @@ class Chain:
                 slots = packing.unpack(state.packed, state.blobs.values())
                 for number, value in stored_values.from_carried(slots, states).items():
                     files.write_slot(archive, number, value)
-        files.write_parts(folder, Parts(states, dict.fromkeys(by_partition, "all.npz")))
+        files.write_parts(folder, StateParts(states, dict.fromkeys(by_partition, "all.npz")))
         return folder
 
     def _write(self, history):

@@ -67,7 +67,9 @@ def resumed(monkeypatch, old_map, stored, analysis, is_unchanged, is_dict=False,
 def restarted(monkeypatch, before, after, splits=(2,)):
     """The results from a restart on, where the ranks change too."""
     _, states, stored = run(monkeypatch, before, splits, range(RESTART))
-    saved = file_formats.decode_parts(file_formats.encode_parts(file_formats.Parts(states, {})), "parts").map
+    saved = file_formats.decode_parts(
+        file_formats.encode_parts(file_formats.StateParts(states, {})), "parts"
+    ).map
     return resumed(monkeypatch, saved, stored, after, before is after)
 
 

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 import tailrace
 from tailrace.campaign import excerpts, files
-from tailrace.campaign.file_formats import Parts
+from tailrace.campaign.file_formats import StateParts
 from tailrace.protocol.arrays import boxes, coverage
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state.formats import DamagedError
@@ -61,7 +61,7 @@ def test_blocks_with_halos_become_one_box_unless_they_leave_a_gap(monkeypatch, m
 def test_a_worker_reads_few_of_the_chunks_of_a_large_state(tmp_path):
     states = map_of(grid((128, 128), (64, 64)).values())
     names = {slot.partition: f"{slot.partition // 16}.npz" for slot in states.slots}
-    files.write_parts(tmp_path, Parts(states, names))
+    files.write_parts(tmp_path, StateParts(states, names))
     own = map_of([((11, 14, 1), (50, 53, 1))])
     outline, near = files.read_parts_near(tmp_path, own)
     assert [slot.box for slot in outline.slots] == [((0, 128, 1), (0, 128, 1))]
@@ -80,7 +80,7 @@ def test_the_sample_of_format_4_with_pages_opens_whole():
 
 def test_a_damaged_page_is_named(tmp_path):
     states = map_of(grid((32, 32), (16, 16)).values())
-    files.write_parts(tmp_path, Parts(states, dict.fromkeys(range(256), "all.npz")))
+    files.write_parts(tmp_path, StateParts(states, dict.fromkeys(range(256), "all.npz")))
     content = bytearray((tmp_path / files.PAGES).read_bytes())
     content[100] ^= 1
     (tmp_path / files.PAGES).write_bytes(content)

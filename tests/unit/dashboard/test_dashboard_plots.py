@@ -9,7 +9,7 @@ import tailrace
 from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard.model import history
-from tailrace.dashboard.model.history import Reel, Series, Span
+from tailrace.dashboard.model.history import Reel, Series, StepRange
 from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.views import plots, thinning
 from tailrace.dashboard.views.axes import Legend
@@ -75,7 +75,7 @@ def test_a_series_covers_a_long_campaign_in_bounded_memory(monkeypatch):
     series = Series()
     for step, value in enumerate(values):
         series.append(step, step / 2, value, fired=value > 1)
-    held, shown = series.plot("", Span(), whole=True), series.plot("", Span())
+    held, shown = series.plot("", StepRange(), whole=True), series.plot("", StepRange())
     assert len(held.x.values) <= 4096
     for plot in held, shown:
         np.testing.assert_array_equal(plot.lines[0].values, values[plot.x.values])
@@ -83,7 +83,7 @@ def test_a_series_covers_a_long_campaign_in_bounded_memory(monkeypatch):
         assert {0, 17, 20_001, 49_999} <= set(plot.x.values)
         assert np.diff(plot.x.values).max() < 1000
         assert plot.fired == [(17, 17)]
-    assert series.plot("", Span(49_000, 49_099)).x.values.tolist() == list(range(49_000, 49_100))
+    assert series.plot("", StepRange(49_000, 49_099)).x.values.tolist() == list(range(49_000, 49_100))
 
 
 @pytest.mark.parametrize("steps", [500, 3000, 20_000])
@@ -107,7 +107,7 @@ def test_a_waterfall_keeps_every_burst_of_one_step_and_shows_where_steps_were_sk
         blank = image.counts == 0
         assert blank.any() and set(image.x.values[blank]) | set(image.last_steps[blank]) <= set(skipped)
     panel.record(Result(steps - 5, None, "ok", run="second"), plots.draw(np.zeros(6)))
-    _, image = compose(panel, Viewpoint(span=Span(steps - 6)), []).plots
+    _, image = compose(panel, Viewpoint(span=StepRange(steps - 6)), []).plots
     np.testing.assert_array_equal(image.values.T, [curves[-6], np.zeros(6)])
 
 

@@ -39,7 +39,7 @@ def test_only_a_program_without_any_of_an_analysts_code_is_built_in(analysis, is
 
 
 def test_a_built_in_program_installs_none_of_its_recipes_modules(monkeypatch):
-    with own_modules.sent_along(own_modules.OwnModules({"halden": own_modules.Text("halden.py", b"")})):
+    with own_modules.sent_along(own_modules.OwnModules({"halden": own_modules.ModuleText("halden.py", b"")})):
         compiled = SIMULATION.compile(SIMULATION["x"].sum(axis=1)).program
     monkeypatch.setattr(own_modules, "install", lambda _: pytest.fail("the modules were installed"))
     assert compiled.is_built_in

@@ -13,7 +13,7 @@ from tailrace.executor.kernels.samples.moments import merge_moments, piece_momen
 from tailrace.executor.kernels.samples.statistics import Histogram
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
-from tailrace.simd.binding import Layout
+from tailrace.simd.binding import OperandLayout
 from tests.unit.processors import LANES, limited_to
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -229,7 +229,7 @@ def test_weak_directions_of_float32_are_multiplied_in_float64(rng, layout, width
 @pytest.mark.parametrize("unit", [1e-38, 1e-19, 1, 1e19, 3e38])
 def test_small_fluctuations_survive_any_unit(rng, unit):
     rows = (unit * (1 + 1e-3 * rng.normal(size=(5000, 24)))).astype("f4")
-    assert not scatter_kernel(Layout.of(rows), (1,), 24).run(rows, np.empty((25, 24)))
+    assert not scatter_kernel(OperandLayout.of(rows), (1,), 24).run(rows, np.empty((25, 24)))
     assert_moments(piece_moments(rows, (1,), 1), rows, 1e-6)
 
 

@@ -35,7 +35,7 @@ def outcome(use, message, name=SCHEDULER, names=A_SCHEDULER):
 
 @pytest.mark.parametrize("name", A_SCHEDULER)
 def test_a_scheduler_answers_to_its_address_and_to_its_role(name):
-    assert outcome(Use.SCHEDULER_LINK, m.Count(), name) == (m.Count(), b"")
+    assert outcome(Use.SCHEDULER_LINK, m.AskCounts(), name) == (m.AskCounts(), b"")
 
 
 @pytest.mark.parametrize(

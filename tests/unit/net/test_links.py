@@ -26,9 +26,9 @@ from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.net.stream.segments import BODY_START, OVERHEAD_BYTES, Segments
 from tailrace.net.system import pages
-from tailrace.net.system.pool import Pool
+from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.state_machine import SCHEDULER, Dial, Ending, Send, Use
-from tailrace.protocol.wire.messages import Beat, Count, Counted, Wait
+from tailrace.protocol.wire.messages import AskCounts, Beat, Counted, Wait
 from tests.cluster.commands import stand_ins
 from tests.promises.harness.processes import paused
 from tests.system import eventually, lacking, need
@@ -187,12 +187,12 @@ def test_a_patient_question_fails_once_the_scheduler_takes_no_bytes(monkeypatch)
     with tailrace.LocalCluster(workers=1) as cluster:
         monkeypatch.setattr(sockets, "DEAD_PEER_S", 2)
         caller = Caller(cluster.address)
-        loops.call(caller.ask(SCHEDULER, Count(), Counted, patience_s=WAIT_S))
+        loops.call(caller.ask(SCHEDULER, AskCounts(), Counted, patience_s=WAIT_S))
         with (
             paused(cluster.scheduler.pids + stand_ins(cluster)),
             pytest.raises(ClusterError, match="the connection broke"),
         ):
-            loops.call(caller.ask(SCHEDULER, Count(), Counted, bytes(BIG_BYTES), patience_s=WAIT_S))
+            loops.call(caller.ask(SCHEDULER, AskCounts(), Counted, bytes(BIG_BYTES), patience_s=WAIT_S))
 
 
 def test_the_kernel_does_not_give_a_control_link_up():
@@ -377,7 +377,7 @@ def borrowed_piece(pool, link):
 
 
 def test_borrowed_pages_are_used_again_only_once_the_peer_has_returned_them():
-    link, pool = Link(Use.BULK), Pool(BIG_BYTES, pages.allocate)
+    link, pool = Link(Use.BULK), BufferPool(BIG_BYTES, pages.allocate)
     expected = borrowed_piece(pool, link)
     size_bytes = len(frames.head(Beat(), BIG_BYTES)) + BIG_BYTES + 2 * OVERHEAD_BYTES
     sent = link.peer.recv(size_bytes, socket.MSG_WAITALL)
@@ -432,7 +432,7 @@ def test_an_error_from_the_system_costs_one_link_and_no_later_action():
 
 
 def test_a_paused_peer_reads_no_later_step_from_the_pages_that_it_borrowed():
-    link, pool = Link(Use.BULK), Pool(BIG_BYTES, pages.allocate)
+    link, pool = Link(Use.BULK), BufferPool(BIG_BYTES, pages.allocate)
     expected = borrowed_piece(pool, link)
     eventually(lambda: len(link.peer.recv(30_000, socket.MSG_PEEK)) == 30_000)
     on_loop(link.connection.close)

@@ -7,13 +7,13 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from tailrace.pool.seating import Machine, Plan, next_plan
+from tailrace.pool.seating import PoolMachine, SeatingPlan, next_plan
 
 IDS = map(str, count())
 
 
 def machine(name, places=2, rack="", **others):
-    return Machine(name, rack, places, 2, **others)
+    return PoolMachine(name, rack, places, 2, **others)
 
 
 def planned(plan, machines, *requests):
@@ -25,7 +25,7 @@ def workers(plan):
 
 
 def test_members_wait_in_the_order_in_which_they_came():
-    plan = planned(planned(Plan(), [machine("m")], "y", "z"), [machine("m")], "a", "z")
+    plan = planned(planned(SeatingPlan(), [machine("m")], "y", "z"), [machine("m")], "a", "z")
     assert (workers(plan), plan.queue) == ({"y": ["m", "m"]}, ["z", "a"])
     plan = planned(plan, [machine("m", ended=[plan.seats["y"].cluster])], "a", "z")
     assert (workers(plan), plan.queue) == ({"z": ["m", "m"]}, ["a"])
@@ -33,37 +33,37 @@ def test_members_wait_in_the_order_in_which_they_came():
 
 def test_a_member_waits_for_places_in_two_racks():
     machines = [machine("a", 9, "r1"), machine("b", 9, "r1"), machine("c", 1, "r2")]
-    plan = planned(Plan(), machines, "x", "y")
+    plan = planned(SeatingPlan(), machines, "x", "y")
     assert (workers(plan), plan.queue) == ({"x": ["a", "c"]}, ["y"])
 
 
 def test_a_crowded_member_spreads_once_another_machine_has_come():
-    plan = planned(planned(Plan(), [machine("a")], "x"), [machine("a"), machine("b")])
+    plan = planned(planned(SeatingPlan(), [machine("a")], "x"), [machine("a"), machine("b")])
     assert (workers(plan), plan.seats["x"].home) == ({"x": ["a", "b"]}, "a")
 
 
 def test_a_lost_machines_places_are_made_up_before_a_newcomer_gets_any():
-    plan = planned(Plan(), [machine("a"), machine("b")], "x", "y")
+    plan = planned(SeatingPlan(), [machine("a"), machine("b")], "x", "y")
     plan = planned(plan, [machine("b"), machine("c")], "z")
     assert (workers(plan), plan.queue) == ({"x": ["b", "c"], "y": ["b", "c"]}, ["z"])
     assert {seat.home for seat in plan.seats.values()} == {"b"}
 
 
 def test_a_leaving_machine_keeps_what_no_other_has_room_for():
-    plan = planned(Plan(), [machine("a")], "x")
+    plan = planned(SeatingPlan(), [machine("a")], "x")
     assert planned(plan, [machine("a", is_leaving=True)]) == plan
     assert workers(planned(plan, [machine("a", is_leaving=True), machine("b", 1)])) == {"x": ["a", "b"]}
 
 
 def test_only_as_many_idle_members_are_ended_as_wait():
-    plan = planned(Plan(), [machine("m", 6)], "a", "b", "c")
+    plan = planned(SeatingPlan(), [machine("m", 6)], "a", "b", "c")
     plan = planned(plan, [machine("m", 6, idle=[plan.seats[name].cluster for name in "cb"])], "d")
     assert [name for name, seat in plan.seats.items() if seat.is_wanted_back] == ["c"]
 
 
 @pytest.mark.parametrize("seed", range(20))
 def test_no_machine_is_overfilled_and_a_plan_comes_to_rest(seed):
-    rng, plan = random.Random(seed), Plan()
+    rng, plan = random.Random(seed), SeatingPlan()
     known = [machine(f"m{number}", rng.randint(1, 5), rng.choice(["", "r1", "r2"])) for number in range(5)]
     for turn in range(30):
         ended = [seat.cluster for seat in plan.seats.values() if rng.random() < 0.2]

@@ -18,7 +18,7 @@ from tailrace.bridge.arrays.cutting import RankContract
 from tailrace.executor.kernels.summaries import summarise
 from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.compile.contract import readings
-from tailrace.graph.compile.traffic import Traffic, readers_of
+from tailrace.graph.compile.traffic import TileTraffic, readers_of
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.summaries import (
@@ -303,7 +303,7 @@ def test_contracts_count_what_the_ranks_cut_out(seed):
     sent = {rank: ranks.cut(job.analyses, rank).nbytes for rank in range(len(ranks.declared))}
     assert Contract(job, ranks.layouts).nbytes == job.read_bytes == sum(sent.values())
     # Taken as separate jobs, they each count what they share, and leave nothing out.
-    traffic = Traffic(readers := readers_of(job.analyses), ranks.layouts)
+    traffic = TileTraffic(readers := readers_of(job.analyses), ranks.layouts)
     apart = [reading.nbytes for reader in readers for reading in readings(traffic, [reader]).values()]
     assert max(apart) <= job.read_bytes <= sum(apart)
     assert dict(enumerate(traffic.bytes_by_rank())) == sent

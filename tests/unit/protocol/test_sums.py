@@ -13,7 +13,7 @@ from tailrace.bridge.arrays.blocks import all_blocks, array_name
 from tailrace.bridge.arrays.cutting import RankContract
 from tailrace.bridge.arrays.sums import Summing
 from tailrace.graph import Contract, compile_job, source
-from tailrace.graph.compile.traffic import Traffic, readers_of
+from tailrace.graph.compile.traffic import TileTraffic, readers_of
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import Reads, Timestamp
 from tailrace.protocol.wire import documents, pushdown, sum_costs, tasks
@@ -291,7 +291,7 @@ def test_the_plan_counts_what_ranks_send_and_fewer_pipelines_never_send_elements
         cut = large.contract(job.analyses).largest
     run = documents.Run("", large.layouts, [""] * 2, [None] * 2, 0.2)
     assert Demand(run, [Claim(*reader) for reader in readers]).whole[0] == cut.bulk_bytes
-    assert Traffic(readers, large.layouts).bytes_by_rank()[0] == cut.nbytes
+    assert TileTraffic(readers, large.layouts).bytes_by_rank()[0] == cut.nbytes
     for count in range(2, 6):
         for some in combinations(readers, count):
             fewer = pushdown.verdicts_on_sums(some[1:], large.layouts, 0)
@@ -305,7 +305,7 @@ def test_the_plan_scales_a_sum_by_the_axes_that_it_keeps():
     plasma = Plasma("float64", (rows[-1], *BLOCK[1:]), rows, (0, 32), ranks=40)
     f = plasma.arrays["f"]
     for analysis, cells in (f.sum(axis=VELOCITY), np.diff(rows) * 24), (f.sum(axis=(1, 2, 3)), 40 * [16]):
-        traffic = Traffic(readers_of(compile_job("", {"x": analysis}, None).analyses), plasma.layouts)
+        traffic = TileTraffic(readers_of(compile_job("", {"x": analysis}, None).analyses), plasma.layouts)
         np.testing.assert_array_equal(traffic.bytes_by_rank(), np.multiply(cells, 8))
 
 

@@ -152,7 +152,7 @@ def test_recipes_that_together_outgrow_their_room_on_the_workers_are_refused():
     large = np.empty(300 << 20, np.uint8).data  # The workers have 8 GiB, of which recipes get 5%.
     cluster.hear("first", Propose(7, "first"), payload=large)
     cluster.hear("second", Propose(8, "second"), payload=large)
-    (answer,) = cluster.take("second", m.Answer)
+    (answer,) = cluster.take("second", m.Reply)
     assert "load a large constant inside" in answer.refusal
     assert [campaign.name for campaign in cluster.placement.job_versions()] == ["job1", "first"]
     assert "8" not in cluster.machine.registry.documents

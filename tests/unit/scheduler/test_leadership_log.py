@@ -18,7 +18,7 @@ from tailrace.protocol.wire.messages import Dismissed, Register
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Leader, Roster
 from tailrace.scheduler.leadership.folder import KEPT_ENTRIES, LogFolder
-from tailrace.scheduler.leadership.log import Operation
+from tailrace.scheduler.leadership.log import LogOperation
 from tailrace.scheduler.membership.applicants import refusal_of
 from tests.unit.machines import member
 
@@ -179,7 +179,7 @@ def no_room_for_files():
 
 
 def test_a_read_finds_out_that_the_log_can_no_longer_be_written(folder):
-    read = Operation(folder.read(), None, tries_write=True)
+    read = LogOperation(folder.read(), None, tries_write=True)
     with no_room_for_files():
         outcome = read.run(folder)
     assert "cannot be written" in str(outcome)
@@ -187,7 +187,7 @@ def test_a_read_finds_out_that_the_log_can_no_longer_be_written(folder):
 
 
 def test_a_plain_read_sees_a_full_disk_without_writing(folder, monkeypatch):
-    read = Operation(folder.read(), None)
+    read = LogOperation(folder.read(), None)
     with no_room_for_files():
         assert read.run(folder) == folder.read()
     monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result((4096, 4096, 9, 0, 0, 9, 9, 9, 0, 255)))
@@ -215,7 +215,7 @@ def test_a_leader_puts_back_a_removed_folder(folder, contact_file):
     own = folder.read()
     shutil.rmtree(contact_file.parent)
     succession.mend(contact_of(own, contact_file), own)
-    assert Operation(own, None, tries_write=True).run(folder) == own == folder.read()
+    assert LogOperation(own, None, tries_write=True).run(folder) == own == folder.read()
     assert contact.read(contact_file) == contact_of(own, contact_file)
 
 

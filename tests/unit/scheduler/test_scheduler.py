@@ -75,13 +75,13 @@ def test_a_successor_with_only_new_workers_takes_no_job_for_gone_until_the_old_o
     successor.hear("worker", m.Report(100, Placement(), m.PackedRunState.of(RunState()), {}, [], m.Reach()))
     successor.tick(TIMEOUTS.firewall)
     successor.hear("analyst", m.Cancel(77))
-    assert (successor.take("analyst", m.Answer), successor.hung_up("analyst")) == ([], True)
+    assert (successor.take("analyst", m.Reply), successor.hung_up("analyst")) == ([], True)
     successor.hear("reader", m.Describe((99, 1)))
     assert [overview.placement for overview in successor.take("reader", m.Overview)] == [None]
 
     successor.lose("old", Ending.REFUSED)
     successor.hear("analyst again", m.Cancel(77))
-    assert successor.take("analyst again", m.Answer) == [m.Answer()]
+    assert successor.take("analyst again", m.Reply) == [m.Reply()]
     successor.hear("reader", m.Describe((99, 1)))
     assert [overview.placement.epoch for overview in successor.take("reader", m.Overview)] == [100]
 
@@ -195,7 +195,7 @@ def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs
     (opening,) = [action for action in successor.actions if isinstance(action, DeferredTask)]
     successor.actions.clear()
     successor.tick(2 * TIMEOUTS.report)
-    successor.hear("analyst", m.Count())
+    successor.hear("analyst", m.AskCounts())
     assert (phase(successor), len(successor.take("analyst", m.Counted))) == (Sealing, 1)
     opening.work()
     successor.flush()
@@ -220,22 +220,22 @@ def test_a_second_job_is_an_amendment_and_is_answered_once_its_coordinator_has_s
     assert (cluster.placement.epoch, [job.id for job in cluster.placement.jobs]) == (before.epoch, [1, 2])
     cluster.progress(loading=frozenset([2]))
     cluster.progress()
-    assert cluster.take("analyst2", m.Answer) == []
+    assert cluster.take("analyst2", m.Reply) == []
     cluster.progress(watermarks={2: Watermark()})
-    assert cluster.take("analyst2", m.Answer) == [m.Answer()]
+    assert cluster.take("analyst2", m.Reply) == [m.Reply()]
 
 
 def test_a_silent_rank_delays_a_jobs_start_but_not_the_answer(cluster):
     cluster.submit(2)
     cluster.progress(adopted=cluster.placement.jobs[-1].revision - 1)
-    assert cluster.take("analyst2", m.Answer) == [m.Answer()]
+    assert cluster.take("analyst2", m.Reply) == [m.Reply()]
     assert 2 not in cluster.machine.registry.admission.run_state.cursors
 
 
 def test_a_submit_that_is_sent_again_changes_nothing(cluster):
     version = cluster.placement.version
     cluster.submit(1)
-    assert (cluster.take("analyst1", m.Answer), cluster.placement.version) == ([m.Answer()], version)
+    assert (cluster.take("analyst1", m.Reply), cluster.placement.version) == ([m.Reply()], version)
 
 
 def test_a_request_during_a_seal_is_served_in_the_next_epoch(cluster):
@@ -256,14 +256,14 @@ def test_a_request_during_a_seal_is_served_in_the_next_epoch(cluster):
 )
 def test_a_refusal_comes_at_once_and_no_worker_hears_of_the_job(cluster, document, words):
     cluster.hear("analyst", m.Submit(2), payload=document(cluster.placement.run))
-    (answer,) = cluster.take("analyst", m.Answer)
+    (answer,) = cluster.take("analyst", m.Reply)
     assert (words in answer.refusal, cluster.actions) == (True, [])
 
 
 def test_a_job_that_a_worker_cannot_load_is_refused_with_the_error_and_forgotten(cluster):
     cluster.submit(2)
     cluster.progress(load_errors={2: "no module"})
-    assert cluster.take("analyst2", m.Answer) == [m.Answer("no module")]
+    assert cluster.take("analyst2", m.Reply) == [m.Reply("no module")]
     assert (cluster.placement.pipelines().keys(), phase(cluster)) == ({1}, Running)
 
 
@@ -272,12 +272,12 @@ def test_cancel_is_answered_once_the_coordinator_has_stopped_and_the_ranks_have_
     cluster.progress(reached=3)
     assert [job.state for job in cluster.placement.jobs] == ["cancelling"]
     cluster.progress(reached=3, stopped=frozenset([1]), watermarks={1: Watermark(2)})
-    assert (cluster.placement.pipelines()[1].phase, cluster.take("analyst", m.Answer)) == (
+    assert (cluster.placement.pipelines()[1].phase, cluster.take("analyst", m.Reply)) == (
         Ended(0, 2),
         [],
     )
     cluster.progress(reached=4, since=5)
-    assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=4)]
+    assert cluster.take("analyst", m.Reply) == [m.Reply(last_step=4)]
 
 
 def test_cancel_does_not_name_a_step_that_was_offered_to_others_while_the_job_was_stopping(cluster):
@@ -288,7 +288,7 @@ def test_cancel_does_not_name_a_step_that_was_offered_to_others_while_the_job_wa
     cluster.progress(reached=3, stopped=frozenset([1]), watermarks={1: Watermark(2)})
     offers = cluster.machine.registry.admission.run_state.schedule.offers
     cluster.progress(reached=3, since=3, yes=frozenset(offer.id for offer in offers))
-    assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=2)]
+    assert cluster.take("analyst", m.Reply) == [m.Reply(last_step=2)]
 
 
 OLD, NEW = 1, 2
@@ -312,7 +312,7 @@ def test_the_backlog_of_a_replaced_job_never_overwrites_a_later_steps_value():
 
 def test_cancelling_an_unknown_job_does_no_harm(cluster):
     cluster.hear("analyst", m.Cancel(77))
-    assert (cluster.take("analyst", m.Answer), cluster.actions) == ([m.Answer()], [])
+    assert (cluster.take("analyst", m.Reply), cluster.actions) == ([m.Reply()], [])
 
 
 def test_a_registration_that_comes_late_on_an_old_link_does_not_replace_the_newer_link():

@@ -17,8 +17,8 @@ from tailrace.executor.kernels.samples.moments import group_moments, scatter_ker
 from tailrace.executor.kernels.scanning import as_scan
 from tailrace.graph.ir.fusing import kernel
 from tailrace.simd import binding, loops
-from tailrace.simd.binding import Layout, bind
-from tailrace.simd.programs import FUNCTIONS, Output, Program, Step, fused
+from tailrace.simd.binding import OperandLayout, bind
+from tailrace.simd.programs import FUNCTIONS, KernelProgram, Output, Step, fused
 from tests.unit.graph.test_fusing import random_shape, with_random_strides
 from tests.unit.harness import Simulation
 from tests.unit.processors import LANES, limited_to
@@ -52,7 +52,7 @@ def random_values(rng, shape, dtype):
 
 
 def product_into(kind, dtype, axes):
-    return Program(2, (Step("multiply", dtype, (0, 1)),), (Output(kind, (2,), dtype),), axes)
+    return KernelProgram(2, (Step("multiply", dtype, (0, 1)),), (Output(kind, (2,), dtype),), axes)
 
 
 REFERENCES = {"sum": np.sum, "max": np.max, "nanmin": np.nanmin, "variance": np.mean}
@@ -78,7 +78,9 @@ def test_bits_depend_on_neither_strides_nor_stretches_nor_the_processor(kind, gi
         x = random_values(rng, shape, given)
         weights = random_values(rng, np.where(rng.random(len(shape)) < 0.3, 1, shape), "f4")
         program = product_into(kind, dtype, axes)
-        (first,), _ = in_stretches(bind(program, [Layout.of(x), Layout.of(weights)], order), [x, weights], [])
+        (first,), _ = in_stretches(
+            bind(program, [OperandLayout.of(x), OperandLayout.of(weights)], order), [x, weights], []
+        )
         values = x.astype(dtype) * weights
         expected, scale = REFERENCES[kind](values, axes, keepdims=True), abs(values).sum(axes).max()
         np.testing.assert_allclose(first[1] if kind == "variance" else first, expected, 0, 1e-14 * scale)
@@ -87,7 +89,9 @@ def test_bits_depend_on_neither_strides_nor_stretches_nor_the_processor(kind, gi
         with limited_to(LANES[seed % 3] if seed < 9 else 16):
             operands = [with_random_strides(rng, array) for array in (x, weights)]
             ends = np.sort(rng.integers(x.size + 1, size=rng.choice([1, 50])))
-            (again,), flags = in_stretches(bind(program, [*map(Layout.of, operands)], order), operands, ends)
+            (again,), flags = in_stretches(
+                bind(program, [*map(OperandLayout.of, operands)], order), operands, ends
+            )
         assert (again.tobytes(), flags) == (first.tobytes(), 0), f"seed {seed}"
 
 
@@ -100,8 +104,10 @@ def test_a_kernel_reads_only_what_has_arrived(order, kind):
         [x[1:, 2:-2, 3:] for x in (whole, arriving)],
         [np.linspace(-2, 2, 9)] * (kind == "histogram"),
     )
-    program = Program(1 + len(edges), (), (Output(kind, (0,), "float64"),), (1,) * (not edges), len(edges))
-    bound = bind(program, [*map(Layout.of, [views[1], *edges])])
+    program = KernelProgram(
+        1 + len(edges), (), (Output(kind, (0,), "float64"),), (1,) * (not edges), len(edges)
+    )
+    bound = bind(program, [*map(OperandLayout.of, [views[1], *edges])])
     skipped_bytes = views[1].ctypes.data - arriving.ctypes.data
 
     def arrive():
@@ -127,7 +133,7 @@ def test_no_byte_beside_an_array_is_touched(lanes):
             page[...] = 1
             for part in page[: 19 * abs(step) + 1], page[-19 * abs(step) - 1 :]:
                 rows = np.broadcast_to(part[::step], (3, 20))
-                program = Program(1, (), (Output("sum", (0,), "complex128"),), (0, 1))
+                program = KernelProgram(1, (), (Output("sum", (0,), "complex128"),), (0, 1))
                 assert binding.run(program, [rows], None)[0][0] == 60
 
 
@@ -151,7 +157,7 @@ def test_each_function_gives_numpys_values(dtype):
     ]
     outputs = tuple(Output("values", (2 + n,), values.dtype.name) for n, values in enumerate(expected))
     for name, found, right in zip(
-        names, binding.run(Program(2, steps, outputs), [a, b])[0], expected, strict=True
+        names, binding.run(KernelProgram(2, steps, outputs), [a, b])[0], expected, strict=True
     ):
         for part in np.real, np.imag:
             np.testing.assert_array_equal(part(found), part(right), name, strict=True)
@@ -185,7 +191,7 @@ def test_a_kernel_neither_uses_nor_changes_the_threads_rounding():
 
 def test_the_lanes_beyond_a_rows_end_raise_no_flag():
     steps = Step("subtract", "float32", (0, 1)), Step("square", "float32", (2,))
-    program = Program(2, steps, (Output("max", (3,), "float32"),), (0,))
+    program = KernelProgram(2, steps, (Output("max", (3,), "float32"),), (0,))
     assert binding.run(program, [np.full(5, 1e30, "f4"), np.array(1e30)]) == ([0], 0)
     assert binding.run(program, [np.full(5, 3e30, "f4"), np.array(1e30)]) == ([np.inf], binding.OVERFLOWED)
 
@@ -196,24 +202,27 @@ SUM = Output("sum", (0,), "float64")
 @pytest.mark.parametrize(
     "program",
     [
-        Program(1, (Step("system", "float64", (0,)),), (SUM,)),
-        Program(1, (Step("sqrt", "float64 %x", (0,)),), (SUM,)),
-        Program(1, (Step("sqrt", "float64", (1,)),), (SUM,)),
-        Program(1, (Step("add", "float64", (0,)),), (SUM,)),
-        Program(1, (Step("astype", "int8", (0,)),), (SUM,)),
-        Program(1, (), ()),
-        Program(2, (), (SUM,)),
-        Program(1, (), (SUM,), (1,)),
-        Program(1, (), (SUM,), (), -1),
-        Program(1, (), (Output("sum", (-1,), "float64"),)),
-        Program(1, (), (Output("values", (0,), "float64"),), (0,)),
-        Program(1, (), (Output("histogram", (0,), "float64"),)),
-        Program(1, (), (SUM, Output("variance", (0,), "float64"))),
+        KernelProgram(1, (Step("system", "float64", (0,)),), (SUM,)),
+        KernelProgram(1, (Step("sqrt", "float64 %x", (0,)),), (SUM,)),
+        KernelProgram(1, (Step("sqrt", "float64", (1,)),), (SUM,)),
+        KernelProgram(1, (Step("add", "float64", (0,)),), (SUM,)),
+        KernelProgram(1, (Step("astype", "int8", (0,)),), (SUM,)),
+        KernelProgram(1, (), ()),
+        KernelProgram(2, (), (SUM,)),
+        KernelProgram(1, (), (SUM,), (1,)),
+        KernelProgram(1, (), (SUM,), (), -1),
+        KernelProgram(1, (), (Output("sum", (-1,), "float64"),)),
+        KernelProgram(1, (), (Output("values", (0,), "float64"),), (0,)),
+        KernelProgram(1, (), (Output("histogram", (0,), "float64"),)),
+        KernelProgram(1, (), (SUM, Output("variance", (0,), "float64"))),
     ],
 )
 def test_a_malformed_program_is_refused(program):
     with pytest.raises(ValueError, match="kernel"):
-        bind(msgspec.msgpack.decode(msgspec.msgpack.encode(program), type=Program), [Layout.of(np.ones(9))])
+        bind(
+            msgspec.msgpack.decode(msgspec.msgpack.encode(program), type=KernelProgram),
+            [OperandLayout.of(np.ones(9))],
+        )
 
 
 def test_the_loops_compile_for_arm():
@@ -262,7 +271,7 @@ def test_the_scatter_follows_a_profile_without_a_second_pass():
     rng = np.random.default_rng(4)
     rows = (np.linspace(0, 100, 30_000)[:, None] ** 2 + rng.normal(size=(30_000, 24))).astype("f4")
     rows[:300] = 0
-    arriving, bound = np.full_like(rows, np.nan), scatter_kernel(Layout.of(rows), (1,), 1)
+    arriving, bound = np.full_like(rows, np.nan), scatter_kernel(OperandLayout.of(rows), (1,), 1)
 
     def arrive():
         for count in range(1000, len(rows) + 1, 1000):
@@ -276,9 +285,9 @@ def test_the_scatter_follows_a_profile_without_a_second_pass():
 
 
 def test_columns_of_any_length_share_one_binding():
-    scaled = Program(2, (Step("multiply", "float64", (0, 1)),), (Output("values", (2,), "float64"),))
+    scaled = KernelProgram(2, (Step("multiply", "float64", (0, 1)),), (Output("values", (2,), "float64"),))
     counts, edges = (
-        Program(2, (), (Output("histogram", (0,), "float64"),), (), 1),
+        KernelProgram(2, (), (Output("histogram", (0,), "float64"),), (), 1),
         np.array([0.0, 7, 600, 700]),
     )
     binding._bind.cache_clear()

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from tailrace.protocol.wire import tasks
-from tailrace.worker.execution.landings import Landings
+from tailrace.worker.execution.landings import LandingTiles
 from tailrace.worker.storage.arena import Arena
 
 RANK, ENGINE = 1, -1
@@ -14,7 +14,7 @@ RANK, ENGINE = 1, -1
 @pytest.mark.parametrize(("progress", "is_flushed"), [(100, False), (-1, False), (100, True)])
 def test_only_an_intact_landing_is_vouched_for(progress, is_flushed):
     arena, links = Arena(1 << 24), {RANK: mock.Mock(), ENGINE: mock.Mock()}
-    landings, buffer, arrived = Landings(arena, links), arena.take(100), tasks.Arrived(0, 0, [])
+    landings, buffer, arrived = LandingTiles(arena, links), arena.take(100), tasks.Arrived(0, 0, [])
     landings.begin(RANK, buffer, {ENGINE: arrived})
     (landing, _, offset), (word, _) = links[ENGINE].send.call_args.args, links[RANK].publish.call_args.args
     assert (offset, landing.progress) == (arena.offset(buffer), arena.offset(word))

@@ -174,7 +174,7 @@ def test_skipped_steps_share_a_record_for_each_reason():
 @pytest.mark.parametrize("complete", [False, True])
 def test_a_dead_ranks_missing_piece_is_lost_only_once_every_copy_is_in_its_place(complete):
     store = DrivenStore()
-    store.hear("b", m.Copy(m.Key(m.Kind.DEATH, 0, 1)))
+    store.hear("b", m.ItemCopy(m.Key(m.Kind.DEATH, 0, 1)))
     store.follow([0], reached=1, complete=complete)
     store.tick(TIMEOUTS.beat)
     assert published(store) == [(0, 1, "lost")] * complete

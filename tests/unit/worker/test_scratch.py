@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.worker.execution.scratch import Request, Scratch, Turn
+from tailrace.worker.execution.scratch import Scratch, ScratchRequest, StepTurn
 
 ROOM_BYTES, ALLOWED_BYTES = 100, 60
 
@@ -32,7 +32,7 @@ def lend(scratch, turns=None, unreserved_bytes=ROOM_BYTES):
 def ask(scratch, link, size_bytes, priority=0, step=0):
     if step:
         scratch.end_loan(link)
-    scratch.ask(link, Request(Turn(step, link, priority), size_bytes))
+    scratch.ask(link, ScratchRequest(StepTurn(step, link, priority), size_bytes))
     return lend(scratch)
 
 
@@ -69,35 +69,35 @@ def test_a_loan_grows_with_its_task(scratch, executors):
 def behind_a_claim(scratch):
     """The first executor is between two batches of a large step, as the second asks for as much."""
     scratch.end_loan(0, 40)
-    scratch.ask(1, Request(Turn(5, 1, 0), 40))
+    scratch.ask(1, ScratchRequest(StepTurn(5, 1, 0), 40))
 
 
 @pytest.mark.parametrize(
     ("claimant", "granted"),
     [
-        (Turn(5, 0, 0), []),
-        (Turn(4, 2, 1), []),
-        (Turn(6, 0, 0), [1]),
-        (Turn(5, 2, 0), [1]),
-        (Turn(4, 0, -1), [1]),
+        (StepTurn(5, 0, 0), []),
+        (StepTurn(4, 2, 1), []),
+        (StepTurn(6, 0, 0), [1]),
+        (StepTurn(5, 2, 0), [1]),
+        (StepTurn(4, 0, -1), [1]),
     ],
 )
 def test_a_step_waits_only_for_earlier_claims_of_no_lower_priority(scratch, claimant, granted):
     behind_a_claim(scratch)
-    assert lend(scratch, {0: claimant, 1: Turn(5, 1, 0)}) == granted
+    assert lend(scratch, {0: claimant, 1: StepTurn(5, 1, 0)}) == granted
 
 
 @pytest.mark.parametrize(("unreserved_bytes", "granted"), [(40, [1]), (39, [])])
 def test_claims_must_fit_on_the_tightest_worker_too(scratch, unreserved_bytes, granted):
     scratch.end_loan(0, 10)
-    scratch.ask(1, Request(Turn(5, 1, 0), 10))
-    assert lend(scratch, {0: Turn(5, 0, 0), 1: Turn(5, 1, 0)}, unreserved_bytes) == granted
+    scratch.ask(1, ScratchRequest(StepTurn(5, 1, 0), 10))
+    assert lend(scratch, {0: StepTurn(5, 0, 0), 1: StepTurn(5, 1, 0)}, unreserved_bytes) == granted
 
 
 def test_a_first_step_keeps_a_claim_between_its_batches(scratch):
-    turns = {0: Turn(0, 0, 0), 1: Turn(0, 1, 0)}
+    turns = {0: StepTurn(0, 0, 0), 1: StepTurn(0, 1, 0)}
     for link, turn in turns.items():
-        scratch.ask(link, Request(turn, None, waiting_bytes=40 << 20))
+        scratch.ask(link, ScratchRequest(turn, None, waiting_bytes=40 << 20))
     assert lend(scratch, turns) == [0]
     scratch.end_loan(0, None)
     assert lend(scratch, turns) == []
@@ -106,7 +106,7 @@ def test_a_first_step_keeps_a_claim_between_its_batches(scratch):
 
 
 def test_a_small_first_step_that_hangs_holds_up_no_other(scratch, executors):
-    turns = {0: Turn(0, 0, 0), 1: Turn(0, 1, 0)}
+    turns = {0: StepTurn(0, 0, 0), 1: StepTurn(0, 1, 0)}
     assert ask(scratch, 0, None) == [0]
     scratch.end_loan(0, None)
     assert [ask(scratch, link, None) for link in range(2)] == [[0], []]
@@ -122,7 +122,7 @@ def test_what_executors_take_without_asking_leaves_room_for_the_largest_peak(scr
 
 def test_a_claim_lapses_if_its_step_hangs_on_another_worker(scratch):
     behind_a_claim(scratch)
-    granted = [lend(scratch, {0: Turn(5, 0, 0), 1: Turn(5, 1, 0)}) for _ in range(TIMEOUTS.stuck + 1)]
+    granted = [lend(scratch, {0: StepTurn(5, 0, 0), 1: StepTurn(5, 1, 0)}) for _ in range(TIMEOUTS.stuck + 1)]
     assert granted == [[]] * TIMEOUTS.stuck + [[1]]
 
 

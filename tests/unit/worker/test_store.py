@@ -231,7 +231,7 @@ def test_only_a_small_piece_that_the_standby_cannot_have_is_sent_unasked(
     store.follow([0], reached=1, complete=complete)
     store.hear("bulk1", m.TileCopy(piece(0, 1), [], 0, [1]), payload=bytes(size_bytes))
     store.hear("bulk1", m.Replicate([piece(0, 1)]))
-    assert [type(sent) for sent in store.take("b", m.Copy | m.Have)] == [expected]
+    assert [type(sent) for sent in store.take("b", m.ItemCopy | m.Have)] == [expected]
 
 
 def test_a_store_with_nothing_to_do_builds_a_report_only_for_each_heartbeat(store):

@@ -63,10 +63,10 @@ def take_step(
     batch, height = len(stack.snapshots), len(tally.gram)
     overlaps = np.zeros((height + len(snapshot),) * 2, tally.gram.dtype)
     flat_weights = np.empty(0) if weights is None else np.ascontiguousarray(weights, np.float64).ravel()
-    rows = _Rows(stack, tally)
+    rows = _StateRows(stack, tally)
     if rows.ages[-1] >= batch or (rows.ages[-1] and (tally.steps + number) % batch == 0):
         stack, overlaps[:height, :height] = _freeze(stack, rows, tally, flat_weights)
-        rows = _Rows(stack, tally)
+        rows = _StateRows(stack, tally)
     samples = snapshot.reshape(len(snapshot), -1)
     is_plain = len(samples) == 1 and samples.dtype.kind == "f" and len(rows.ages) == 1
     overlaps[:, height:] = (_project_natively if is_plain else _project)(rows, samples, flat_weights)
@@ -78,14 +78,14 @@ def take_step(
 
 def present_rows(stack: Stack, tally: Bookkeeping, wanted: slice, points: NDArray[np.intp]) -> NDArray[Any]:
     """Some rows of the present basis, or the mean, which follows them, at some of the features."""
-    rows, flat_points = _Rows(stack, tally, wanted), points.ravel()
+    rows, flat_points = _StateRows(stack, tally, wanted), points.ravel()
     values = np.empty((rows.recipes.shape[1], points.size), tally.gram.dtype)
     for tile in _tiles(range(points.size)):
         values[:, tile] = rows.present(tile if points.size == stack.mean.size else flat_points[tile])
     return values.reshape(len(values), *points.shape)
 
 
-class _Rows:
+class _StateRows:
     """Reads a chunk's state with its features flattened, for the `wanted` rows of the recipes."""
 
     def __init__(self, stack: Stack, tally: Bookkeeping, wanted: slice = slice(None)) -> None:
@@ -176,7 +176,7 @@ def _real_rows(rows: NDArray[Any]) -> NDArray[Any]:
 
 
 def _freeze(
-    stack: Stack, rows: _Rows, tally: Bookkeeping, weights: NDArray[Any]
+    stack: Stack, rows: _StateRows, tally: Bookkeeping, weights: NDArray[Any]
 ) -> tuple[Stack, NDArray[Any]]:
     """Stores the present basis and mean. Also returns what the rounding adds to the Gram matrix."""
     frozen = [np.empty(array.shape, array.dtype) for array in stack[:4]]
@@ -212,7 +212,7 @@ def _freeze(
     return renewed, rounding * np.outer(lengths, lengths)
 
 
-def _project(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
+def _project(rows: _StateRows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
     """The overlaps of the present basis, and then of the step's offsets, with those offsets."""
     overlaps = np.zeros((rows.height + len(samples), len(samples)), rows.recipes.dtype)
     for tile in _tiles(range(rows.features)):
@@ -228,7 +228,7 @@ def _project(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArr
     return overlaps
 
 
-def _project_natively(rows: _Rows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
+def _project_natively(rows: _StateRows, samples: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
     """`_project` for one real sample and one age. It reads each stored row once, and writes nothing."""
     (recipe,) = rows.recipes
     shares, arrays = (

@@ -7,12 +7,12 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.bridge.arrays.blocks import BlockKey, Listed, all_blocks, array_name
+from tailrace.bridge.arrays.blocks import BlockKey, ListedBlock, all_blocks, array_name
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays
 from tailrace.bridge.particles.cutting import Columns, TalliedColumns
 from tailrace.net.system import pages
-from tailrace.net.system.pool import Buffer, Pool
+from tailrace.net.system.pool import Buffer, BufferPool
 from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.arrays.shifts import Shift
@@ -37,7 +37,7 @@ class PutArguments:
         self._axes = {axis for block in self._blocks.values() for axis in block.dims or ()}
         self._moving_axes = {axis for block in self._blocks.values() for axis in block.moving or ()}
         self._has_lists = any(isinstance(held, list) for held in declared.values())
-        self._scratch: dict[BlockKey, Pool] = {}
+        self._scratch: dict[BlockKey, BufferPool] = {}
         self._lent: dict[BlockKey, NDArray[Any]] = {}
         """What `lend` has returned for the next step."""
 
@@ -109,7 +109,7 @@ class PutArguments:
                     f"{len(held)} arrays in the same order, not {found}"
                 )
             for number, values in enumerate(given):
-                yield Listed(name, number), values
+                yield ListedBlock(name, number), values
 
     def lend(self, name: BlockKey, order: Literal["C", "F"], room: memoryview | None) -> NDArray[Any]:
         """An array in the next step's piece, or in scratch memory if that has no `room` for the whole block.
@@ -121,7 +121,7 @@ class PutArguments:
             return self._lent[name]
         if room is None or name in self._owned_parts:
             size_bytes = prod(shape) * dtype.itemsize
-            room = self._scratch.setdefault(name, Pool(size_bytes, _untouched)).take(size_bytes)
+            room = self._scratch.setdefault(name, BufferPool(size_bytes, _untouched)).take(size_bytes)
         self._lent[name] = np.frombuffer(room, dtype, prod(shape)).reshape(shape, order=order)
         pages.pass_to_children(self._lent[name], True)  # A forked helper may write a checkpoint from it.
         return self._lent[name]

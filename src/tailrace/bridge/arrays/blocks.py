@@ -13,7 +13,7 @@ MOST_BLOCKS = 8192
 """The most blocks of one array on one rank. Each costs `put` 4 to 15 microseconds."""
 
 
-class Listed(NamedTuple):
+class ListedBlock(NamedTuple):
     """The place of a block in the list that was declared for an array."""
 
     name: str
@@ -23,7 +23,7 @@ class Listed(NamedTuple):
         return f"{self.name!r}[{self.number}]"
 
 
-BlockKey: TypeAlias = str | Listed
+BlockKey: TypeAlias = str | ListedBlock
 """A block that was declared by itself goes by its array's name."""
 Arrays: TypeAlias = Mapping[BlockKey, NDArray[Any]]
 
@@ -62,7 +62,7 @@ def owned_blocks(declared: Declaration) -> Declaration:
 def blocks_of(declared: Declaration, name: str) -> dict[BlockKey, Block]:
     held = declared[name]
     if isinstance(held, list):
-        return {Listed(name, number): block for number, block in enumerate(held)}
+        return {ListedBlock(name, number): block for number, block in enumerate(held)}
     return {name: held}
 
 
@@ -76,7 +76,7 @@ def first_blocks(declared: Declaration) -> dict[str, Block]:
 
 
 def array_name(key: BlockKey) -> str:
-    return key.name if isinstance(key, Listed) else key
+    return key.name if isinstance(key, ListedBlock) else key
 
 
 @lru_cache(256)

@@ -21,7 +21,7 @@ from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.system import pages
-from tailrace.net.system.pool import Pool
+from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots, programs_of
@@ -52,7 +52,7 @@ class Reservation:
     cut: Cut
     claims: list[memoryview]
     """Its buffer, once it has one. Either thread may append one, and the first counts."""
-    pool: Pool
+    pool: BufferPool
     readers: frozenset[int]
     """The pipelines that the cut is for."""
     entry: OutboxEntry
@@ -120,8 +120,8 @@ class Buffers:
         self.contract = RankContract(self.clauses, blocks)
         self.revision = NO_REVISION
         """The latest revision of the placement whose clauses `contract` has."""
-        self.pool = Pool(0, pages.touched)
-        self.parts: Pool | None = None
+        self.pool = BufferPool(0, pages.touched)
+        self.parts: BufferPool | None = None
         """The parts of the slot that is split among smaller steps, if one is."""
         self.particles = ParticleMemory(budget_bytes, self.pool)
         self.declares_particles = any(isinstance(held, Block) and held.columns for held in blocks.values())
@@ -218,7 +218,10 @@ class Buffers:
         part_bytes = cut.size_bytes + -cut.size_bytes % PAGESIZE
         count = self.pool.size_bytes // max(1, part_bytes)
         if self.parts is None and may_split and 2 <= count < 1 / SMALL_SHARE:
-            slot, self.parts = np.asarray(self.pool.take(count * part_bytes)), Pool(part_bytes, pages.touched)
+            slot, self.parts = (
+                np.asarray(self.pool.take(count * part_bytes)),
+                BufferPool(part_bytes, pages.touched),
+            )
             pages.pass_to_children(slot, False)
             self.parts.idle.extend(np.split(slot, count))
         return self.parts is not None and bool(self.parts.idle) and part_bytes <= self.parts.size_bytes

@@ -210,7 +210,9 @@ class RankContract:
         self._lists = {digest: packed for clause in clauses for digest, packed in clause.index_lists.items()}
         self._blocks = blocks = first_blocks(declared)
         self._held = {
-            name: pushdown.Holding(block.dtype, [own.box for own in as_list(declared[name])], block.columns)
+            name: pushdown.RankHolding(
+                block.dtype, [own.box for own in as_list(declared[name])], block.columns
+            )
             for name, block in blocks.items()
         }
         self._summarised = frozenset(

@@ -22,8 +22,8 @@ from tailrace.protocol.arrays.sums import BROADCAST, Operand, PackedConstant, Su
 from tailrace.protocol.control.jobs import Read
 from tailrace.protocol.wire.tiles import ALIGN_BYTES
 from tailrace.simd import programs
-from tailrace.simd.binding import Bound, Layout, bind
-from tailrace.simd.programs import Program
+from tailrace.simd.binding import Bound, OperandLayout, bind
+from tailrace.simd.programs import KernelProgram
 
 MOST_FUSED = 6
 """The running results of so many sums still fit in the registers of one loop."""
@@ -54,11 +54,11 @@ class _Sum(NamedTuple):
     placed: PlacedSum
     spec: SumSpec
     part: tuple[range, ...]
-    program: Program
+    program: KernelProgram
     views: list[_View]
 
 
-class _Call(NamedTuple):
+class _BoundKernel(NamedTuple):
     """What `_native.gather` needs to run a kernel on blocks with certain strides."""
 
     bound: Bound
@@ -87,7 +87,7 @@ class Summing:
         self, placed: Iterable[PlacedSum], declared: Declaration, packed: Mapping[str, bytes]
     ) -> list["SumKernel"]:
         """Compiles as few kernels as can make these sums. `packed` has their programs."""
-        blocks = _Blocks(declared)
+        blocks = _BlockFinder(declared)
         groups: dict[object, list[list[_Sum]]] = defaultdict(lambda: [[]])
         for own in (_open(one, blocks, packed) for one in placed):
             pacer, can_share = (
@@ -114,8 +114,8 @@ class SumKernel:
         self.changing = {key for key, block in self._blocks.items() if not block.static}
         self._shapes = [block.shape for block in self._blocks.values()]
         self.offsets = [own.placed.offset for own in sums]
-        self._calls: dict[_Strides, _Call] = {}
-        self._compiled: set[tuple[Layout, ...]] = set()
+        self._calls: dict[_Strides, _BoundKernel] = {}
+        self._compiled: set[tuple[OperandLayout, ...]] = set()
         for is_fortran in False, True:
             guess = tuple([_dense_strides(block, is_fortran) for block in self._blocks.values()])
             self._bind(guess, any_strides=True)
@@ -133,7 +133,7 @@ class SumKernel:
         bound, constants, places, is_fortran = self._calls.get(strides) or self._improvise(strides)
         return (bound.address, given + constants, places, bound), is_fortran
 
-    def _improvise(self, strides: _Strides) -> _Call:
+    def _improvise(self, strides: _Strides) -> _BoundKernel:
         self._shared.strides.update(zip(self._blocks, strides, strict=True))
         if not (is_compiled := self._layouts(strides) in self._compiled):
             self._shared.uncompiled.append(partial(self._compile, strides))
@@ -144,7 +144,7 @@ class SumKernel:
         self._calls[strides] = self._bind(strides, any_strides=False)
         self._compiled.add(self._layouts(strides))
 
-    def _layouts(self, strides: _Strides) -> tuple[Layout, ...]:
+    def _layouts(self, strides: _Strides) -> tuple[OperandLayout, ...]:
         """Those of the operands that are the simulation's."""
         by_block = dict(zip(self._blocks, strides, strict=True))
         return tuple(
@@ -153,7 +153,7 @@ class SumKernel:
             if not isinstance(view.source, PackedConstant)
         )
 
-    def _bind(self, strides: _Strides, *, any_strides: bool) -> _Call:
+    def _bind(self, strides: _Strides, *, any_strides: bool) -> _BoundKernel:
         first, by_block = self._first, dict(zip(self._blocks, strides, strict=True))
         pacer, lead = first.views[first.spec.pacer(first.part)], first.views[first.spec.lead]
         is_fortran = pacer.source in by_block and is_fortrans(
@@ -165,7 +165,7 @@ class SumKernel:
             if isinstance(view.source, PackedConstant):
                 rows.append((len(by_block) + len(constants), 0, 0, 0))
                 constants.append(_values(view, view.source, order))
-                layouts.append(Layout.of(constants[-1]))
+                layouts.append(OperandLayout.of(constants[-1]))
             else:
                 rows.append(([*by_block].index(view.source), _offset(view, by_block[view.source]), 0, 0))
                 layouts.append(next(of_blocks))
@@ -182,10 +182,10 @@ class SumKernel:
             abs(stride) * (n - 1) for n, stride in zip(walked.shape, walked.strides, strict=True)
         )
         places = np.array([number, span_bytes, *chain(*rows)], np.int64).tobytes()
-        return _Call(bound, constants, places, is_fortran)
+        return _BoundKernel(bound, constants, places, is_fortran)
 
 
-class _Blocks:
+class _BlockFinder:
     """Finds the block that holds a box, among thousands."""
 
     def __init__(self, declared: Declaration) -> None:
@@ -207,7 +207,7 @@ class _Blocks:
         return _View(key, tuple(local), operand.axes)
 
 
-def _open(placed: PlacedSum, blocks: _Blocks, packed: Mapping[str, bytes]) -> _Sum:
+def _open(placed: PlacedSum, blocks: _BlockFinder, packed: Mapping[str, bytes]) -> _Sum:
     spec = placed.read.summary
     assert isinstance(spec, SumSpec)
     program, constants = _unpacked(packed[spec.digest])
@@ -220,8 +220,8 @@ def _open(placed: PlacedSum, blocks: _Blocks, packed: Mapping[str, bytes]) -> _S
 
 
 @lru_cache(64)
-def _unpacked(packed: bytes) -> tuple[Program, list[PackedConstant]]:
-    return msgpack.decode(packed, type=tuple[Program, list[PackedConstant]])
+def _unpacked(packed: bytes) -> tuple[KernelProgram, list[PackedConstant]]:
+    return msgpack.decode(packed, type=tuple[KernelProgram, list[PackedConstant]])
 
 
 def _fit_one_loop(sums: Sequence[_Sum]) -> bool:
@@ -233,16 +233,18 @@ def _fit_one_loop(sums: Sequence[_Sum]) -> bool:
 
 
 def _dense_strides(block: Block, is_fortran: bool) -> tuple[int, ...]:
-    return Layout.dense(block.dtype, block.shape, range(len(block.shape))[:: -1 if is_fortran else 1]).strides
+    return OperandLayout.dense(
+        block.dtype, block.shape, range(len(block.shape))[:: -1 if is_fortran else 1]
+    ).strides
 
 
-def _layout(view: _View, dtype: str, strides: Sequence[int]) -> Layout:
+def _layout(view: _View, dtype: str, strides: Sequence[int]) -> OperandLayout:
     """That of the view, with the expression's axes, if its block has these strides."""
     along = [
         (1, 0) if n == BROADCAST else (len(view.indices[n]), view.indices[n].step * strides[n])
         for n in view.axes
     ]
-    return Layout(
+    return OperandLayout(
         np.dtype(dtype), tuple([n for n, _ in along]), tuple([stride * (n > 1) for n, stride in along])
     )
 
@@ -263,7 +265,7 @@ def _values(view: _View, constant: PackedConstant, order: tuple[int, ...]) -> ND
         whole.dtype,
         room,
         -room.ctypes.data % ALIGN_BYTES,
-        Layout.dense(whole.dtype, shape, order).strides,
+        OperandLayout.dense(whole.dtype, shape, order).strides,
     )
     copy[...] = taken
     return copy

@@ -97,7 +97,7 @@ class ParticleCut:
 
     def copy(self, arrays: Mapping[Any, Any], limits: PutLimits, memory: ParticleMemory) -> Copied:
         """Copies one step. This is all that `put` waits for."""
-        rows = _Rows(arrays, limits)
+        rows = _StepParticles(arrays, limits)
         sent, failures = self._within(limits, rows, memory)
         places, size_bytes = {}, 0
         for number, column in sent.items():
@@ -157,7 +157,7 @@ class ParticleCut:
         return tiles
 
     def _within(
-        self, limits: PutLimits, rows: "_Rows", memory: ParticleMemory
+        self, limits: PutLimits, rows: "_StepParticles", memory: ParticleMemory
     ) -> tuple[dict[int, _Column], dict[int, str]]:
         """Returns by number the columns to send, and why each of the others stays."""
         sent: dict[int, _Column] = {}
@@ -180,7 +180,7 @@ class ParticleCut:
         return sent, failures
 
 
-class _Rows:
+class _StepParticles:
     """One step's particles. Each filter runs once."""
 
     def __init__(self, arrays: Mapping[str, Columns], limits: PutLimits) -> None:

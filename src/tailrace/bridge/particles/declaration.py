@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from tailrace.protocol.arrays.declaration import Block, check_name, checked_dtype
-from tailrace.protocol.arrays.particles import Column
+from tailrace.protocol.arrays.particles import ColumnSpec
 
 
 class Particles:
@@ -39,7 +39,8 @@ class Particles:
         for text in (*columns, *units.values()):
             check_name(text, "a column's name or unit")
         self.columns = tuple(
-            Column(str(name), checked_dtype(dtype).name, units.get(name)) for name, dtype in columns.items()
+            ColumnSpec(str(name), checked_dtype(dtype).name, units.get(name))
+            for name, dtype in columns.items()
         )
         self.every = every
         self.cell(0, 1)  # That checks `every`.

@@ -9,7 +9,7 @@ from collections import deque
 from itertools import count
 
 from tailrace.net.system import pages
-from tailrace.net.system.pool import Pool
+from tailrace.net.system.pool import BufferPool
 
 RECENT_STEPS = 16
 HEADROOM, LEAST_HEADROOM, MOST_HEADROOM = 1.25, 1.1, 2.5
@@ -20,14 +20,14 @@ TOUCHED_BYTES = 4 << 20
 
 
 class ParticleMemory:
-    def __init__(self, budget_bytes: int | None, beside: Pool | None = None) -> None:
+    def __init__(self, budget_bytes: int | None, beside: BufferPool | None = None) -> None:
         """The buffers of the pool `beside` it come out of the same budget."""
-        self.pool = Pool(0, pages.touched)
+        self.pool = BufferPool(0, pages.touched)
         self.taken_bytes = 0
         """The whole size of the latest buffer that was taken, with its unused part."""
         self.burst_bytes = 0
         """The largest step that was refused only because other steps had the room."""
-        self._beside = Pool(0, pages.touched) if beside is None else beside
+        self._beside = BufferPool(0, pages.touched) if beside is None else beside
         self._budget_bytes = budget_bytes
         self._recent_bytes: deque[int] = deque(maxlen=RECENT_STEPS)
         self._hurried_bytes: dict[int, int] = {}

@@ -220,7 +220,7 @@ class Links:
         if was_open or (ending is Ending.CLOSED and self._machine.ticks > self._asked_at):
             self.dial_missing()
 
-    def watch(self, end_marker: list[m.Copy]) -> None:
+    def watch(self, end_marker: list[m.ItemCopy]) -> None:
         """Sends heartbeats, redials, and complains to the standby about a silent primary.
 
         Each holder then also gets the `end_marker`, so that a rank which has closed is not taken for a
@@ -358,6 +358,6 @@ def _lanes_by_pipeline(clauses: Sequence[Clause]) -> dict[int, int]:
 def _is_urgent(message: Message) -> bool:
     if isinstance(message, m.TileCopy):
         return message.is_summary
-    if isinstance(message, m.Copy):
+    if isinstance(message, m.ItemCopy):
         return message.key.kind in (m.Kind.TIMESTAMP, m.Kind.EMPTY)
     return isinstance(message, m.Replicate) or (isinstance(message, m.Have) and not message.keys)

@@ -58,7 +58,7 @@ class RunSession:
         """The steps on offer that an earlier epoch admitted."""
         self._adopted = (NO_REVISION, 0)
         """The latest revision whose contract it has taken up in this epoch, and from which step."""
-        self._static_copies: dict[int, m.Copy] = {}
+        self._static_copies: dict[int, m.ItemCopy] = {}
         """By static step, what describes each job's piece of the static arrays.
 
         The rank offers them in each epoch, so that a job survives the loss of both workers that hold them.
@@ -229,7 +229,7 @@ class RunSession:
                 "room for these particles. Call wait_for_analysis after redistribute.",
             )
 
-    def _end_marker(self) -> list[m.Copy]:
+    def _end_marker(self) -> list[m.ItemCopy]:
         """The end marker, until two workers are known to hold it."""
         entries = self._outbox.entries.values() if self.sent_end_marker else ()
         return [copy for entry in entries for copy, _ in (entry.copies or {}).values()]
@@ -348,6 +348,6 @@ class RunSession:
         self._static_copies.clear()
         self._add(end_marker, b"")
 
-    def _add(self, copy: m.Copy, payload: Payload, *, sent: bool = False) -> None:
+    def _add(self, copy: m.ItemCopy, payload: Payload, *, sent: bool = False) -> None:
         self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True, is_firm=True, sent=sent)
         self._outbox.fill(copy.key.step, [(copy, payload)])

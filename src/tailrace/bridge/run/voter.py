@@ -16,7 +16,7 @@ from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.run_state import Offer, Schedule
 
 
-class Room(NamedTuple):
+class RoomLeft(NamedTuple):
     """The room that a rank has left once it has voted for every open offer. It is negative if some lacks."""
 
     steps: int
@@ -40,7 +40,7 @@ class Voter:
         """Notes new offers at once, since `wait_for_analysis` may look before the next vote."""
         self.is_busy = any(offer.step == position and not self._has_voted_for(offer) for offer in offers)
 
-    def vote(self, offers: Sequence[Offer], position: int, promise: Promise) -> Room:
+    def vote(self, offers: Sequence[Offer], position: int, promise: Promise) -> RoomLeft:
         """Votes yes on as many offers as there is room for, the nearest first."""
         buffers, waiting = self._buffers, set[int]()
         reserved_slots = sum(held.entry.takes_slot for held in buffers.reserved.values())
@@ -80,7 +80,7 @@ class Voter:
                 waiting.add(offer.step)
         self.is_busy = position in waiting and buffers.deferred_task is not None
         self.owes_vote = bool(waiting)
-        return Room(steps, slots)
+        return RoomLeft(steps, slots)
 
     def votes(self, offers: Sequence[Offer], position: int) -> tuple[frozenset[int], frozenset[int]]:
         """The ids that it says yes to, and those that it says no to."""

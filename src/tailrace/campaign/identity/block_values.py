@@ -23,7 +23,7 @@ LINEAR = {*SUMS, "add", "subtract", "negative", "lag", "derivative", "window"}
 """A sum over the blocks gives the same before these calls as after them."""
 
 
-class Call(NamedTuple):
+class PublicCall(NamedTuple):
     """The public call that has made a virtual array or a reaction."""
 
     name: str
@@ -31,9 +31,9 @@ class Call(NamedTuple):
     """The virtual arrays that it was given, each once."""
 
 
-Calls: TypeAlias = Mapping[int, Call]
+Calls: TypeAlias = Mapping[int, PublicCall]
 """By the `id` of each result."""
-_NO_CALL = Call("", [])
+_NO_CALL = PublicCall("", [])
 
 
 def name_of(name: str, arguments: BoundArguments) -> str:
@@ -127,7 +127,7 @@ class BlockValues:
             for earlier in self._behind(call.inputs)
         )
 
-    def _call_of(self, result: Analysis) -> Call:
+    def _call_of(self, result: Analysis) -> PublicCall:
         return self._calls.get(id(result), _NO_CALL)
 
     def _behind(self, results: list[Analysis]) -> Iterable[Analysis]:

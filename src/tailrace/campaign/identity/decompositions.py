@@ -14,7 +14,7 @@ from tailrace.campaign.identity.block_values import BlockValues
 from tailrace.campaign.identity.definitions import LOOKING_BACK, WITH_STATE
 from tailrace.campaign.identity.recognition import Recognition
 from tailrace.campaign.identity.shadows import Shadows
-from tailrace.campaign.identity.tracing import Trace
+from tailrace.campaign.identity.tracing import RecipeTrace
 from tailrace.graph import Analysis
 from tailrace.graph.api.reactions import as_reaction
 from tailrace.graph.api.sources import sources
@@ -62,7 +62,7 @@ def with_findings(order: Compile, found: Mapping[str, ByBlock]) -> Compile:
     return replace(order, earlier=earlier)
 
 
-def may_pick_blocks(names: Set[str], trace: Trace) -> set[str]:
+def may_pick_blocks(names: Set[str], trace: RecipeTrace) -> set[str]:
     """Those of the analyses that have to be judged on their own blocks, which a restart no longer knows."""
     if not trace.definitions.may_show_blocks:
         return set()
@@ -82,7 +82,7 @@ def by_block(names: Set[str], recognition: Recognition, run: Run) -> dict[str, B
     with suppress(Exception, SystemExit):  # If it cannot even run a second time, no state is shown to fit.
         analyses = shadows.run(recognition.submitted)
     alike = (array for array in shadows.with_state if _have_same_shapes(array, shadows.of(array)))
-    on_any_blocks, values = set[scans.Scan]().union(*map(_scans_behind, alike)), shadows.as_block_values()
+    on_any_blocks, values = set[scans.ScanCall]().union(*map(_scans_behind, alike)), shadows.as_block_values()
     return {
         name: _judged(analyses[name], values, _scans_behind(analyses[name]) <= on_any_blocks)
         if name in analyses
@@ -91,7 +91,7 @@ def by_block(names: Set[str], recognition: Recognition, run: Run) -> dict[str, B
     }
 
 
-def _by_traces(names: Set[str], here: Trace, undivided: Trace) -> dict[str, ByBlock]:
+def _by_traces(names: Set[str], here: RecipeTrace, undivided: RecipeTrace) -> dict[str, ByBlock]:
     calls, other_calls, found = here.definitions.calls(), undivided.definitions.calls(), {}
     for name in names:
         own, other = here.analyses[name], undivided.analyses[name]
@@ -110,7 +110,7 @@ def _judged(analysis: Analysis, values: BlockValues, has_same_shapes: bool) -> B
     )
 
 
-def _scans_behind(analysis: Analysis) -> set[scans.Scan]:
+def _scans_behind(analysis: Analysis) -> set[scans.ScanCall]:
     return set(scans.scans_behind(as_reaction(analysis).expressions))
 
 

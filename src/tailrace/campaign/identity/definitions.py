@@ -76,7 +76,7 @@ class Definition:
         return digest([use for use in uses if alike[use[0]] > 1])
 
 
-class _Call(NamedTuple):
+class _DigestedCall(NamedTuple):
     digest: str
     arguments: Digests
     """It has met all of the arguments."""
@@ -117,7 +117,7 @@ class Definitions:
     def calls(self) -> block_values.Calls:
         arrays = {id(definition): x for x, definition in self._made.values()}
         return {
-            id(x): block_values.Call(made.called, [arrays[id(n)] for n in call.uses if id(n) in arrays])
+            id(x): block_values.PublicCall(made.called, [arrays[id(n)] for n in call.uses if id(n) in arrays])
             for x, made in self._made.values()
             for call in made.uses
         }
@@ -211,7 +211,9 @@ class Definitions:
             variables=met.variables().union(*(x.variables for x in inputs)),
         )
 
-    def _digest(self, name: str, given: Mapping[Any, Any], of_input: Callable[[Definition], str]) -> _Call:
+    def _digest(
+        self, name: str, given: Mapping[Any, Any], of_input: Callable[[Definition], str]
+    ) -> _DigestedCall:
         """`of_input` says by which of its digests a virtual array counts, if by any."""
         inputs: list[Definition] = []
 
@@ -229,7 +231,7 @@ class Definitions:
         if counts_options and (options := library_options.of_arithmetic(arguments.modules)):
             found = digest(found, options)
         doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
-        return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)
+        return _DigestedCall(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)
 
 
 def _given(name: str, arguments: BoundArguments) -> dict[Any, Any]:

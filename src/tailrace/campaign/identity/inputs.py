@@ -17,7 +17,7 @@ from tailrace.executor.reads.watcher import Watcher
 from tailrace.protocol.restarts.reads import Subject
 
 
-class Inputs:
+class RecipeInputs:
     """Adds up what the code in its watcher's `with` blocks reads and imports."""
 
     def __init__(self) -> None:

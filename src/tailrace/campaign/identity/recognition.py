@@ -25,7 +25,7 @@ from tailrace.campaign.identity.earlier_releases import (
     runs_in_format_4,
     ways_of_format_4,
 )
-from tailrace.campaign.identity.tracing import Trace, Tracer
+from tailrace.campaign.identity.tracing import RecipeTrace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.executor import own_modules
 from tailrace.graph.api.reactions import Reaction
@@ -33,11 +33,11 @@ from tailrace.protocol.state.snapshots import AFTER_FORMAT_4, Named, Signature
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
 
-_Measure: TypeAlias = Callable[[Trace], str]
+_Measure: TypeAlias = Callable[[RecipeTrace], str]
 """Gives one of the digests of one analysis."""
 
 
-def definition_in(trace: Trace, analysis: str) -> Definition:
+def definition_in(trace: RecipeTrace, analysis: str) -> Definition:
     return trace.definitions.after_recipe(trace.analyses[analysis])
 
 
@@ -46,7 +46,7 @@ def behind_state(whole: Definition, has_scans: bool) -> list[Definition]:
     return [whole.states[number] for number in sorted(whole.states)] if has_scans else [whole]
 
 
-def _scans(analysis: str, has_scans: bool, trace: Trace) -> str:
+def _scans(analysis: str, has_scans: bool, trace: RecipeTrace) -> str:
     own = behind_state(definition_in(trace, analysis), has_scans)
     # The steps of an analysis are also those of its scans, and can be narrowed after them.
     written = trace.analyses[analysis]
@@ -55,11 +55,11 @@ def _scans(analysis: str, has_scans: bool, trace: Trace) -> str:
     return digest(*(scan.declared for scan in own), None if is_versioned else (steps.start, steps.stride))
 
 
-def _whole(analysis: str, trace: Trace) -> str:
+def _whole(analysis: str, trace: RecipeTrace) -> str:
     return definition_in(trace, analysis).exact
 
 
-def _wiring(analysis: str, trace: Trace) -> str:
+def _wiring(analysis: str, trace: RecipeTrace) -> str:
     return definition_in(trace, analysis).wiring()
 
 
@@ -69,10 +69,10 @@ class Recognition:
     def __init__(self, submitted: Submitted, run: Run, order: Compile, alone: str = "") -> None:
         self.submitted, self._run, self._order = submitted, run, order
         self._tracer = Tracer(order, alone)
-        self._in_earlier_way: Callable[..., list[Trace]] = cache(self._trace_in_earlier_way)
+        self._in_earlier_way: Callable[..., list[RecipeTrace]] = cache(self._trace_in_earlier_way)
         self.present = self._tracer.trace(submitted.present, run, notes_calls=True)
 
-    def traced_for(self, run: Run) -> Trace:
+    def traced_for(self, run: Run) -> RecipeTrace:
         return self._tracer.trace(self.submitted.present, run)
 
     def signed(self, analysis: str, signature: Signature, has_scans: bool) -> Signature:
@@ -119,7 +119,7 @@ class Recognition:
         def marks(*digests: str) -> tuple[str, ...]:
             return tuple(digest(part, found)[:16] for found in digests if found)
 
-        def having_it(traces: Iterable[Trace]) -> Iterator[Trace]:
+        def having_it(traces: Iterable[RecipeTrace]) -> Iterator[RecipeTrace]:
             return (trace for trace in traces if analysis in trace.analyses)
 
         def is_untouched_by_edit(old: Named) -> bool:
@@ -127,7 +127,7 @@ class Recognition:
             is_sure = not definition_in(self.present, analysis).doubt
             return is_sure and any(mark in old.marks for trace in alike for mark in marks(trace.inputs))
 
-        def was_made_by(old: Named, trace: Trace) -> bool:
+        def was_made_by(old: Named, trace: RecipeTrace) -> bool:
             found = measure(trace)
             return old.name == found or any(mark in old.marks for mark in marks(found, trace.inputs))
 
@@ -162,15 +162,15 @@ class Recognition:
         return f"{culprit} differs each time the recipe is run"
 
     @cached_property
-    def _repeated(self) -> list[Trace]:
+    def _repeated(self) -> list[RecipeTrace]:
         return self._tried(self.submitted.repeated or self.submitted.present)
 
     @cached_property
-    def _before_edit(self) -> list[Trace]:
+    def _before_edit(self) -> list[RecipeTrace]:
         """An earlier text must not overwrite what the present one has written."""
         return [trace for copy in self.submitted.before_edit for trace in self._tried(copy, may_write=False)]
 
-    def _as_its_release(self, analysis: str, part: str, old: Named) -> Iterator[Trace]:
+    def _as_its_release(self, analysis: str, part: str, old: Named) -> Iterator[RecipeTrace]:
         """The traces that an earlier release may have made, if its steps then did what they do now."""
         if AFTER_FORMAT_4 in old.marks:
             return
@@ -184,7 +184,7 @@ class Recognition:
                 if all(could_import(way, name, used, copied) for name in looked_up):
                     yield trace
 
-    def _trace_in_earlier_way(self, way: type[Digests]) -> list[Trace]:
+    def _trace_in_earlier_way(self, way: type[Digests]) -> list[RecipeTrace]:
         copies = self.submitted.present, *self.submitted.as_before
         runs = self._run, *runs_in_format_4(self._run, (state.signature for state in self._order.earlier))
         return [trace for run in runs for copy in copies for trace in self._tried(copy, way, run=run)]
@@ -195,7 +195,7 @@ class Recognition:
         digests: type[Digests] = Digests,
         may_write: bool = True,
         run: Run | None = None,
-    ) -> list[Trace]:
+    ) -> list[RecipeTrace]:
         """Its trace, or none if it raises. It then proves nothing, and harms nothing."""
         with suppress(Exception, SystemExit), own_modules.uninstalled_afterwards():
             return [self._tracer.trace(copy, run or self._run, digests, may_write=may_write)]

@@ -29,7 +29,7 @@ class Shadows:
         """Each result, which is kept alive so that no other takes its id, and its shadow."""
         self.with_state: list[VirtualArray] = []
         """The results of the calls that carry state, on the ranks' own blocks."""
-        self._calls: dict[int, tuple[Any, block_values.Call]] = {}
+        self._calls: dict[int, tuple[Any, block_values.PublicCall]] = {}
         """Each result, with or without a shadow, and the call that has made it."""
 
     def as_block_values(self) -> block_values.BlockValues:
@@ -50,7 +50,7 @@ class Shadows:
         assert isinstance(call, partial)
         with_holes, inputs = nested.split((call.args, call.keywords), VirtualArray)
         results = flattened(result := call())
-        made_by = block_values.Call(
+        made_by = block_values.PublicCall(
             block_values.name_of(name, arguments), [*{id(x): x for x in inputs}.values()]
         )
         for own in results:

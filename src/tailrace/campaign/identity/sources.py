@@ -33,9 +33,9 @@ class Text(NamedTuple):
     """These two serve `earlier_releases`."""
 
 
-def own_texts(names: Iterable[str], *, follows_calls: bool = True) -> dict[str, own_modules.Text]:
+def own_texts(names: Iterable[str], *, follows_calls: bool = True) -> dict[str, own_modules.ModuleText]:
     """Those of the modules that are the analyst's own, with all such that they may import. None is run."""
-    found: dict[str, own_modules.Text] = {}
+    found: dict[str, own_modules.ModuleText] = {}
     waiting, seen = [*names], {"", "__main__"}
     while waiting:
         if (name := waiting.pop()) in seen:
@@ -73,17 +73,19 @@ def _called_name(call: ast.Call) -> str:
     return getattr(call.func, "attr", getattr(call.func, "id", ""))
 
 
-def _own_text(name: str) -> own_modules.Text | None:
+def _own_text(name: str) -> own_modules.ModuleText | None:
     if (spec := spec_of(name)) is None:
         return None
-    if isinstance(spec.loader, own_modules.Text):
+    if isinstance(spec.loader, own_modules.ModuleText):
         return spec.loader
     if spec.origin is None and spec.submodule_search_locations:
-        text = own_modules.Text(str(Path(next(iter(spec.submodule_search_locations)), "__init__.py")), b"")
+        text = own_modules.ModuleText(
+            str(Path(next(iter(spec.submodule_search_locations)), "__init__.py")), b""
+        )
         return None if any(map(is_library, spec.submodule_search_locations)) else text
     if spec.origin and spec.origin.endswith(".py") and not is_library(spec.origin):
         with suppress(OSError):
-            return own_modules.Text(spec.origin, Path(spec.origin).read_bytes())
+            return own_modules.ModuleText(spec.origin, Path(spec.origin).read_bytes())
     return None
 
 

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests, Texts, digest
-from tailrace.campaign.identity.inputs import Inputs
+from tailrace.campaign.identity.inputs import RecipeInputs
 from tailrace.campaign.identity.module_uses import ModuleUse
 from tailrace.campaign.identity.shadows import Shadows
 from tailrace.campaign.legs import noting
@@ -24,7 +24,7 @@ from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
 
 
-class Trace(NamedTuple):
+class RecipeTrace(NamedTuple):
     analyses: Mapping[str, Analysis]
     definitions: Definitions
     inputs: str
@@ -57,7 +57,7 @@ class Tracer:
 
     def __init__(self, order: Compile, alone: str = "") -> None:
         """If `alone` names an analysis, a trace has only that one, and no other sees the kept blocks."""
-        self._order, self._alone, self._inputs = order, alone, Inputs()
+        self._order, self._alone, self._inputs = order, alone, RecipeInputs()
         self.fingerprints = self._inputs.watcher.fingerprints
 
     def trace(
@@ -68,7 +68,7 @@ class Tracer:
         *,
         may_write: bool = True,
         notes_calls: bool = False,
-    ) -> Trace:
+    ) -> RecipeTrace:
         """With `notes_calls`, a transcript can be made of its analyses.
 
         An option of a library that the recipe sets does not reach the next trace.
@@ -83,7 +83,7 @@ class Tracer:
 
     def _trace_once(
         self, copy: RecipeCopy, run: Run, digests: type[Digests], may_write: bool, notes_calls: bool
-    ) -> tuple[Trace, library_options.Changes]:
+    ) -> tuple[RecipeTrace, library_options.OptionChanges]:
         definitions = Definitions(
             digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
         )
@@ -106,7 +106,7 @@ class Tracer:
                 else:
                     analyses = recipe.run(arrays)
         read = self._inputs.digest()
-        return Trace(analyses, definitions, given and read and digest(given, read, sources)), options
+        return RecipeTrace(analyses, definitions, given and read and digest(given, read, sources)), options
 
     def _take_reads(self) -> bytes:
         return self._inputs.watcher.packed(self._inputs.take())

@@ -11,7 +11,7 @@ from tailrace.campaign.identity import sources
 from tailrace.executor import own_modules
 
 
-def install(texts: Mapping[str, own_modules.Text]) -> None:
+def install(texts: Mapping[str, own_modules.ModuleText]) -> None:
     """Makes this process import the texts in place of their files."""
     if own := {name: text for name, text in texts.items() if _comes_from(name, text.file)}:
         own_modules.install(own)

@@ -118,18 +118,18 @@ def _expressions_of(arrays: Sequence[VirtualArray]) -> list[Expression]:
     return nested.split([array.step for array in arrays], Expression)[1]
 
 
-class Packed(NamedTuple):
+class PackedCall(NamedTuple):
     pickled: bytes
     imports: list[str]
     """The modules that a worker may import for the call."""
 
 
-def pack(call: KeptCall, tables: dict[int, bytes]) -> Packed:
+def pack(call: KeptCall, tables: dict[int, bytes]) -> PackedCall:
     """Adds the large arrays of its copies to `tables`, by their numbers."""
     pickler = _Pickler(file := io.BytesIO(), call.arguments if isinstance(call, KeptResult) else [], tables)
     with refusing("a call", pickler):
         pickler.dump(call)
-    return Packed(file.getvalue(), sorted(pickler.imports))
+    return PackedCall(file.getvalue(), sorted(pickler.imports))
 
 
 def make_again(pickled: bytes, tables: Mapping[int, Table], inputs: Sequence[VirtualArray]) -> Any:

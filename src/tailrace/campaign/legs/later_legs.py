@@ -27,20 +27,20 @@ from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
 
 
-class _Identity(NamedTuple):
+class _FirstLegFindings(NamedTuple):
     """What a recipe's first leg has found out about its analyses, by their names."""
 
     signatures: dict[str, Signature]
     classes: dict[str, bytes]
     """As in `StateMap`."""
     rows: dict[str, Named]
-    modules: Mapping[str, own_modules.Text]
+    modules: Mapping[str, own_modules.ModuleText]
 
 
 def with_transcript(first: Build) -> JobSpec:
     """The job of a recipe's first leg, with all that the later legs are compiled from."""
     job, states = first.job, {pipeline.name: pipeline.states for pipeline in first.job.analyses}
-    identity = _Identity(
+    identity = _FirstLegFindings(
         {name: own.signature for name, own in states.items() if own.signature},
         {name: own.classes for name, own in states.items()},
         {name: Named(spec.definition, job.marks.get(name, ())) for name, spec in job.by_name().items()},
@@ -53,7 +53,7 @@ class LaterLeg:
     def __init__(self, packed: Payload, tables: Iterable[Payload]) -> None:
         """It takes a job's `transcript` and the values of its `transcript_tables`."""
         self._transcript, identity = Transcript.unpack(packed, tables)
-        self._identity: _Identity | None = identity
+        self._identity: _FirstLegFindings | None = identity
         """A dict has none."""
         self._fingerprints = Fingerprints()
         self._transcript.install_modules()
@@ -78,7 +78,9 @@ class LaterLeg:
             job = recipes.compile_as_earlier(analyses, compile_signed, run, order, adopted)
         return Build(job, analyses, self._modules)
 
-    def _compile_recipe(self, analyses: Mapping[str, Analysis], first: _Identity, order: Compile) -> JobSpec:
+    def _compile_recipe(
+        self, analyses: Mapping[str, Analysis], first: _FirstLegFindings, order: Compile
+    ) -> JobSpec:
         job = compile_job(order.name, analyses, order.deadline_s, is_recipe=True)
         stateful = {pipeline.name for pipeline in recipes.with_state(job)} & first.signatures.keys()
         versions = recipes.kept_versions(recipes.with_state(job), order.room_bytes)

@@ -28,7 +28,7 @@ UNNOTED = "it was made by other means than Tailrace's public functions, from the
 
 
 @dataclass(frozen=True, eq=False)
-class Call:
+class NotedCall:
     again: kept_calls.KeptCall | None
     inputs: "list[Origin]"
     """The virtual arrays that it was given."""
@@ -39,7 +39,7 @@ class Call:
     number: int = field(default_factory=count().__next__)
 
 
-Origin: TypeAlias = str | tuple[Call, int]
+Origin: TypeAlias = str | tuple[NotedCall, int]
 """The name of one of the simulation's arrays, or a call and the place of one of its results."""
 
 _origins: dict[int, Origin] = {}
@@ -63,7 +63,7 @@ def noting_beside(
 
 
 def origin_of(analysis: Analysis) -> Origin:
-    return _origins.get(id(analysis)) or (Call(None, [], UNNOTED), 0)
+    return _origins.get(id(analysis)) or (NotedCall(None, [], UNNOTED), 0)
 
 
 def note_origin(analysis: Analysis, origin: Origin) -> None:
@@ -72,9 +72,9 @@ def note_origin(analysis: Analysis, origin: Origin) -> None:
         finalize(analysis, _origins.pop, id(analysis)).atexit = False
 
 
-def calls_behind(origins: Iterable[Origin]) -> list[Call]:
+def calls_behind(origins: Iterable[Origin]) -> list[NotedCall]:
     """The calls that have led to them, in the order in which they were made."""
-    calls, unvisited = set[Call](), list(origins)
+    calls, unvisited = set[NotedCall](), list(origins)
     while unvisited:
         if not isinstance(origin := unvisited.pop(), str) and (call := origin[0]) not in calls:
             calls.add(call)
@@ -109,7 +109,7 @@ def _note_call(
         (again, fault), anew = _own_call(call), None
         if kept_calls.is_traced_from(inputs, result):
             again = kept_calls.KeptResult(result, inputs)
-    noted = Call(again, [*map(origin_of, inputs)], fault, anew)
+    noted = NotedCall(again, [*map(origin_of, inputs)], fault, anew)
     for place, analysis in enumerate(public_calls.flattened(result)):
         if isinstance(analysis, Analysis):
             note_origin(analysis, (noted, place))

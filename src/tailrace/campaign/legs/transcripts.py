@@ -42,7 +42,7 @@ class _Line(NamedTuple):
     inputs: list[_Key]
     pickled: bytes = b""
     imports: list[str] = []
-    """These two are as in `kept_calls.Packed`."""
+    """These two are as in `kept_calls.PackedCall`."""
     fault: str = ""
     """Why it cannot be made again, if it cannot."""
 

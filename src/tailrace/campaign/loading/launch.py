@@ -15,7 +15,7 @@ from tailrace.net.system.memfd import memfd
 _PROGRAM = "from tailrace.campaign.loading.runs import main; main()"
 
 
-class Request(NamedTuple):
+class LoadRequest(NamedTuple):
     path: Path
     """As it was typed."""
     earlier: tuple[RecipeText, ...] = ()
@@ -26,14 +26,14 @@ class Request(NamedTuple):
     """The digest of the text that made the latest states, if version 0.6.0 has saved them."""
 
 
-class Loaded(NamedTuple):
+class LoadedRecipe(NamedTuple):
     submitted: Submitted
     text: RecipeText
     marks: tuple[str, ...]
     """Digests of what the file has read and of the values that it made. It has changed only if both have."""
 
 
-def load(requests: list[Request]) -> list[Loaded]:
+def load(requests: list[LoadRequest]) -> list[LoadedRecipe]:
     """Raises a ValueError that names the place, if one of the files does not give a recipe."""
     environment = os.environ | preload.environment()
     if (seed := os.environ.get("PYTHONHASHSEED", "")).isdigit():
@@ -47,7 +47,7 @@ def load(requests: list[Request]) -> list[Loaded]:
             names = " or ".join(str(request.path) for request in requests)
             raise ValueError(f"{names}: the process that ran it ended with status {status}")
         with open(f"/proc/self/fd/{exchange.fileno()}", "rb") as answer:
-            outcome: list[Loaded] | ValueError = pickle.load(answer)
+            outcome: list[LoadedRecipe] | ValueError = pickle.load(answer)
     if isinstance(outcome, ValueError):
         raise outcome
     return outcome

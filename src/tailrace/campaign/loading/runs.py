@@ -23,14 +23,14 @@ from msgspec.structs import replace
 from tailrace import preload
 from tailrace.campaign.identity import sources, work_arrays
 from tailrace.campaign.identity.digests import RECURSION_LIMIT, digest
-from tailrace.campaign.identity.inputs import Inputs
+from tailrace.campaign.identity.inputs import RecipeInputs
 from tailrace.campaign.identity.tracing import CapturedValues
-from tailrace.campaign.loading.launch import Loaded, Request
+from tailrace.campaign.loading.launch import LoadedRecipe, LoadRequest
 from tailrace.campaign.loading.texts import RecipeText
 from tailrace.campaign.submitted import Recipe, RecipeCopy, Submitted
 from tailrace.executor import bytecode, own_modules
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
-from tailrace.executor.own_modules import OwnModules, Text
+from tailrace.executor.own_modules import ModuleText, OwnModules
 from tailrace.executor.reads.events import read_only
 from tailrace.net.system.memfd import memfd
 from tailrace.protocol import paths
@@ -79,7 +79,7 @@ def _run_first(path: Path) -> _FirstRun:
     return _FirstRun(file, outcome, time.monotonic() - began, int(time.time()))
 
 
-def _load(request: Request, first: _FirstRun) -> Loaded:
+def _load(request: LoadRequest, first: _FirstRun) -> LoadedRecipe:
     path, file, present = request.path, first.file, first.outcome
     run, patience_s = partial(_run, path, str(file)), PATIENCE_S + 2 * round(first.elapsed_s)
 
@@ -116,7 +116,7 @@ def _load(request: Request, first: _FirstRun) -> Loaded:
         as_before=tuple(filter(None, as_before)),
     )
     text = replace(text, repeatable_inputs="" if repeated else copy.inputs, text_in_0_6=request.text_in_0_6)
-    return Loaded(submitted, text, tuple(filter(None, (copy.inputs, present.values))))
+    return LoadedRecipe(submitted, text, tuple(filter(None, (copy.inputs, present.values))))
 
 
 @work_arrays.zeroed()
@@ -127,13 +127,14 @@ def _run(
 
     With `imports_helpers`, the text and the copy have only those modules that version 0.6.0 gave them.
     """
-    folder, inputs = path.resolve().parent, Inputs()
+    folder, inputs = path.resolve().parent, RecipeInputs()
     sys.path.insert(0, str(folder))
     if stored:
         texts = {
-            name: Text(str(paths.path_of(place)), source) for name, (place, source) in stored.modules.items()
+            name: ModuleText(str(paths.path_of(place)), source)
+            for name, (place, source) in stored.modules.items()
         }
-        own_modules.install(texts | {MODULE_NAME: Text(file, stored.source)})
+        own_modules.install(texts | {MODULE_NAME: ModuleText(file, stored.source)})
     with _blaming(path, file):
         source = stored.source if stored else path.read_bytes()
         with inputs.watcher:

@@ -7,7 +7,7 @@ from click import UsageError
 from tailrace.bridge.names import stated_names
 from tailrace.cli.plan.rehearsal import Cluster
 from tailrace.pool.folder import PoolFolder
-from tailrace.pool.seating import Plan, next_plan
+from tailrace.pool.seating import SeatingPlan, next_plan
 from tailrace.protocol.wire.messages import SIMULATION_VARIABLE
 from tailrace.recording.members import MemberRecordings
 
@@ -16,7 +16,7 @@ def member_cluster(folder: Path, limit_bytes: int | None) -> Cluster:
     """The cluster that a member gets in an empty pool, with the least memory limit of any machine."""
     (pool := PoolFolder(folder)).require()
     machines = {machine.name: machine for machine in pool.machines()}
-    if not machines or not (seats := next_plan(Plan(), [*machines.values()], ["planned"], str).seats):
+    if not machines or not (seats := next_plan(SeatingPlan(), [*machines.values()], ["planned"], str).seats):
         raise ValueError(f"the machines that run `tailrace pool {folder}` have no room for a member")
     workers = seats["planned"].workers
     racks = {machines[name].group for name in workers if machines[name].rack}

@@ -19,8 +19,8 @@ from tailrace.cli.recipe_file import check_guarded, load_recipes
 from tailrace.cli.text import say
 from tailrace.client.recipes.job import state_names
 from tailrace.errors import JobRefused
-from tailrace.graph.compile.contract import HEADINGS, Reading, aligned, readings
-from tailrace.graph.compile.traffic import Reader, Traffic
+from tailrace.graph.compile.contract import HEADINGS, ArrayReading, aligned, readings
+from tailrace.graph.compile.traffic import ReadingPipeline, TileTraffic
 from tailrace.graph.templates.tasks import without_collecting
 from tailrace.protocol import paths
 from tailrace.protocol.arrays.particles import GRANTED_ROWS
@@ -34,7 +34,7 @@ from tailrace.recording.manifest import STATES
 class AnalysisPlan(Struct):
     job: str
     name: str
-    arrays: dict[str, Reading]
+    arrays: dict[str, ArrayReading]
     """Analyses that share a pipeline have the same."""
     state_bytes: int
     resumed: str
@@ -140,8 +140,10 @@ def _plan_for(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster, per
     placement, budget = registry.preview(placement)
     assert budget.reservations
     demand, loads = budget.reservations.demand, budget.reservations.loads
-    readers = {claim.pipeline: Reader(claim.pipeline, claim.priority, claim.spec) for claim in demand.claims}
-    traffic = Traffic(list(readers.values()), run.layouts)
+    readers = {
+        claim.pipeline: ReadingPipeline(claim.pipeline, claim.priority, claim.spec) for claim in demand.claims
+    }
+    traffic = TileTraffic(list(readers.values()), run.layouts)
     for job in registry.jobs.values():
         arrays = {pipeline.id: readings(traffic, [readers[pipeline.id]]) for pipeline in job.pipelines}
         for name, pipeline in job.by_name().items():

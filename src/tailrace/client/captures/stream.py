@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from tailrace.client import deadlines
 from tailrace.client.captures.remote import RemoteShards
 from tailrace.client.captures.shards import chunk_of, parts_within, slices_of
-from tailrace.client.captures.subscription import Gap, Subscription
+from tailrace.client.captures.subscription import Subscription, UnservedSteps
 from tailrace.client.feed.sections import Section
 from tailrace.client.job import ResultIterator
 from tailrace.client.result import Result
@@ -24,7 +24,7 @@ from tailrace.client.run_job import RunJob, RunResults
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.system import pages
-from tailrace.net.system.pool import Pool
+from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.control.job_records import NO_PROGRAM
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
 from tailrace.protocol.control.placement import JobEntry
@@ -47,7 +47,7 @@ class Stream(ResultIterator):
         self.name, self._subscribe_after, self._timeout_s = subscription.name, subscribe_after, timeout_s
         self._steps: _Steps | None = None
         """The results of the job that it reads. The stream has one for each leg of its run."""
-        self._missed = Gap("", range(0))
+        self._missed = UnservedSteps("", range(0))
         """The steps before those, in legs that have passed without a job."""
         self._has_no_more_jobs = False
         self._is_left, self._joining = False, threading.RLock()
@@ -109,7 +109,7 @@ class Stream(ResultIterator):
         while not self._subscription.has_left:
             run, missed = self._missed
             if missed:
-                self._missed = Gap(run, missed[1:])
+                self._missed = UnservedSteps(run, missed[1:])
                 return Result(missed[0], None, "skipped", reason=NO_PROGRAM, run=run)
             if self._has_no_more_jobs:
                 self._subscription.close()
@@ -126,7 +126,7 @@ class Stream(ResultIterator):
         match loops.call(self._subscription.next_part()):
             case JobEntry() as job:
                 self._steps = _Steps(self._subscription, job, self._timeout_s)
-            case Gap() as gap:
+            case UnservedSteps() as gap:
                 self._missed = gap
             case None:
                 self._has_no_more_jobs = True
@@ -143,9 +143,9 @@ class _Buffers:
 
     def __init__(self, subscription: Subscription) -> None:
         self.spans = subscription.plan.spans[subscription.number]
-        self.span_pool = Pool(max(stop - start for start, stop in self.spans.values()), pages.allocate)
+        self.span_pool = BufferPool(max(stop - start for start, stop in self.spans.values()), pages.allocate)
         self._expressions = {name: x.expression for name, x in subscription.share.items()}
-        self._pools = {name: Pool(x.nbytes, pages.allocate) for name, x in self._expressions.items()}
+        self._pools = {name: BufferPool(x.nbytes, pages.allocate) for name, x in self._expressions.items()}
 
     def take_arrays(self) -> dict[str, NDArray[Any]]:
         return {

@@ -39,7 +39,7 @@ REPEAT_S = 0.5
 """A reader says again after this long how far it has come, since a coordinator may be new."""
 
 
-class Gap(NamedTuple):
+class UnservedSteps(NamedTuple):
     """A stream's steps in a leg that has passed without a program."""
 
     run: str
@@ -79,7 +79,7 @@ class Subscription:
         """That of the job which it reads."""
         readers = len(analysis.shares)
         digest = digest_of(spec, request.priority) if readers > 1 else ""
-        seat = m.Seat(name, spec.run, number, readers, digest)
+        seat = m.ReaderSeat(name, spec.run, number, readers, digest)
         self._request, self._spec = replace(request, seat=seat), spec
         self.name, self.first_leg, self.has_left, self._pid = name, spec.run, False, os.getpid()
         self._reading = 0
@@ -114,7 +114,7 @@ class Subscription:
 
         self._job.add_done_callback(look)
 
-    async def next_part(self) -> JobEntry | Gap | None:
+    async def next_part(self) -> JobEntry | UnservedSteps | None:
         """Waits for what comes next in the stream. Returns None at its end."""
         job_id, waiting = (await self._first_job()).id, Waiting()
         while True:
@@ -132,7 +132,7 @@ class Subscription:
             if span and span.is_closed:
                 self._next_number = span.number + 1
                 first, self._gaps_end = max(span.first, self._first_unread, self._gaps_end), span.end
-                return Gap(span.run, self._spec.analyses[0].steps.between(first, span.end))
+                return UnservedSteps(span.run, self._spec.analyses[0].steps.between(first, span.end))
             if not listing.may_grow:
                 break
             waiting.note(awaited := f"stream {self.name!r} to go on after a redistribution")
@@ -167,7 +167,7 @@ class Subscription:
         if self.finished is None or self.finished.id != job.id:
             self.finished, self._next_number = job, self._next_number + 1
         with suppress(ClusterError):
-            await self.directory.caller.ask(SCHEDULER, self._hold(), m.Answer)
+            await self.directory.caller.ask(SCHEDULER, self._hold(), m.Reply)
 
     def listed(self, job_id: int) -> JobEntry | None:
         """One of its jobs as last described, or None if the cluster has withdrawn that before it started."""
@@ -242,7 +242,7 @@ class Subscription:
             try:
                 await asyncio.gather(renew_hold(self.directory, self._hold), self._confirm(job_id))
             finally:
-                await self.directory.caller.ask(SCHEDULER, replace(self._hold(), keep=False), m.Answer)
+                await self.directory.caller.ask(SCHEDULER, replace(self._hold(), keep=False), m.Reply)
 
     def _hold(self) -> m.Hold:
         finished = self._latest_read_out() or (self.finished.id if self.finished else 0)
@@ -267,7 +267,7 @@ class Subscription:
             pipeline = placement.pipelines().get(pipeline_id)
             for worker in pipeline.coordinators if pipeline else ():
                 with suppress(ClusterError):
-                    await self.directory.caller.ask(placement.members[worker].address, message, m.Answer)
+                    await self.directory.caller.ask(placement.members[worker].address, message, m.Reply)
             try:
                 async with asyncio.timeout(REPEAT_S):
                     await self._has_moved.wait()

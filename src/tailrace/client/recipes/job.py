@@ -52,7 +52,7 @@ def propose(
     if adopt is not None:
         request = replace(request, adopt=state_names(adopt))
         _check_states_exist(directory, request)
-    answer, _ = loops.call(directory.ask(request, m.Answer, pickled, directory.timeout_s))
+    answer, _ = loops.call(directory.ask(request, m.Reply, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")
     if (listing := listings.find(loops.call(directory.present_placement()), request.campaign)) is None:

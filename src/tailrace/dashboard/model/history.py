@@ -29,14 +29,14 @@ FRAME_OVERHEAD_BYTES = 2000
 _step_of = attrgetter("step")
 
 
-class Span(NamedTuple):
+class StepRange(NamedTuple):
     """The steps that a viewer looks at, both ends included."""
 
     first: int = 0
     last: int = np.iinfo(np.int64).max
 
 
-class _Table:
+class _RowsByStep:
     """Rows in the order of their steps, with room for `most_rows`."""
 
     def __init__(self, most_rows: int, *fields: tuple[Any, ...]) -> None:
@@ -65,7 +65,7 @@ class _Table:
         self._room[self._count] = step, np.nan if time is None else time, *cells
         self._count += 1
 
-    def _within(self, span: Span) -> NDArray[np.void]:
+    def _within(self, span: StepRange) -> NDArray[np.void]:
         steps = self._rows["step"]
         return self._rows[np.searchsorted(steps, span.first) : np.searchsorted(steps, span.last, "right")]
 
@@ -73,7 +73,7 @@ class _Table:
         raise NotImplementedError
 
 
-class Series(_Table):
+class Series(_RowsByStep):
     """One number over the steps. NaN leaves a gap."""
 
     def __init__(self, capacity: int = 1) -> None:
@@ -87,13 +87,13 @@ class Series(_Table):
         self._append(step, time, value, fired, error)
 
     def count_fired_from(self, step: int) -> int:
-        return int(self._within(Span(step))["fired"].sum())
+        return int(self._within(StepRange(step))["fired"].sum())
 
     def forget_from(self, step: int) -> None:
         self._count = int(np.searchsorted(self._rows["step"], step))
         self._thinned_to = min(self._thinned_to, step - 1)
 
-    def plot(self, title: str, span: Span, whole: bool = False) -> plots.Lines:
+    def plot(self, title: str, span: StepRange, whole: bool = False) -> plots.Lines:
         """With `whole`, every row that is still held. Otherwise as many as a screen can show."""
         held = self._within(span)
         rows = held.copy() if whole or len(held) <= SHOWN_POINTS else self._thinned(held, 3 * SHOWN_POINTS)
@@ -112,7 +112,7 @@ class Series(_Table):
         return rows[thinning.extremes(rows["step"], [rows["value"], rows["fired"]], most_rows // 6)]
 
 
-class Waterfall(_Table):
+class Waterfall(_RowsByStep):
     """One curve over the steps. Where a column stands for several steps, it keeps what stands out."""
 
     def __init__(self, first: plots.Band, first_step: int, follows_other: bool, capacity: int = 1) -> None:
@@ -136,7 +136,7 @@ class Waterfall(_Table):
     def forget_from(self, step: int) -> None:
         self._count = int(np.searchsorted(self._rows["last"], step))
 
-    def plot(self, curve: plots.Lines, span: Span, whole: bool = False) -> plots.WaterfallImage:
+    def plot(self, curve: plots.Lines, span: StepRange, whole: bool = False) -> plots.WaterfallImage:
         """With `whole`, every column that is still held. Otherwise as many as a screen can show."""
         rows, y = self._within(span), self._first.y
         rows = rows.copy() if whole or len(rows) <= SHOWN_COLUMNS else self._thinned(rows, SHOWN_COLUMNS)

@@ -9,7 +9,7 @@ from msgspec import Struct
 from tailrace.analyses.values import most_urgent
 from tailrace.client import Result
 from tailrace.dashboard.model.alerts import AlertLog
-from tailrace.dashboard.model.history import Frame, Reel, Span
+from tailrace.dashboard.model.history import Frame, Reel, StepRange
 from tailrace.dashboard.model.past import NO_PROBLEM, Note, Past
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
@@ -110,7 +110,7 @@ class Panel:
 
     @property
     def latest(self) -> Frame | None:
-        return self.reel.at(Span().last)
+        return self.reel.at(StepRange().last)
 
     @property
     def problem(self) -> str:

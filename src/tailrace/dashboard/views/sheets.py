@@ -7,16 +7,16 @@ import numpy as np
 from msgspec import Struct, structs
 
 from tailrace.analyses.values import Alert
-from tailrace.dashboard.model.history import Span
+from tailrace.dashboard.model.history import StepRange
 from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend, PlotAxis
 
 
 class Viewpoint(NamedTuple):
-    step: int = Span().last
+    step: int = StepRange().last
     """The value of this step is drawn, or else the nearest before it."""
-    span: Span = Span()
+    span: StepRange = StepRange()
     """The steps of the series and the waterfalls."""
     whole: bool = False
     """Series and waterfalls have every step that is held, and not just as many as a screen can show."""

@@ -9,7 +9,7 @@ CACHE: Any = type(cache(abs))
 _OF_THE_CACHE_ITSELF = "cache_parameters", "cache_clear", "_inherited"
 
 
-class Entry(NamedTuple):
+class CacheEntry(NamedTuple):
     arguments: tuple[Any, ...]
     keywords: tuple[tuple[str, Any], ...]
     result: Any
@@ -25,7 +25,7 @@ def keys_and_results(wrapper: Any) -> tuple[list[Any], list[Any]]:
     return parts[1 : 3 * count : 3], parts[2 : 3 * count : 3]
 
 
-def entries_of(wrapper: Any) -> list[Entry]:
+def entries_of(wrapper: Any) -> list[CacheEntry]:
     pairs = zip(*keys_and_results(wrapper), strict=True)
     mark = next(part for part in reversed(gc.get_referents(wrapper)) if type(part) is object)
     is_typed = wrapper.cache_parameters()["typed"]
@@ -33,16 +33,16 @@ def entries_of(wrapper: Any) -> list[Entry]:
     return [*inherited, *(_entry(key, result, mark, is_typed) for key, result in pairs)]
 
 
-def _entry(key: Any, result: Any, mark: object, is_typed: bool) -> Entry:
+def _entry(key: Any, result: Any, mark: object, is_typed: bool) -> CacheEntry:
     """A key has the arguments, then any keywords behind a mark, and then all their types if those count."""
     items = key if type(key) is tuple else (key,)
     count = next((place for place, item in enumerate(items) if item is mark), None)
     if count is None:
-        return Entry(items[: len(items) // 2] if is_typed else items, (), result)
+        return CacheEntry(items[: len(items) // 2] if is_typed else items, (), result)
     named = items[count + 1 :]
     if is_typed:
         named = named[: (len(named) - count) // 3 * 2]
-    return Entry(items[:count], tuple(zip(named[::2], named[1::2], strict=True)), result)
+    return CacheEntry(items[:count], tuple(zip(named[::2], named[1::2], strict=True)), result)
 
 
 def reduce(wrapper: Any, can_be_copied: Callable[[Any], bool]) -> tuple[Any, ...]:
@@ -57,11 +57,11 @@ class _Inherited:
 
     def __init__(self, parameters: dict[str, Any]) -> None:
         self._is_typed = parameters["typed"]
-        self.entries: list[Entry] = []
+        self.entries: list[CacheEntry] = []
         self.wrapper: Any = lru_cache(**parameters)(self._answer)
 
     @cached_property
-    def waiting(self) -> dict[Hashable, Entry]:
+    def waiting(self) -> dict[Hashable, CacheEntry]:
         """It is made at the first call, since arguments may have no hash until the whole pickle is loaded."""
         return {self._key(entry.arguments, entry.keywords): entry for entry in self.entries}
 
@@ -89,4 +89,4 @@ def new_cache(parameters: dict[str, Any]) -> Any:
 def fill_cache(wrapper: Any, state: tuple[dict[str, Any], list[Any]]) -> None:
     attributes, entries = state
     vars(wrapper).update(attributes)
-    wrapper._inherited.entries = [*map(Entry._make, entries)]
+    wrapper._inherited.entries = [*map(CacheEntry._make, entries)]

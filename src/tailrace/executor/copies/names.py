@@ -18,7 +18,7 @@ _CELL_LOADS = "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
 _ATTRIBUTE_LOADS = "LOAD_ATTR", "LOAD_METHOD"
 
 
-class Read(NamedTuple):
+class DottedName(NamedTuple):
     """A dotted name, such as `helper.grid.SPACING`."""
 
     variable: str
@@ -40,10 +40,10 @@ class Import(NamedTuple):
 
 
 @dataclass
-class Names:
+class UsedNames:
     """Those of one function, and of the functions and classes that are written inside it."""
 
-    reads: list[Read] = field(default_factory=list)
+    reads: list[DottedName] = field(default_factory=list)
     """In the order of the text."""
     imports: list[Import] = field(default_factory=list)
     assigned: set[str] = field(default_factory=set)
@@ -58,8 +58,8 @@ class Names:
 
 
 @lru_cache(1 << 12)
-def names_in(code: CodeType) -> Names:
-    names = Names()
+def names_in(code: CodeType) -> UsedNames:
+    names = UsedNames()
     for inner in nested_code(code):
         steps = [step for step in dis.get_instructions(inner) if step.opname != "EXTENDED_ARG"]
         names.reads += _reads(steps)
@@ -71,7 +71,7 @@ def names_in(code: CodeType) -> Names:
     return names
 
 
-def _reads(steps: list[dis.Instruction]) -> Iterator[Read]:
+def _reads(steps: list[dis.Instruction]) -> Iterator[DottedName]:
     in_class_body = set()
     for place, step in enumerate(steps):
         is_global = step.opname in (*_GLOBAL_LOADS, "DELETE_GLOBAL")
@@ -80,10 +80,10 @@ def _reads(steps: list[dis.Instruction]) -> Iterator[Read]:
         elif is_global or step.opname in _CELL_LOADS or "LOAD_FAST" in step.opname:
             *others, last = _variables_of(step)
             if step.opname.startswith("LOAD"):
-                yield from (Read(name, (), False) for name in others)
+                yield from (DottedName(name, (), False) for name in others)
             following = (steps[later] for later in range(place + 1, len(steps)))
             lookups = takewhile(lambda later: later.opname in _ATTRIBUTE_LOADS, following)
-            yield Read(last, tuple(x.argval for x in lookups), is_global and last not in in_class_body)
+            yield DottedName(last, tuple(x.argval for x in lookups), is_global and last not in in_class_body)
 
 
 def _imports(steps: list[dis.Instruction]) -> Iterator[Import]:
@@ -97,7 +97,7 @@ def _imports(steps: list[dis.Instruction]) -> Iterator[Import]:
                 yield Import("." * level + step.argval, item, binds_top, _variables_of(store)[0], is_local)
 
 
-def _add_lookups(names: Names, steps: list[dis.Instruction]) -> None:
+def _add_lookups(names: UsedNames, steps: list[dis.Instruction]) -> None:
     steps = [step for step in steps if step.opname != "PUSH_NULL"]
     for function, argument, package in zip(steps, steps[1:], steps[2:], strict=False):
         if function.argval not in IMPORT_FUNCTIONS:

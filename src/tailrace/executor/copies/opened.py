@@ -14,7 +14,7 @@ from cloudpickle.cloudpickle import subimport
 
 from tailrace.executor.copies import caches, compiled, generators, rebuilding
 from tailrace.executor.copies.installed import library_options
-from tailrace.executor.copies.installed.settings import Setting, compare
+from tailrace.executor.copies.installed.settings import PackageSetting, compare
 from tailrace.executor.copies.ownership import import_folder
 from tailrace.executor.copies.tables import Table
 
@@ -24,7 +24,7 @@ class Opened:
         self,
         data: bytes,
         tables: Sequence[tuple[Table, bool]],
-        settings: Sequence[Setting] = (),
+        settings: Sequence[PackageSetting] = (),
         generator_places: Sequence[int] = (),
         options: library_options.Options | None = None,
     ) -> None:

@@ -39,7 +39,7 @@ LOCKS: dict[type, Any] = {type(threading.Lock()): threading.Lock, type(threading
 _FUNCTION_ATTRIBUTES = "__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__"
 
 
-class Holder(NamedTuple):
+class Referrer(NamedTuple):
     """A variable or a class, as an error names it."""
 
     name: str
@@ -76,15 +76,15 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(*arguments)
         self._variables = Variables()
         self._cell_names: dict[int, str] = {}
-        self._trial: _Trial | None = None
+        self._trial: _TrialPickler | None = None
         self._registries = Registries(made_by_workers)
-        self.holders: list[Holder] = []
+        self.holders: list[Referrer] = []
         """Those whose contents are being written, with the innermost last."""
 
     def refusal(self, cause: Exception) -> str:
         """After an error: what could not be copied, and the way out."""
         in_modules = [holder for holder in self.holders if holder.module]
-        return (in_modules or self.holders or [Holder("an object in it", None)])[-1].refusal(cause)
+        return (in_modules or self.holders or [Referrer("an object in it", None)])[-1].refusal(cause)
 
     def reducer_override(self, item: Any) -> Any:
         kind = type(item)
@@ -110,7 +110,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_variable(self, variable: Variable) -> Any:
         namespace, value = variable.namespace, self._variables.without_contents(variable.value)
-        self.holders.append(Holder(variable.name, namespace.name if namespace.module else None))
+        self.holders.append(Referrer(variable.name, namespace.name if namespace.module else None))
         return rebuilding.assign, (namespace, variable.name, value, _EndOfHolder())
 
     def _reduce_cell(self, cell: CellType) -> Any:
@@ -118,7 +118,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             contents = {"cell_contents": self._variables.without_contents(cell.cell_contents)}
         except ValueError:  # The variable has no value yet.
             contents = {}
-        self.holders.append(Holder(self._cell_names.get(id(cell), "a variable"), None))
+        self.holders.append(Referrer(self._cell_names.get(id(cell), "a variable"), None))
         return rebuilding.new_cell, (), (contents, _EndOfHolder()), None, None, rebuilding.set_attributes
 
     def _reduce_module(self, module: ModuleType) -> Any:
@@ -167,7 +167,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             with suppress(NameError):
                 members[0]["__annotations__"] = kind.__annotations__
         is_importable = is_in_own_module and kind.__module__ != "__main__"
-        self.holders.append(Holder(kind.__qualname__, kind.__module__ if is_importable else None, True))
+        self.holders.append(Referrer(kind.__qualname__, kind.__module__ if is_importable else None, True))
         pythons.note_sent(kind)
         bases = [base for base in kind.__mro__[1:] if not importable_from(base)]
         watchers = [base for base in bases if "__init_subclass__" in vars(base)]
@@ -215,7 +215,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _why_not(self, value: Any) -> str:
         """Why the value cannot be copied, or nothing if it can."""
-        trial, self._trial = self._trial or _Trial(), None
+        trial, self._trial = self._trial or _TrialPickler(), None
         try:
             trial.subject = value
             trial.dump(value)
@@ -245,7 +245,7 @@ def _is_light(needed: Variable | ModuleType) -> bool:
     if isinstance(needed.value, FunctionType | type | ModuleType):
         return True
     with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
-        _Trial(LIGHT_BYTES).dump(needed)
+        _TrialPickler(LIGHT_BYTES).dump(needed)
         return True
     return False
 
@@ -262,7 +262,7 @@ class _Nowhere:
             raise OverflowError
 
 
-class _Trial(ByValuePickler):
+class _TrialPickler(ByValuePickler):
     """Writes to nowhere, and passes over whatever would need a trial of its own, since that cannot fail."""
 
     slims_classes = False

@@ -16,14 +16,14 @@ import numpy as np
 from tailrace.executor import bytecode
 from tailrace.executor.copies import compiled, generators, jitted, singletons, views
 from tailrace.executor.copies.installed import library_options
-from tailrace.executor.copies.installed.installed_code import Reach
+from tailrace.executor.copies.installed.installed_code import Reachable
 from tailrace.executor.copies.installed.lazy_arrays import LazyArrays
 from tailrace.executor.copies.installed.named_files import NamedFiles
 from tailrace.executor.copies.installed.settings import settings_behind
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.ownership import is_own
-from tailrace.executor.copies.pickler import Holder, importable_from
+from tailrace.executor.copies.pickler import Referrer, importable_from
 from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
 from tailrace.executor.namespaces import closure_of, nested_code
@@ -66,7 +66,7 @@ class Copy:
         self._what, self._functions = what, written.functions
         self._uncopied = written.uncopied
         self._undefined = set(_undefined(self._functions))
-        reach = Reach(written.functions, written.by_name)
+        reach = Reachable(written.functions, written.by_name)
         self._settings, self._options = settings_behind(reach), library_options.take(reach.modules)
         memo = written.memo.copy() if written.generators else {}
         self._generator_places = [memo[id(generator)][0] for generator in written.generators]
@@ -145,9 +145,9 @@ class _Writer(bytecode.Pickler):
         self.generators: list[Any] = []
         self._postponed: list[Variable] = []
         self._jitted: set[int] = set()
-        self._integers: dict[int, Holder] = {}
+        self._integers: dict[int, Referrer] = {}
         super().__init__(self.file, 5, partial(_keep_inside, self.buffers))
-        self.holders.append(Holder("an object in it", None))
+        self.holders.append(Referrer("an object in it", None))
         with refusing(what, self):
             self.dump([*values, _Postponed()])
             self._refuse_addresses()

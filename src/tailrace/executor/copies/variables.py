@@ -16,7 +16,7 @@ from typing import Any
 
 from tailrace.executor.copies import rebuilding
 from tailrace.executor.copies.compiled import own_compiled_module
-from tailrace.executor.copies.names import IMPORT_FUNCTIONS, Import, Read, names_in
+from tailrace.executor.copies.names import IMPORT_FUNCTIONS, DottedName, Import, names_in
 from tailrace.executor.copies.ownership import import_folder, is_library, is_own, with_parents
 from tailrace.executor.namespaces import closure_of
 
@@ -185,7 +185,7 @@ def dotted_names(function: FunctionType, with_globals: bool = True) -> Iterator[
     # Code that lies elsewhere may use what is bound to a global variable, and an unused import must work too.
     used = {read.variable for read in names.reads}
     others = [found.variable for found, _ in imports if not (found.is_local and found.variable in used)]
-    for read in (*names.reads, *(Read(name, (), False) for name in others)):
+    for read in (*names.reads, *(DottedName(name, (), False) for name in others)):
         scope = enclosing if not read.is_global else function.__globals__ if with_globals else {}
         if read.variable in scope:
             yield scope[read.variable], read.attributes

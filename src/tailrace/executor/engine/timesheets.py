@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from tailrace.net.activity import Account
+from tailrace.net.activity import StepTimes
 from tailrace.net.system.proc_files import ProcFile
 
 SETTLED_STEPS = 3
@@ -44,7 +44,7 @@ class _Spent:
 class Timesheet:
     """That of one pipeline."""
 
-    def __init__(self, account: Account) -> None:
+    def __init__(self, account: StepTimes) -> None:
         self._account, self.spent = account, _Spent()
         self.wall_ns, self.applying_ns = Counter[int](), Counter[int]()
         """By unfinished step: the time of the rounds that worked on it, and of its calls of `apply`."""

@@ -9,8 +9,8 @@ import numpy as np
 
 from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.simd import binding, programs
+from tailrace.simd.programs import KernelProgram as KernelProgram
 from tailrace.simd.programs import Output
-from tailrace.simd.programs import Program as Program
 from tailrace.simd.programs import cost as cost
 
 
@@ -69,13 +69,13 @@ class Chain:
         assert program, "NumPy has to do this reduction"
         return run(program, [*map(readable, operands)])
 
-    def program(self, dtype: np.dtype[Any] | None = None) -> Program:
+    def program(self, dtype: np.dtype[Any] | None = None) -> KernelProgram:
         """The program that stores the values."""
         if (key := dtype or self.dtype) not in self._programs:
             self._programs[key] = self._ending("values", key)
         return self._programs[key]  # type: ignore[no-any-return]
 
-    def reducing(self, reducer: Reducer) -> Program | None:
+    def reducing(self, reducer: Reducer) -> KernelProgram | None:
         """The program whose output is the reducer's partial result, if there can be one."""
         if reducer not in self._programs:
             kind = "variance" if isinstance(reducer, Variance) else _KINDS.get(reducer.ufunc, "")
@@ -84,11 +84,11 @@ class Chain:
             self._programs[reducer] = self._ending(kind, reducer.dtype, reducer.axes) if fits else None
         return self._programs[reducer]  # type: ignore[no-any-return]
 
-    def _ending(self, kind: str, dtype: np.dtype[Any], axes: tuple[int, ...] = ()) -> Program:
+    def _ending(self, kind: str, dtype: np.dtype[Any], axes: tuple[int, ...] = ()) -> KernelProgram:
         steps = [programs.Step(function.__name__, own.name, slots) for (function, slots), own in self._typed]
         steps.append(programs.Step("astype", self.dtype.name, (self.operands + len(steps) - 1,)))
         output = Output(kind, (self.operands + len(self.steps),), dtype.name)
-        return Program(self.operands, (*steps,), (output,), axes)
+        return KernelProgram(self.operands, (*steps,), (output,), axes)
 
     @cached_property
     def _programs(self) -> dict[Any, Any]:
@@ -115,7 +115,7 @@ def identity(dtype: np.dtype[Any]) -> Chain:
     return Chain(1, (), dtype)
 
 
-def run(program: Program, operands: Sequence[Array], out: Array | None = None) -> Array:
+def run(program: KernelProgram, operands: Sequence[Array], out: Array | None = None) -> Array:
     """Returns a program's one output."""
     (out,), flags = binding.run(program, operands, out)
     report(flags)

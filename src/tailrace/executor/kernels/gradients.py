@@ -13,7 +13,7 @@ from tailrace.executor.kernels import ranges
 from tailrace.executor.kernels.chains import DTYPES, FEW_ELEMENTS, READABLE, Chain, report
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.scanning import MOST_ARRAYS
-from tailrace.simd.binding import Bound, Box, Layout, bind_boxes, order_of
+from tailrace.simd.binding import Bound, Box, OperandLayout, bind_boxes, order_of
 
 _CENTRAL_DIFFERENCE = ((np.subtract, (0, 1)), (np.divide, (3, 2)))
 _WEIGHTED_SUM = (
@@ -39,7 +39,7 @@ def gradient(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any, 
         return _by_numpy(axis, edge_order, start, kept, spacing, whole)
     wanted, distances = range(count)[kept], (spacing.dtype, spacing.shape, spacing.tobytes())
     planes = range(wanted[0], wanted[-1] + 1)
-    kernel, weights = _kernel(axis, int(edge_order), start, planes, distances, *map(Layout.of, chunks))
+    kernel, weights = _kernel(axis, int(edge_order), start, planes, distances, *map(OperandLayout.of, chunks))
     (slopes,) = kernel.empty()
     report(kernel.run(*chunks, weights, slopes))
     return slopes if wanted.step == 1 else _planes(slopes, axis, slice(None, None, wanted.step))
@@ -73,7 +73,7 @@ def _by_numpy(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any,
 
 @lru_cache(256)
 def _kernel(
-    axis: int, edge_order: int, start: int, planes: range, distances: Any, *chunks: Layout
+    axis: int, edge_order: int, start: int, planes: range, distances: Any, *chunks: OperandLayout
 ) -> tuple[Bound, Array]:
     """The kernel for some planes of the chunks, and its last operand, which has three numbers a plane."""
     spacing = np.frombuffer(distances[2], distances[0]).reshape(distances[1])
@@ -86,7 +86,7 @@ def _kernel(
     }
     shape = (*largest.shape[:axis], len(planes), *largest.shape[axis + 1 :])
     weights, boxes = np.zeros((3, len(planes))), []
-    line = Layout(
+    line = OperandLayout(
         weights.dtype, (len(planes), *[1] * len(shape[axis + 1 :])), (weights.itemsize,) * len(shape[axis:])
     )
     # Between two cuts, the planes lie in one chunk, and so do their neighbours on either side.
@@ -106,7 +106,7 @@ def _kernel(
         lengths, corner = [*shape], [0] * len(shape)
         lengths[axis], corner[axis] = end - first, done
         boxes.append(Box(programs[len(shifts)], (*lengths,), (*operands,), (*places,), (*corner,)))
-    return bind_boxes(boxes, [*chunks, Layout.of(weights)], shape, order_of([largest])), weights
+    return bind_boxes(boxes, [*chunks, OperandLayout.of(weights)], shape, order_of([largest])), weights
 
 
 @np.errstate(all="ignore")

@@ -5,7 +5,7 @@ from functools import cache
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import DOUBLE, Chain, Program, Step
+from tailrace.executor.kernels.chains import DOUBLE, Chain, KernelProgram, Step
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.scanning import Pending
 
@@ -47,7 +47,7 @@ def _as_pairs(values: Array) -> Array:
 
 
 @cache
-def _trapezoids(count: int) -> Program:
+def _trapezoids(count: int) -> KernelProgram:
     """The program that does `mean = (previous + step) * a + mean * b` this many times, in one pass.
 
     Its operands are the steps, latest first, then the first mean, and then `a` and `b` of each update.

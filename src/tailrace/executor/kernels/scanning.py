@@ -20,12 +20,12 @@ from tailrace.simd.binding import (
     UNDERFLOWED,
     Bound,
     Box,
-    Layout,
+    OperandLayout,
     bind,
     bind_boxes,
     order_of,
 )
-from tailrace.simd.programs import FOLDS, Program
+from tailrace.simd.programs import FOLDS, KernelProgram
 
 MOST_ARRAYS = 90
 """A kernel takes no more than this, and its output."""
@@ -61,7 +61,7 @@ class Scan:
 class Pass(NamedTuple):
     """A function of arrays that only runs a program. The other fields are as in a `Scan`."""
 
-    program: Program
+    program: KernelProgram
     operands: Callable[..., Sequence[Array]]
     inputs: Sequence[int | None]
     """For each operand: the number of the input that it is a view of, if it is one."""
@@ -76,7 +76,9 @@ class Pass(NamedTuple):
             places.append(
                 None if number is None or array.size <= 1 else (number, _offset(array, inputs[number]))
             )
-        return Scan(bind(self.program, [*map(Layout.of, arrays)]), (*places,), self.operands, *self[3:])
+        return Scan(
+            bind(self.program, [*map(OperandLayout.of, arrays)]), (*places,), self.operands, *self[3:]
+        )
 
 
 @dataclass(slots=True)
@@ -92,10 +94,12 @@ class Pending:
     """The kernel's operands, and then its output, which is the value or a view of all of it."""
 
     @staticmethod
-    def of(value: Array, program: Program, operands: Sequence[Any], out: Array) -> "Pending":
+    def of(value: Array, program: KernelProgram, operands: Sequence[Any], out: Array) -> "Pending":
         arrays = [*map(readable, operands)]
         return Pending(
-            value, bind(program, [*map(Layout.of, arrays)], None, [Layout.of(out)]), [*arrays, out]
+            value,
+            bind(program, [*map(OperandLayout.of, arrays)], None, [OperandLayout.of(out)]),
+            [*arrays, out],
         )
 
     def run(self) -> Array:
@@ -181,7 +185,9 @@ def in_boxes(
         for n, (view, x) in enumerate(
             zip(found.operands(*[part for _, part in parts]), found.inputs, strict=True)
         ):
-            layouts.append(Layout.of(view) if x is None else Layout(view.dtype, shapes[x], view.strides))
+            layouts.append(
+                OperandLayout.of(view) if x is None else OperandLayout(view.dtype, shapes[x], view.strides)
+            )
             source = len(chunks) + numbers.index(n) if x is None else parts[x][0]
             places.append(
                 (source, 0 if x is None or chunks[source].size == 1 else _offset(view, chunks[source]))
@@ -189,12 +195,14 @@ def in_boxes(
         start = tuple([span.start for span in spans])
         described.append(Box(found.program, (*map(len, spans),), (*layouts,), (*places,), start))
     order = order_of(max(described, key=lambda box: prod(box.shape)).operands)
-    bound = bind_boxes(described, [*map(Layout.of, operands(*chunks))], np.broadcast_shapes(*shapes), order)
+    bound = bind_boxes(
+        described, [*map(OperandLayout.of, operands(*chunks))], np.broadcast_shapes(*shapes), order
+    )
     return Scan(bound, (*[(n, 0) for n in range(len(chunks))], *[None] * len(numbers)), operands, *found[3:])
 
 
 def _scattering(piece: Array, feature_axes: tuple[int, ...], rank: int | None) -> Scan | None:
-    if not (piece.flags.aligned and (bound := scatter_kernel(Layout.of(piece), feature_axes, rank))):
+    if not (piece.flags.aligned and (bound := scatter_kernel(OperandLayout.of(piece), feature_axes, rank))):
         return None
     samples = piece.size // bound.outputs[0].shape[1]
     return Scan(bound, ((0, 0),), lambda piece: [piece], partial(Moments, samples))

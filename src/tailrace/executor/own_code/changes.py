@@ -20,7 +20,7 @@ from tailrace.executor.own_code.noise import Noise
 from tailrace.protocol.state.fresh_copies import Copies
 
 
-class Changes:
+class CopyWatcher:
     """Watches the copies that one load of a program has opened."""
 
     def __init__(self, copies: Iterable[Opened] = ()) -> None:

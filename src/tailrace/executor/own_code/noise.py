@@ -31,7 +31,7 @@ WITHOUT_SEED = (
 
 
 @dataclass(eq=False)
-class _Task:
+class _RunningTask:
     """What is running, as far as noise is concerned."""
 
     step: int = 0
@@ -45,14 +45,14 @@ class _Task:
         return secrets.randbits(63)
 
 
-_TASK = ContextVar[_Task | None]("task")
-_running: list[_Task] = []
+_TASK = ContextVar[_RunningTask | None]("task")
+_running: list[_RunningTask] = []
 """The tasks with a block. The threads that they start have no `_TASK`, and take the last of these."""
 _SEEDING = RLock()
 
 
 @contextmanager
-def _doing(task: _Task | None) -> Iterator[None]:
+def _doing(task: _RunningTask | None) -> Iterator[None]:
     token = _TASK.set(task)
     try:
         yield
@@ -62,12 +62,12 @@ def _doing(task: _Task | None) -> Iterator[None]:
 
 def in_step(step: int) -> AbstractContextManager[None]:
     """A context for the tasks of a step. Those that have noise enter `in_block` too."""
-    return _doing(_Task(int(step), refusal=WITHOUT_BLOCK))
+    return _doing(_RunningTask(int(step), refusal=WITHOUT_BLOCK))
 
 
 def refusing(refusal: str) -> AbstractContextManager[None]:
     """A context in which a draw raises ValueError."""
-    return _doing(_Task(refusal=refusal))
+    return _doing(_RunningTask(refusal=refusal))
 
 
 def on_trial(function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Any:
@@ -79,7 +79,7 @@ def on_trial(function: Callable[..., Any], /, *arguments: Any, **keywords: Any) 
 @contextmanager
 def in_block(block: tuple[int, ...]) -> Iterator[None]:
     outer = _TASK.get(None)
-    _running.append(task := _Task(outer.step if outer else 0, block))
+    _running.append(task := _RunningTask(outer.step if outer else 0, block))
     try:
         with _doing(task):
             yield
@@ -87,7 +87,7 @@ def in_block(block: tuple[int, ...]) -> Iterator[None]:
         _running.remove(task)
 
 
-def _present_task() -> _Task | None:
+def _present_task() -> _RunningTask | None:
     return _TASK.get(next(reversed(_running), None))
 
 

@@ -32,7 +32,7 @@ from tailrace.net.system.memfd import memfd
 from tailrace.protocol.restarts.reads import VARIABLE_NAMES
 
 
-class Kind(StrEnum):
+class ReadKind(StrEnum):
     """The context of a path is the folder that it starts from, if it is relative."""
 
     READ = "r"
@@ -68,8 +68,8 @@ class Kind(StrEnum):
     """The process has asked what is not fully observed: another program, a server, or its host's name."""
 
 
-class Event(NamedTuple):
-    kind: Kind
+class ReadEvent(NamedTuple):
+    kind: ReadKind
     context: str
     name: str
 
@@ -153,7 +153,7 @@ class EventLog:
             if (is_question or str(path).endswith(".py")) and self._is_analysts(start, _PATH_TESTERS):
                 asker = _first_outside(_PATH_TESTERS, start) or start
                 if not only_decides_on_mkdir(asker.f_code, asker.f_lasti):
-                    self._note_path(Kind.OWN_EXISTS, path)
+                    self._note_path(ReadKind.OWN_EXISTS, path)
         return ask(path, *arguments, **options)
 
     def _is_analysts(self, call: FrameType, through: Set[str]) -> bool:
@@ -167,7 +167,9 @@ class EventLog:
 
         def note(field: str, status: os.stat_result) -> None:
             if self._switch.value >= 0 and (caller := _first_outside({"genericpath"}, sys._getframe(2))):
-                self._note(Kind.FIELD, caller.f_code.co_filename, f"{field} {status.st_dev} {status.st_ino}")
+                self._note(
+                    ReadKind.FIELD, caller.f_code.co_filename, f"{field} {status.st_dev} {status.st_ino}"
+                )
 
         def observe_attribute(name: str) -> None:
             original, field = getattr(os.stat_result, name), name.split("_")[1]
@@ -198,7 +200,7 @@ class EventLog:
         """Python asks this finder last. The import has failed, and counts as failed opens of its files."""
         if self._switch.value >= 0 and self._is_analysts(sys._getframe(1), {"importlib"}):
             for folder, suffix in product(folders or sys.path, ("", ".py", *EXTENSION_SUFFIXES)):
-                self._note_path(Kind.READ, os.path.join(folder, name.rpartition(".")[2] + suffix))
+                self._note_path(ReadKind.READ, os.path.join(folder, name.rpartition(".")[2] + suffix))
 
     @property
     def is_on(self) -> bool:
@@ -220,24 +222,24 @@ class EventLog:
         if not self._is_importing_a_library(caller):
             raise PermissionError(f"{event} is not allowed here")
 
-    def take(self) -> list[Event]:
+    def take(self) -> list[ReadEvent]:
         """Empties the log."""
         return self.read(empties=True)
 
-    def read(self, *, empties: bool = False) -> list[Event]:
+    def read(self, *, empties: bool = False) -> list[ReadEvent]:
         if not (size_bytes := os.lseek(self._file, 0, os.SEEK_END)):
             return []
         fields = os.fsdecode(os.pread(self._file, size_bytes, 0)).split("\0")
         if empties:
             os.ftruncate(self._file, 0)
         pairs = zip(fields[::2], fields[1::2], strict=False)
-        return [Event(Kind(head[0]), head[1:], name) for head, name in pairs]
+        return [ReadEvent(ReadKind(head[0]), head[1:], name) for head, name in pairs]
 
-    def _note(self, kind: Kind, context: str, name: str) -> None:
+    def _note(self, kind: ReadKind, context: str, name: str) -> None:
         if "\0" not in name:
             os.write(self._file, os.fsencode(f"{kind}{context}\0{name}\0"))
 
-    def _note_path(self, kind: Kind, path: Any) -> None:
+    def _note_path(self, kind: ReadKind, path: Any) -> None:
         self._note(kind, "" if os.path.isabs(path) else self._getcwd(), os.fsdecode(path))
 
     def _note_call(self, event: str, arguments: tuple[Any, ...], caller: FrameType) -> None:
@@ -245,35 +247,35 @@ class EventLog:
         match event, *arguments:
             case "open", path, *_ if package in _HOUSEKEEPERS and str(path).endswith((".py", ".pyc")):
                 if not self._is_analysts(caller, _SOURCE_READERS):
-                    self._note_path(Kind.HOUSEKEEPING, path)
+                    self._note_path(ReadKind.HOUSEKEEPING, path)
             case "exec", CodeType(co_filename=path) if package == "importlib" and path.endswith(".py"):
-                self._note_path(Kind.MODULE, path)
+                self._note_path(ReadKind.MODULE, path)
             case (("os.listdir" | "os.scandir"), int(descriptor)):
                 if self._is_analysts(caller, {"os"}):
-                    self._note_path(Kind.LIST, os.readlink(f"/proc/self/fd/{descriptor}"))
+                    self._note_path(ReadKind.LIST, os.readlink(f"/proc/self/fd/{descriptor}"))
             case (("os.listdir" | "os.scandir"), path):
                 is_for_pattern = package in _GLOBBERS and caller.f_code.co_name not in ("iterdir", "walk")
                 if package in _HOUSEKEEPERS or is_for_pattern:
-                    self._note_path(Kind.HOUSEKEEPING, path or ".")
+                    self._note_path(ReadKind.HOUSEKEEPING, path or ".")
                 if package == "pkgutil" and self._is_analysts(caller, {"pkgutil"}):
                     for modules in _MODULE_PATTERNS:
-                        self._note_path(Kind.GLOB, os.path.join(glob.escape(path), modules))
+                        self._note_path(ReadKind.GLOB, os.path.join(glob.escape(path), modules))
             case "glob.glob/2", pattern, _, folder, _:
-                self._note_path(Kind.GLOB, os.path.join(glob.escape(folder or ""), os.fsdecode(pattern)))
+                self._note_path(ReadKind.GLOB, os.path.join(glob.escape(folder or ""), os.fsdecode(pattern)))
             case "pathlib.Path.glob", folder, pattern:
-                self._note_path(Kind.GLOB_WITH_HIDDEN, os.path.join(glob.escape(folder), pattern))
+                self._note_path(ReadKind.GLOB_WITH_HIDDEN, os.path.join(glob.escape(folder), pattern))
             case "pathlib.Path.rglob", folder, pattern:
-                self._note_path(Kind.GLOB_WITH_HIDDEN, os.path.join(glob.escape(folder), "**", pattern))
+                self._note_path(ReadKind.GLOB_WITH_HIDDEN, os.path.join(glob.escape(folder), "**", pattern))
             # The dynamic loader opens compiled code without the C library.
             case ("import", _, path, *_) | ("ctypes.dlopen", path) if path and "/" in os.fsdecode(path):
-                self._note_path(Kind.READ, path)
+                self._note_path(ReadKind.READ, path)
             case _ if event in (*_STARTS_A_PROGRAM, "socket.gethostname"):
                 if not self._is_importing_a_library(caller):
-                    self._note(Kind.EXTERNAL, "", "")
+                    self._note(ReadKind.EXTERNAL, "", "")
 
     def _note_variable(self, name: object) -> None:
         if caller := _first_outside(_VARIABLE_GETTERS, sys._getframe(2)):
-            kind = Kind.VARIABLE_AT_IMPORT if self._is_importing_a_library(caller) else Kind.VARIABLE
+            kind = ReadKind.VARIABLE_AT_IMPORT if self._is_importing_a_library(caller) else ReadKind.VARIABLE
             self._note(
                 kind, caller.f_code.co_filename, os.fsdecode(name) if isinstance(name, bytes) else str(name)
             )

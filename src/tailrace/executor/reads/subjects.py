@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple, cast
 
 from tailrace.executor.copies.ownership import files_of_small_package, is_library
-from tailrace.executor.reads.events import Event, Kind
+from tailrace.executor.reads.events import ReadEvent, ReadKind
 from tailrace.executor.reads.fingerprints import FROM_START, IN_TEMPORARY, batch_folders
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import Subject
@@ -73,61 +73,69 @@ class Picker:
         self._asked: dict[Path, Subject] = {}
         """The folders whose presence the analyst's code has asked about."""
 
-    def pick(self, events: Iterable[Event]) -> Observed:
+    def pick(self, events: Iterable[ReadEvent]) -> Observed:
         observed, counts = Observed(), Counter(events)
-        by_kind: dict[Kind, dict[Path, Event]] = {kind: {} for kind in Kind}
+        by_kind: dict[ReadKind, dict[Path, ReadEvent]] = {kind: {} for kind in ReadKind}
         uses: list[_FieldUse] = []
         for event, count in counts.items():
-            if event.kind is Kind.EXTERNAL:
+            if event.kind is ReadKind.EXTERNAL:
                 observed.is_complete = False
-            elif event.kind is Kind.UPDATE:
+            elif event.kind is ReadKind.UPDATE:
                 observed.dates_at_opening_ns.setdefault(int(event.name), int(event.context))
-            elif event.kind in (Kind.FIELD, Kind.STATUS_IN_C):
+            elif event.kind in (ReadKind.FIELD, ReadKind.STATUS_IN_C):
                 uses += _field_uses(event)
-            elif event.kind in (Kind.VARIABLE, Kind.VARIABLE_AT_IMPORT, Kind.VARIABLE_IN_C):
+            elif event.kind in (ReadKind.VARIABLE, ReadKind.VARIABLE_AT_IMPORT, ReadKind.VARIABLE_IN_C):
                 _add_variable(observed, event)
-            elif event.kind is Kind.MODULE or count > counts[event._replace(kind=Kind.HOUSEKEEPING)]:
+            elif event.kind is ReadKind.MODULE or count > counts[event._replace(kind=ReadKind.HOUSEKEEPING)]:
                 if path := _analysts_path(event):
                     by_kind[event.kind][path] = event
-                elif event.kind is Kind.READ and _may_be_data(event.name):
+                elif event.kind is ReadKind.READ and _may_be_data(event.name):
                     observed.incidental.add(self._subject("file", event))
-        for path, event in by_kind[Kind.READ].items():
+        for path, event in by_kind[ReadKind.READ].items():
             observed.subjects.add(subject := self._subject("file", event))
-            if path in by_kind[Kind.WRITE]:
+            if path in by_kind[ReadKind.WRITE]:
                 observed.written.add(subject)
             if path not in self._used and len(self._used) < 10 * reads.MOST_COMPARED:
                 self._used |= {path, *path.parents}
-        observed.subjects |= {self._subject("module", event) for event in by_kind[Kind.MODULE].values()}
-        observed.subjects |= {self._subject("link", event) for event in by_kind[Kind.LINK].values()}
-        self._add_listings(observed, "listing", [*by_kind[Kind.GLOB].values()])
-        entries = [*by_kind[Kind.GLOB_WITH_HIDDEN].values(), *map(_as_pattern, by_kind[Kind.LIST].values())]
+        observed.subjects |= {self._subject("module", event) for event in by_kind[ReadKind.MODULE].values()}
+        observed.subjects |= {self._subject("link", event) for event in by_kind[ReadKind.LINK].values()}
+        self._add_listings(observed, "listing", [*by_kind[ReadKind.GLOB].values()])
+        entries = [
+            *by_kind[ReadKind.GLOB_WITH_HIDDEN].values(),
+            *map(_as_pattern, by_kind[ReadKind.LIST].values()),
+        ]
         self._add_listings(observed, "entries", entries)
         self._add_presences(observed, by_kind)
         if uses:
             self._add_fields(observed, uses, by_kind)
         return observed
 
-    def _add_listings(self, observed: Observed, kind: reads.Kind, listings: list[Event]) -> None:
+    def _add_listings(self, observed: Observed, kind: reads.Kind, listings: list[ReadEvent]) -> None:
         observed.subjects |= {subject for event in listings for subject in self._narrowed(kind, event)}
         observed.incidental |= {self._subject(kind, event) for event in listings}
 
-    def _add_presences(self, observed: Observed, by_kind: dict[Kind, dict[Path, Event]]) -> None:
-        for path in by_kind[Kind.EXISTS].keys() - by_kind[Kind.READ].keys():
-            subject, is_folder = self._subject("presence", by_kind[Kind.EXISTS][path]), os.path.isdir(path)
+    def _add_presences(self, observed: Observed, by_kind: dict[ReadKind, dict[Path, ReadEvent]]) -> None:
+        for path in by_kind[ReadKind.EXISTS].keys() - by_kind[ReadKind.READ].keys():
+            subject, is_folder = (
+                self._subject("presence", by_kind[ReadKind.EXISTS][path]),
+                os.path.isdir(path),
+            )
             # Python looks for modules and their sources, and any code for folders on its way to a file.
-            if (is_folder or path.suffix == ".py") and path not in by_kind[Kind.OWN_EXISTS]:
+            if (is_folder or path.suffix == ".py") and path not in by_kind[ReadKind.OWN_EXISTS]:
                 continue
             if is_folder and len(self._asked) < reads.MOST_COMPARED:
                 self._asked[path] = subject
-            if not (path in by_kind[Kind.WRITE] or path.name.startswith("<")):
+            if not (path in by_kind[ReadKind.WRITE] or path.name.startswith("<")):
                 observed.subjects.add(subject)
         # A folder that the code makes or writes to is its output.
-        for folder in self._asked.keys() & {x for path in by_kind[Kind.WRITE] for x in (path, *path.parents)}:
+        for folder in self._asked.keys() & {
+            x for path in by_kind[ReadKind.WRITE] for x in (path, *path.parents)
+        }:
             observed.subjects.add(self._asked[folder])
             observed.written.add(self._asked[folder])
 
     def _add_fields(
-        self, observed: Observed, uses: list[_FieldUse], by_kind: dict[Kind, dict[Path, Event]]
+        self, observed: Observed, uses: list[_FieldUse], by_kind: dict[ReadKind, dict[Path, ReadEvent]]
     ) -> None:
         """The result of a `stat` has no path, so its file is looked for among those that the code named.
 
@@ -137,17 +145,17 @@ class Picker:
         by_file = defaultdict(list)
         for use in uses:
             by_file[use.file].append(use)
-        for path, event in (by_kind[Kind.READ] | by_kind[Kind.EXISTS]).items():
+        for path, event in (by_kind[ReadKind.READ] | by_kind[ReadKind.EXISTS]).items():
             is_unopened = path not in self._used and self._subject("presence", event) in observed.subjects
             with suppress(OSError):
                 status = path.stat()
                 for use in by_file[f"{status.st_dev} {status.st_ino}"]:
                     if use.is_in_own_python or is_unopened:
                         observed.subjects.add(subject := self._subject(use.field, event))
-                        if path in by_kind[Kind.WRITE]:
+                        if path in by_kind[ReadKind.WRITE]:
                             observed.written.add(subject)
 
-    def _subject(self, kind: reads.Kind, event: Event) -> Subject:
+    def _subject(self, kind: reads.Kind, event: ReadEvent) -> Subject:
         """A relative path stays relative, since the next run's workers may start in another folder."""
         folders = *self._folders, event.context
         start, temporary, folder = map(glob.escape, folders) if kind == "listing" else folders
@@ -158,7 +166,7 @@ class Picker:
             return Subject(kind, f"{IN_TEMPORARY}{path.relative_to(temporary)}")
         return Subject(kind, str(path))
 
-    def _narrowed(self, kind: reads.Kind, listing: Event) -> Iterator[Subject]:
+    def _narrowed(self, kind: reads.Kind, listing: ReadEvent) -> Iterator[Subject]:
         """Code that lists all names, and opens only those with some endings, depends on those alone.
 
         So a log that appears among its tables is no change. Nor is a hidden file with another ending.
@@ -173,25 +181,25 @@ class Picker:
             yield self._subject(kind, listing._replace(name=listing.name + glob.escape(ending)))
 
 
-def _field_uses(event: Event) -> list[_FieldUse]:
-    if event.kind is Kind.FIELD:
+def _field_uses(event: ReadEvent) -> list[_FieldUse]:
+    if event.kind is ReadKind.FIELD:
         name, file = event.name.split(maxsplit=1)
         return [_FieldUse(cast(reads.Kind, name), file, not is_library(event.context))]
     # Nothing shows which fields machine code takes.
     return [_FieldUse("size", event.name, False), _FieldUse("mtime", event.name, False)]
 
 
-def _as_pattern(listing: Event) -> Event:
+def _as_pattern(listing: ReadEvent) -> ReadEvent:
     return listing._replace(name=os.path.join(glob.escape(listing.name), "*"))
 
 
 @lru_cache(4 * reads.MOST_COMPARED)
-def _analysts_path(event: Event) -> Path | None:
+def _analysts_path(event: ReadEvent) -> Path | None:
     """None if it belongs to the system, to Python or to an installed package."""
     path = Path(event.context, event.name)
     is_systems = f"{path}/".startswith(_SYSTEM_FOLDERS) and not path.is_relative_to("/dev/shm")
     is_installed = path.name and (is_library(str(path)) or _is_in_librarys_cache(path))
-    is_pythons = "__pycache__" in path.parts or (event.kind is not Kind.LIST and event.name in sys.path)
+    is_pythons = "__pycache__" in path.parts or (event.kind is not ReadKind.LIST and event.name in sys.path)
     is_landmark = _PYTHONS_LANDMARK.fullmatch(path.name)
     return None if is_systems or is_installed or is_pythons or is_landmark else path
 
@@ -211,15 +219,15 @@ def _may_be_data(path: str) -> bool:
     return not (is_code or ".dist-info/" in path or path.startswith(_MACHINE_FOLDERS))
 
 
-def _add_variable(observed: Observed, event: Event) -> None:
+def _add_variable(observed: Observed, event: ReadEvent) -> None:
     subject = Subject("variable", event.name)
     if event.name == "TMPDIR":  # What the code reads in that folder counts in its place.
-        if event.kind is Kind.VARIABLE:
+        if event.kind is ReadKind.VARIABLE:
             observed.incidental.add(subject)
-    elif event.kind is Kind.VARIABLE_IN_C:
+    elif event.kind is ReadKind.VARIABLE_IN_C:
         if not event.name.startswith(_FORTRAN_SETTINGS) and _is_own_machine_code(event.context):
             observed.subjects.add(subject)
-    elif event.kind is Kind.VARIABLE:
+    elif event.kind is ReadKind.VARIABLE:
         (observed.subjects if may_be_analysts(event.context) else observed.incidental).add(subject)
     elif may_be_analysts(event.context):
         observed.incidental.add(subject)
@@ -248,5 +256,5 @@ def _is_own_machine_code(address: str) -> bool:
     info = (ctypes.c_char_p * 4)()
     ctypes.CDLL(None).dladdr(ctypes.c_void_p(int(address, 16)), info)
     file = os.fsdecode(info[0] or b"")
-    is_own = file.endswith(".so") and _analysts_path(Event(Kind.READ, os.getcwd(), file))
+    is_own = file.endswith(".so") and _analysts_path(ReadEvent(ReadKind.READ, os.getcwd(), file))
     return bool(is_own) or os.path.basename(file).startswith(_FORTRAN_RUNTIMES)

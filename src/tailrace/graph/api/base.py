@@ -153,6 +153,6 @@ class ArrayBase(Unchanging):
     def time_step_of_rate(self, order: int, lag: int) -> Self:
         """What its derivative of this order divides by, `lag` steps ago."""
         own = rates.spans_behind(self.expression)
-        spans = sorted(own if len(own) == 1 else {rates.Span(), *own})
-        wider = [rates.Span(latest + lag, earliest + lag + order) for latest, earliest in spans]
+        spans = sorted(own if len(own) == 1 else {rates.LagRange(), *own})
+        wider = [rates.LagRange(latest + lag, earliest + lag + order) for latest, earliest in spans]
         return self.derive(rates.mean_time_step(wider))

@@ -9,7 +9,7 @@ import numpy as np
 
 from tailrace.executor.program import CALL, LITERAL
 from tailrace.graph.blockwise.calls import OBJECT_CHUNKING, Chunking
-from tailrace.graph.blockwise.scans import Scan, Scanned, State
+from tailrace.graph.blockwise.scans import ScanCall, Scanned, State
 from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.gather import whole_steps
 from tailrace.graph.ir.history import Ticks
@@ -56,6 +56,6 @@ class AppliedScan(Scanned):
             return graph.add(CALL, (itemgetter(place),), [graph.known[key]], nbytes, COORDINATOR)
 
         state.update = lambda graph, _, __: part(0, state.view().nbytes, graph)
-        scan = Scan(arguments, [state], keys=[""])
+        scan = ScanCall(arguments, [state], keys=[""])
         super().__init__(scan, ticks, like, lambda graph, _, __: part(1, self.view().nbytes, graph))
         self.construction = partial(AppliedScan, function, initial, arguments, shape, dtype)

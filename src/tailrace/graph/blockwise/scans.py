@@ -68,7 +68,7 @@ class State(Field):
 
 
 @dataclass(eq=False)
-class Scan:
+class ScanCall:
     """One call of `scan`."""
 
     arguments: Sequence[Expression]
@@ -87,7 +87,7 @@ class Scan:
     """The shape that `mark_sketch` has given."""
 
 
-class Output(Derived):
+class ReturnedValue(Derived):
     """One value that the function of a `map` or a `scan` has returned."""
 
     in_whole_cells = True
@@ -116,13 +116,13 @@ class Output(Derived):
         return graph.add(CALL, details, [tasks], self.nbytes(regions))
 
 
-class Scanned(Output):
+class Scanned(ReturnedValue):
     """An output of a scan. Its past cannot be computed again, so a lag carries it along.
 
     After a window, the window's gate says at which steps there is an output. Otherwise the ticks do.
     """
 
-    def __init__(self, scan: Scan, ticks: Ticks, like: Chunking, make: Make, trace: Any = None) -> None:
+    def __init__(self, scan: ScanCall, ticks: Ticks, like: Chunking, make: Make, trace: Any = None) -> None:
         super().__init__(ticks.arguments, like, make)
         self.scan, self.trace = scan, trace
         self.static, self.stateful, self.repeats = False, True, True
@@ -177,7 +177,7 @@ def scan_expressions(advance: Callable[[Any, Any], Any], initial: Callable[[Any]
     after, output = advance(nested.fill(skeleton, *(state.view() for state in states)), step)
     for state, update in zip(states, nested.split(after, Expression)[1], strict=True):
         state.update = _making(update)
-    scan = Scan(arguments, states, follows_clock=clocks.is_following(advance), keys=[*keys_of(start)])
+    scan = ScanCall(arguments, states, follows_clock=clocks.is_following(advance), keys=[*keys_of(start)])
     skeleton, outputs = nested.split(output, Expression)
     fields = [Scanned(scan, ticks, Chunking.of(x), _making(x)) for x in outputs]
     for scanned in fields:
@@ -204,7 +204,7 @@ def keys_of(state: Any, path: str = "") -> Iterator[str]:
         yield from keys_of(item, f"{path}[{key!r}]")
 
 
-def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:
+def scans_behind(expressions: Sequence[Expression]) -> list[ScanCall]:
     """Returns the scans that the expressions depend on, in the order in which they were written."""
     found = {field.scan for field in fields_behind(expressions) if isinstance(field, Scanned)}
     return sorted(found, key=lambda scan: scan.order)
@@ -230,7 +230,7 @@ def mark_sketch(outputs: Any, shape: tuple[int, ...]) -> None:
     _scan_of(outputs).sketched = shape
 
 
-def _scan_of(outputs: Any) -> Scan:
+def _scan_of(outputs: Any) -> ScanCall:
     scanned = nested.split(outputs, Expression)[1][0].views[0].field
     assert isinstance(scanned, Scanned)
     return scanned.scan

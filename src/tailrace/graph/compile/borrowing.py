@@ -18,7 +18,7 @@ from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import AnalysisSpec, Loan
 
 
-class _Outline:
+class _ProgramOutline:
     """A program's tasks, with a digest in the place of each function and constant."""
 
     def __init__(self, spec: AnalysisSpec) -> None:
@@ -62,7 +62,7 @@ def _digest(pickled: bytes) -> str:
 
 def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisSpec | None:
     """The peek as it runs on that pipeline's state, or None if the state lacks something that it needs."""
-    own, other = outlines = [_Outline(peek), _Outline(lender)]
+    own, other = outlines = [_ProgramOutline(peek), _ProgramOutline(lender)]
     count = 0
     while count != (count := len({form for outline in outlines for form in outline.classes.values()})):
         classes: dict[Hashable, int] = {}

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from rich.filesize import decimal
 
-from tailrace.graph.compile.traffic import Reader, Sent, Traffic, readers_of
+from tailrace.graph.compile.traffic import ReadingPipeline, Sent, TileTraffic, readers_of
 from tailrace.graph.rules.timeline import describe
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
@@ -28,7 +28,7 @@ _SIGNS = {
 }
 
 
-class Reading(Struct, frozen=True):
+class ArrayReading(Struct, frozen=True):
     """What a job reads of one array, on a step that all its analyses use."""
 
     nbytes: int
@@ -55,12 +55,16 @@ class Reading(Struct, frozen=True):
 
 class Contract:
     def __init__(
-        self, spec: JobSpec, layouts: Mapping[str, Layout], job: int = 0, running: Sequence[Reader] = ()
+        self,
+        spec: JobSpec,
+        layouts: Mapping[str, Layout],
+        job: int = 0,
+        running: Sequence[ReadingPipeline] = (),
     ) -> None:
         """`running` has all the pipelines that the ranks serve, if there are more than those of this job."""
         own = readers_of(spec.analyses, job)
         self.name = spec.name
-        self.arrays = readings(Traffic(running or own, layouts), own)
+        self.arrays = readings(TileTraffic(running or own, layouts), own)
         self.nbytes = sum(reading.nbytes for reading in self.arrays.values())
         """The bytes that leave the ranks on a step that every analysis uses, static arrays included.
 
@@ -102,7 +106,7 @@ def aligned(rows: Sequence[Sequence[str]]) -> list[str]:
     return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
 
 
-def readings(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, Reading]:
+def readings(traffic: TileTraffic, readers: Sequence[ReadingPipeline]) -> dict[str, ArrayReading]:
     """By array: what these pipelines of one job read."""
     extents: dict[str, list[boxes.Box]] = defaultdict(list)
     steps: dict[str, dict[Steps, None]] = defaultdict(dict)
@@ -120,8 +124,8 @@ def readings(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, Reading]:
     }
 
 
-def _reasons(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, set[str]]:
-    """By array: the sentences of `Reading.why`. The dearest rank stands for all that share its outcome."""
+def _reasons(traffic: TileTraffic, readers: Sequence[ReadingPipeline]) -> dict[str, set[str]]:
+    """Each array's `ArrayReading.why`. The dearest rank stands for all that share its outcome."""
     reasons: dict[str, set[str]] = defaultdict(set)
     found: dict[tuple[str, bool, bool], list[Verdict]] = defaultdict(list)
     for read, verdict in traffic.verdicts_for(readers):
@@ -163,7 +167,7 @@ def _percent(share: float) -> str:
     return f"{100 * share:.3g}%"
 
 
-def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sent]) -> Reading:
+def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sent]) -> ArrayReading:
     when = (
         "once" if layout.static else "every step" if Steps() in steps else " and ".join(map(describe, steps))
     )
@@ -180,10 +184,10 @@ def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sen
     forms = sorted({read.narrowed or "elements" for read in every_read if not read.summary})
     forms += sorted({"summaries" if read.is_tiny else "sums" for read in every_read if read.summary})
     senders, nbytes = sum(kind.ranks for kind in sent), sum(kind.size_bytes(layout.dtype) for kind in sent)
-    return Reading(nbytes, layout.nbytes, senders, region, when, " and ".join(forms) or "nothing")
+    return ArrayReading(nbytes, layout.nbytes, senders, region, when, " and ".join(forms) or "nothing")
 
 
-def _reading_of_particles(layout: Layout, when: str, sent: list[Sent]) -> Reading:
+def _reading_of_particles(layout: Layout, when: str, sent: list[Sent]) -> ArrayReading:
     columns = {read.column for kind in sent for read in kind.reads if read.column}
     filters = (
         " & ".join(f"{test.column} {_SIGNS[test.relation]} {test.number!s}" for test in where) or "all rows"
@@ -193,7 +197,7 @@ def _reading_of_particles(layout: Layout, when: str, sent: list[Sent]) -> Readin
     row_bytes, whole_bytes = (
         sum(np.dtype(column.dtype).itemsize for column in chosen) for chosen in (columns, layout.columns)
     )
-    return Reading(0, whole_bytes, len(layout.blocks), "; ".join(filters), when, names, row_bytes)
+    return ArrayReading(0, whole_bytes, len(layout.blocks), "; ".join(filters), when, names, row_bytes)
 
 
 def _as_index(span: boxes.Span, length: int) -> str:

@@ -15,7 +15,7 @@ from tailrace.protocol.wire.rank_kinds import RankKinds
 from tailrace.protocol.wire.sum_costs import Verdict
 
 
-class Reader(NamedTuple):
+class ReadingPipeline(NamedTuple):
     pipeline: int
     priority: int
     spec: AnalysisSpec
@@ -33,10 +33,10 @@ class Sent(NamedTuple):
         return sum(self.total(read, documents.sent_bytes(read, dtype)) for read in self.reads)
 
 
-class Traffic:
+class TileTraffic:
     """The tiles of a step that all the readers ask for."""
 
-    def __init__(self, readers: Sequence[Reader], layouts: Mapping[str, Layout]) -> None:
+    def __init__(self, readers: Sequence[ReadingPipeline], layouts: Mapping[str, Layout]) -> None:
         self.layouts, self._readers = layouts, readers
         ranks = 1 + max((int(layout.blocks.ranks[-1]) for layout in layouts.values()), default=0)
         self._kinds = RankKinds((spec for _, _, spec in readers), layouts, ranks)
@@ -53,7 +53,7 @@ class Traffic:
             for divided in self._tiles.values()
         )
 
-    def sent_for(self, readers: Sequence[Reader]) -> dict[str, list[Sent]]:
+    def sent_for(self, readers: Sequence[ReadingPipeline]) -> dict[str, list[Sent]]:
         """By array: what these pipelines of one job get of the tiles, and of the static arrays."""
         sent: dict[str, list[Sent]] = defaultdict(list)
         for rank, alike in self._kinds.alike.items():
@@ -68,7 +68,7 @@ class Traffic:
                 sent[array].append(Sent(len(alike), own, partial(self._total, rank)))
         return sent
 
-    def verdicts_for(self, readers: Sequence[Reader]) -> Iterator[tuple[Read, Verdict]]:
+    def verdicts_for(self, readers: Sequence[ReadingPipeline]) -> Iterator[tuple[Read, Verdict]]:
         """The sums that these pipelines ask of one rank of each kind, and what comes of them."""
         for rank in self._kinds.alike:
             asked = [read for _, _, spec in readers for read in spec.reads.get(rank, ())]
@@ -79,21 +79,21 @@ class Traffic:
     def _total(self, sample: int, read: Read, amount: int) -> int:
         return int(self._kinds.scaled(sample, read, amount).sum())
 
-    def _divide(self, readers: Sequence[Reader], sent: Mapping[int, list[Read]]) -> list[tiles.Tile]:
+    def _divide(self, readers: Sequence[ReadingPipeline], sent: Mapping[int, list[Read]]) -> list[tiles.Tile]:
         clauses = [
             tiles.Clause(n, 0, spec.steps, sent[n], priority, spec.depth) for n, priority, spec in readers
         ]
         return tiles.divide(clauses, self.layouts)
 
 
-def readers_of(specs: Sequence[AnalysisSpec], job: int = 0, priority: int = 0) -> list[Reader]:
-    return [Reader(pipeline, priority, spec) for pipeline, spec in enumerate(specs, job)]
+def readers_of(specs: Sequence[AnalysisSpec], job: int = 0, priority: int = 0) -> list[ReadingPipeline]:
+    return [ReadingPipeline(pipeline, priority, spec) for pipeline, spec in enumerate(specs, job)]
 
 
 def bytes_read(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> int:
     """What all ranks send of the fields for one step of a job's pipelines, while no other job runs."""
     readers = readers_of(specs)
-    by_array = Traffic(readers, layouts).sent_for(readers)
+    by_array = TileTraffic(readers, layouts).sent_for(readers)
     return sum(
         kind.size_bytes(layouts[array].dtype)
         for array, sent in by_array.items()

@@ -44,11 +44,11 @@ _METHODS_WITH_OUT = [
 
 
 @dataclass(eq=False)
-class _Place:
+class _Cells:
     """Some cells of an array's memory."""
 
     shape: tuple[Any, ...]
-    within: "_Place | None" = None
+    within: "_Cells | None" = None
     take: Callable[[NDArray[Any]], Any] | None = None
     """Makes the same view of a NumPy array."""
 
@@ -70,12 +70,12 @@ class _Place:
         """The least known view that has all of its cells."""
         return self.within.hull if self.exact is None and self.within else self.exact
 
-    def overlaps(self, other: "_Place") -> bool:
+    def overlaps(self, other: "_Cells") -> bool:
         if 0 in (*self.shape, *other.shape):
             return False
         return self.hull is None or other.hull is None or np.shares_memory(self.hull, other.hull)
 
-    def equals(self, other: "_Place") -> bool:
+    def equals(self, other: "_Cells") -> bool:
         own, theirs = self.exact, other.exact
         return (
             own is not None and theirs is not None and own.__array_interface__ == theirs.__array_interface__
@@ -86,19 +86,19 @@ class _Place:
 class _Tracked:
     array: Any
     """This keeps its `id` from being used again."""
-    place: _Place
-    writes: list[_Place] = field(default_factory=list)
+    place: _Cells
+    writes: list[_Cells] = field(default_factory=list)
     """Those to its memory. All arrays that share the memory have this one list."""
-    seen: frozenset[_Place] = frozenset()
+    seen: frozenset[_Cells] = frozenset()
     """The writes that its graph has, or that lie beside it."""
-    own: frozenset[_Place] = frozenset()
+    own: frozenset[_Cells] = frozenset()
     """The writes that were made through this very array."""
 
-    def write(self, place: _Place) -> None:
+    def write(self, place: _Cells) -> None:
         self.writes.append(place)
         self.learn(frozenset([place]))
 
-    def learn(self, writes: frozenset[_Place]) -> None:
+    def learn(self, writes: frozenset[_Cells]) -> None:
         self.seen, self.own = self.seen | writes, self.own | writes
 
 
@@ -143,7 +143,7 @@ class Writes:
 
     def _of(self, array: Any) -> _Tracked:
         if id(array) not in self._tracked:
-            self._tracked[id(array)] = _Tracked(array, _Place(_shape(array)))
+            self._tracked[id(array)] = _Tracked(array, _Cells(_shape(array)))
         return self._tracked[id(array)]
 
     def _read(self, array: Any) -> None:
@@ -169,7 +169,7 @@ class Writes:
     def _note_view(self, array: Any, view: Any, take: Callable[[Any], Any] | None) -> None:
         if view is not array:
             base = self._of(array)
-            place = _Place(_shape(view), base.place, take)
+            place = _Cells(_shape(view), base.place, take)
             self._tracked[id(view)] = _Tracked(view, place, base.writes, base.seen)
 
     def _view_method(self, name: str, method: Any, array: Any, *args: Any, **options: Any) -> Any:
@@ -231,7 +231,7 @@ class Writes:
         shape = _shape(
             self._view(array, partial(operator.getitem, array, key), None) if _slicing(key) else array
         )
-        place = _Place(shape, target.place, _slicing(key))
+        place = _Cells(shape, target.place, _slicing(key))
         if source and source.own and source.place.equals(place):  # `a[1:] += b` ends by storing its outcome.
             target.learn(source.own)
             method(array, key, value)
@@ -249,10 +249,10 @@ class Writes:
             self._write(_Tracked(result, old.place, old.writes, old.seen, old.own), old.place)
         return result
 
-    def _write(self, tracked: _Tracked, place: _Place) -> None:
+    def _write(self, tracked: _Tracked, place: _Cells) -> None:
         if numpy_indexing.is_called_by_analyst():
             self._tracked[id(tracked.array)] = tracked
-            tracked.write(_Place(place.shape, place, np.asarray))
+            tracked.write(_Cells(place.shape, place, np.asarray))
 
 
 def _conjugate(method: Any, array: Any) -> Any:

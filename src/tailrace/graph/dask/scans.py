@@ -15,7 +15,7 @@ from tailrace.executor import nested
 from tailrace.executor.kernels import guards
 from tailrace.executor.program import ABSENT, ALWAYS, APPLY, INPUT, LITERAL, RECALL
 from tailrace.executor.templates import Varying
-from tailrace.graph.blockwise.scans import Scan, Scanned, State, keys_of
+from tailrace.graph.blockwise.scans import ScanCall, Scanned, State, keys_of
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Trace, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.dask.workspaces import noting_chunks
@@ -86,7 +86,7 @@ class _TracedScan:
         self._given = arguments, states, trace, follows_clock, keys
         for number, state in enumerate(states):
             state.update, state.turnover = trace.making(number), trace.turnover(number)
-        scan, ticks = Scan(arguments, states, follows_clock=follows_clock, keys=keys), Ticks(arguments)
+        scan, ticks = ScanCall(arguments, states, follows_clock=follows_clock, keys=keys), Ticks(arguments)
         self.outputs = [
             Scanned(scan, ticks, trace.chunkings[number], trace.making(number), trace)
             for number in range(len(states), len(trace.chunkings))

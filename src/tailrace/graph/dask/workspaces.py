@@ -25,18 +25,18 @@ SVD_COPIES = 5
 """LAPACK holds this many copies of a matrix in double precision, and of the square of its shorter side."""
 
 
-class Chunk(NamedTuple):
+class LargestChunk(NamedTuple):
     """The largest of one array."""
 
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
 
 
-_NOTED: ContextVar[dict[str, Chunk]] = ContextVar("noted_chunks")
+_NOTED: ContextVar[dict[str, LargestChunk]] = ContextVar("noted_chunks")
 
 
 @contextmanager
-def noting_chunks() -> Iterator[dict[str, Chunk]]:
+def noting_chunks() -> Iterator[dict[str, LargestChunk]]:
     """By name, for the arrays that are traced meanwhile. A graph forgets those behind a Delayed."""
     token = _NOTED.set({})
     try:
@@ -48,7 +48,7 @@ def noting_chunks() -> Iterator[dict[str, Chunk]]:
 def note_chunk(array: Any) -> None:
     """Dask calls this for each new array, as one of its `array_plugins`."""
     if not np.isnan(shape := tuple(map(max, array.chunks))).any():
-        _NOTED.get({})[array.name] = Chunk(shape, array.dtype)
+        _NOTED.get({})[array.name] = LargestChunk(shape, array.dtype)
 
 
 @lru_cache(1024)
@@ -65,7 +65,7 @@ def is_svd(name: Hashable) -> bool:
     return isinstance(name, str) and name.startswith("svd-")
 
 
-def svd_bytes(chunks: Sequence[Chunk]) -> int:
+def svd_bytes(chunks: Sequence[LargestChunk]) -> int:
     """Dask first reduces several chunks to a triangle, which has no more rows than columns."""
     if not (matrices := [chunk for chunk in chunks if len(chunk.shape) == 2]):
         return 0

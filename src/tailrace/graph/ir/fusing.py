@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import READABLE, Chain, Program, identity
+from tailrace.executor.kernels.chains import READABLE, Chain, KernelProgram, identity
 from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
 from tailrace.executor.kernels.reducers import Fold, Reducer
 from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for, spelt_out, without_roots
@@ -43,7 +43,7 @@ def kernel(root: Expression, reducer: Reducer | None = None) -> Kernel:
     return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[output], root.dtype)
 
 
-def as_program(x: Expression, reducer: Reducer) -> tuple[Program, Sequence[Any]] | None:
+def as_program(x: Expression, reducer: Reducer) -> tuple[KernelProgram, Sequence[Any]] | None:
     """The program that the reducer's kernel runs, if that is all that it does with arrays, and its operands.
 
     Those are views, plain numbers, and expressions of one element.

@@ -19,7 +19,7 @@ from tailrace.graph.templates.regions import SCALAR, Regions
 from tailrace.graph.templates.tasks import Graph
 
 
-class Span(NamedTuple):
+class LagRange(NamedTuple):
     """The lags of the latest and the earliest of some steps in a row."""
 
     latest: int = 0
@@ -44,7 +44,7 @@ class _TimeBefore(Field):
 _TIME_BEFORE = _TimeBefore()
 
 
-def mean_time_step(spans: Sequence[Span]) -> Expression:
+def mean_time_step(spans: Sequence[LagRange]) -> Expression:
     """That of the first span. A step fails if another span's differs, or if time has not advanced."""
     times = [
         field.view().lagged(lag)
@@ -55,9 +55,9 @@ def mean_time_step(spans: Sequence[Span]) -> Expression:
     return Elementwise(function, times, TIME.dtype, weak=True)
 
 
-def spans_behind(x: Expression) -> set[Span]:
+def spans_behind(x: Expression) -> set[LagRange]:
     """The span of each derivative that `x` is computed from, and `Span()` for anything else that changes."""
-    spans: set[Span] = set()
+    spans: set[LagRange] = set()
     stack: list[tuple[Any, int]] = [(x, 0)]
     seen = set(stack)
     while stack:
@@ -66,13 +66,13 @@ def spans_behind(x: Expression) -> set[Span]:
         if not isinstance(node, Selection):
             if divisor := divisor_of(node):
                 ends = zip(divisor.operands[::3], divisor.operands[1::3], strict=True)
-                spans |= {Span(end.lag + lag, start.lag + lag) for end, start in ends}
+                spans |= {LagRange(end.lag + lag, start.lag + lag) for end, start in ends}
             else:
                 inputs = node.operands
         elif isinstance(field := node.field, Derived) and not (field.stateful or isinstance(field, Window)):
             inputs, lag = field.arguments, lag + node.lag
         elif not field.static:
-            spans.add(Span())
+            spans.add(LagRange())
         found = {(y, lag) for y in inputs if isinstance(y, Expression)} - seen
         stack += found
         seen |= found

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import msgpack
 
 from tailrace.executor.kernels import summaries
-from tailrace.executor.kernels.chains import Program, cost, readable
+from tailrace.executor.kernels.chains import KernelProgram, cost, readable
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection
 from tailrace.graph.templates.blocks import Blocks
 from tailrace.graph.templates.groups import Tasks
@@ -46,7 +46,7 @@ class _Declined(Exception):
 def summed_inputs(
     graph: Graph,
     views: Sequence[Selection],
-    compiled: tuple[Program, Sequence[Any]] | None,
+    compiled: tuple[KernelProgram, Sequence[Any]] | None,
     parts: Regions,
     lag: int,
     partial_bytes: Integers,
@@ -128,7 +128,7 @@ def _on_one_rank(arrays: dict[Selection, RankArray], parts: Regions) -> dict[Sel
 def _spec(
     graph: Graph,
     fields: dict[Selection, Any],
-    program: Program,
+    program: KernelProgram,
     given: Sequence[Any],
     lead: Selection,
     parts: Regions,

@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 from tailrace.native.engine import messages as m
 from tailrace.native.engine.feed import Feed
-from tailrace.native.engine.series import Series
+from tailrace.native.engine.series import OutputSeries
 from tailrace.native.engine.settings import Settings, read_settings
-from tailrace.native.engine.steps import Chunk, Output, Variable
+from tailrace.native.engine.steps import AdiosStep, AdiosVariable, Chunk
 
 ALIGNMENT_BYTES = 64
 
@@ -52,14 +52,14 @@ class Engine:
     steps: int = 0
 
 
-class Engines:
+class OpenEngines:
     """A run outlives an engine that had only one step, since the program then opens a file for each."""
 
     def __init__(self, report: Callable[[str], None]) -> None:
         self._report = report
         self._decoder = msgspec.json.Decoder(m.AnyCall)
         self._open: dict[int, Engine] = {}
-        self._series: dict[str, Series] = {}
+        self._series: dict[str, OutputSeries] = {}
         """By the address of their cluster."""
         self._spare: list[Staging] = []
         """The memory of closed engines. With a file for each step, the next engine takes it over."""
@@ -73,7 +73,7 @@ class Engines:
         if (engine := self._open.get(call.engine)) is None:
             return  # It has failed. A second error, from one of the program's destructors, would hide why.
         if (series := self._series.get(engine.settings.address)) is None:
-            series = self._series[engine.settings.address] = Series(engine.settings, self._report)
+            series = self._series[engine.settings.address] = OutputSeries(engine.settings, self._report)
         try:
             match call:
                 case m.Put() if call.type != m.TEXT and 0 not in call.count:
@@ -95,7 +95,7 @@ class Engines:
         for series in self._series.values():
             series.end_run(failure)
 
-    def _put(self, engine: Engine, series: Series, call: m.Put) -> None:
+    def _put(self, engine: Engine, series: OutputSeries, call: m.Put) -> None:
         values, feed = call.view(), series.feed
         # A single value may be the time. If several files are open, any of them may be the next step.
         if feed and values.size > 1 and len(self._open) == 1 and not feed.may_read(call.name):
@@ -105,8 +105,8 @@ class Engines:
             values = engine.staging.copy(values, call.order)
         engine.staged.append((call, values))
 
-    def _end_step(self, engine: Engine, series: Series, call: m.EndStep) -> None:
-        output = Output(_variables(call.variables, engine.staged), m.Attributes(call.attributes))
+    def _end_step(self, engine: Engine, series: OutputSeries, call: m.EndStep) -> None:
+        output = AdiosStep(_variables(call.variables, engine.staged), m.Attributes(call.attributes))
         dropped_for, engine.dropped_for, engine.staged = engine.dropped_for, None, []
         if dropped_for and dropped_for != (series.feed, series.feed and series.feed.latest_iteration):
             raise ValueError("a step ended in the middle of an earlier one: close each file before the next")
@@ -118,10 +118,10 @@ class Engines:
 
 
 def _variables(
-    defined: dict[str, m.Definition], staged: list[tuple[m.Put, NDArray[Any]]]
-) -> dict[str, Variable]:
+    defined: dict[str, m.VariableDefinition], staged: list[tuple[m.Put, NDArray[Any]]]
+) -> dict[str, AdiosVariable]:
     variables = {
-        name: Variable(definition.kind, m.dtype_of(definition.type), definition.shape, [])
+        name: AdiosVariable(definition.kind, m.dtype_of(definition.type), definition.shape, [])
         for name, definition in defined.items()
         if definition.type != m.TEXT
     }

@@ -14,7 +14,7 @@ from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
 from tailrace.native.engine.bridge import EngineBridge
 from tailrace.native.engine.settings import Settings, matches
-from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
+from tailrace.native.engine.steps import AdiosVariable, Chunk, SortedStep, without_iteration
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.labels import MOST_COORDINATES
 from tailrace.protocol.arrays.row_tallies import not_whole
@@ -24,7 +24,12 @@ _FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
 
 class Feed:
     def __init__(
-        self, settings: Settings, first: Step, number: int, is_flowing: bool, report: Callable[[str], None]
+        self,
+        settings: Settings,
+        first: SortedStep,
+        number: int,
+        is_flowing: bool,
+        report: Callable[[str], None],
     ) -> None:
         self.is_flowing = is_flowing
         """Whether the latest step was not skipped and its cluster is not lost, so that it is worth a wait."""
@@ -35,7 +40,7 @@ class Feed:
         """That of the latest output which was a step, or else of the first."""
         self._step_offset = number - settings.step_at(self._regular_iteration)
         """By how much its steps' numbers exceed those that their iterations give, as with `FirstStep`."""
-        self._held: tuple[int, Step] | None = None
+        self._held: tuple[int, SortedStep] | None = None
         """The latest output and its iteration, if that is irregular. It is a step only if it ends the run."""
         self._has_put = False
         self._dropped: set[str] = set()
@@ -95,7 +100,7 @@ class Feed:
             self._dropped.add(name)
         return is_wanted
 
-    def put(self, step: Step) -> None:
+    def put(self, step: SortedStep) -> None:
         """Takes one output."""
         latest, settings = self.latest_iteration, self._settings
         iteration = self.bridge.position if step.iteration is None else step.iteration
@@ -152,7 +157,7 @@ class Feed:
             return self.bridge.position
         return self._step_offset + self._settings.step_at(iteration)
 
-    def _go_to(self, step: Step, iteration: int) -> bool:
+    def _go_to(self, step: SortedStep, iteration: int) -> bool:
         """Brings the bridge to the output's step and blocks. Returns whether that has begun a new leg."""
         skipped_steps = self._number_of(iteration) - self.bridge.position
         may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
@@ -165,7 +170,7 @@ class Feed:
             self._has_waited = False
         return is_new_leg
 
-    def _put(self, step: Step, is_patient: bool, is_checkpoint: bool) -> None:
+    def _put(self, step: SortedStep, is_patient: bool, is_checkpoint: bool) -> None:
         bridge = self.bridge
         self._wait_once(self._patience_s(is_patient))
         fields = {name: field for name, field in (step.fields | self._statics).items() if bridge.wants(name)}
@@ -204,7 +209,7 @@ class Feed:
             self._has_waited_for_new_run = self.bridge.has_lost_its_run
         self._has_waited = True
 
-    def _shift(self, step: Step) -> dict[str, float]:
+    def _shift(self, step: SortedStep) -> dict[str, float]:
         shift = dict.fromkeys(self._moving, 0.0)
         for axis, distance_m in shifts(self._grids, step.grids).items():
             if distance_m is None:
@@ -214,14 +219,14 @@ class Feed:
             shift[axis] = distance_m
         return shift if self._settings.rank == 0 else {}
 
-    def _declaration(self, step: Step) -> dict[str, Any]:
+    def _declaration(self, step: SortedStep) -> dict[str, Any]:
         fields = {
             name: _unlisted(self._blocks(name, field))
             for name, field in (step.fields | self._statics).items()
         }
         return fields | {name: species.declaration for name, species in step.particles.items()}
 
-    def _blocks(self, name: str, field: Variable) -> list[Block]:
+    def _blocks(self, name: str, field: AdiosVariable) -> list[Block]:
         units = {"": field.units} if field.units else {}
         options: dict[str, Any] = {"static": name in self._statics}
         if grid := self._grids.get(name):
@@ -238,7 +243,7 @@ class Feed:
             for start, values in field.chunks
         ]
 
-    def _boxes_in(self, step: Step) -> dict[str, list[tuple[tuple[int, ...], tuple[int, ...]]]]:
+    def _boxes_in(self, step: SortedStep) -> dict[str, list[tuple[tuple[int, ...], tuple[int, ...]]]]:
         """The start and shape of each block that is put on every step."""
         return {
             name: [(start, values.shape) for start, values in field.chunks]
@@ -246,7 +251,7 @@ class Feed:
             if name not in self._statics
         }
 
-    def _check_declared(self, step: Step) -> None:
+    def _check_declared(self, step: SortedStep) -> None:
         if missing := self._species - step.particles.keys():
             raise ValueError(f"{min(missing)!r} is missing from this step: name it in Ignore")
         for name, species in step.particles.items():
@@ -268,7 +273,7 @@ class Feed:
             )
 
 
-def _forms(step: Step) -> dict[str, object]:
+def _forms(step: SortedStep) -> dict[str, object]:
     """What must stay the same on every step."""
     fields = {name: (field.dtype, field.shape, field.units) for name, field in step.fields.items()}
     return {**fields, **{name: species.declaration.columns for name, species in step.particles.items()}}

@@ -70,14 +70,14 @@ class Attribute(Struct):
     """Texts, or the bytes of numbers in hexadecimal."""
 
 
-class Definition(Struct):
+class VariableDefinition(Struct):
     type: str
     kind: str
     shape: tuple[int, ...]
 
 
 class EndStep(Call):
-    variables: dict[str, Definition]
+    variables: dict[str, VariableDefinition]
     attributes: dict[str, Attribute]
     is_explicit: bool
     """Whether the program has begun or ended the step, and not only closed its file."""

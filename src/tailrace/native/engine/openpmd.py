@@ -12,11 +12,11 @@ from tailrace.datasets import openpmd_standard as standard
 from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, Attributes
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import (
+    AdiosStep,
+    AdiosVariable,
     Chunk,
-    Output,
+    SortedStep,
     Species,
-    Step,
-    Variable,
     count_rows,
     joined,
     tally_rows,
@@ -37,7 +37,7 @@ class _Component(NamedTuple):
 
     attributes: Attributes
     record: Attributes
-    variable: Variable
+    variable: AdiosVariable
     is_constant: bool
     """ADIOS2 has no variable for it, and the attributes `value` and `shape` stand for one."""
 
@@ -58,7 +58,7 @@ class _Component(NamedTuple):
         return np.broadcast_to(standard.in_si(self.attributes["value"], self.unit_si), shape)
 
 
-def is_openpmd(output: Output) -> bool:
+def is_openpmd(output: AdiosStep) -> bool:
     if "/openPMD" in output.attributes:
         return True
     if not output.attributes and any(map(_USUAL_PATH.match, output.variables)):
@@ -69,15 +69,17 @@ def is_openpmd(output: Output) -> bool:
     return False
 
 
-def read_step(output: Output, settings: Settings) -> Step | None:
+def read_step(output: AdiosStep, settings: Settings) -> SortedStep | None:
     """Returns None if the step has no iteration."""
     if (found := _find_iteration(output.attributes)) is None:
         return None
     number, base = found
     iteration = output.attributes.under(base)
-    step = Step(time=float(iteration["time"][0]) * float(iteration.first("timeUnitSI", 1)), iteration=number)
+    step = SortedStep(
+        time=float(iteration["time"][0]) * float(iteration.first("timeUnitSI", 1)), iteration=number
+    )
     if settings.rank == 0:
-        step.fields[standard.ITERATION] = Variable(
+        step.fields[standard.ITERATION] = AdiosVariable(
             GLOBAL_VALUE, np.dtype(np.int64), (), [Chunk((), np.array(number, np.int64))]
         )
 
@@ -121,7 +123,7 @@ def _find_iteration(attributes: Attributes) -> tuple[int, str] | None:
     return found[0] if found else None
 
 
-def _components(output: Output, group: str, record_depth: int) -> dict[str, _Component]:
+def _components(output: AdiosStep, group: str, record_depth: int) -> dict[str, _Component]:
     """By their paths within the group. The first `record_depth` parts of such a path name the record."""
     attributes = output.attributes
     values = (name.removesuffix("/value") for name in attributes if name.endswith("/value"))
@@ -137,7 +139,7 @@ def _components(output: Output, group: str, record_depth: int) -> dict[str, _Com
             elif variable is None or not _is_in_step(path.rpartition("/")[0], attributes):
                 continue
         record = attributes.under(group + "/".join(name.split("/")[:record_depth]))
-        stored = variable or Variable(GLOBAL_ARRAY, own["value"].dtype, tuple(own["shape"].tolist()), [])
+        stored = variable or AdiosVariable(GLOBAL_ARRAY, own["value"].dtype, tuple(own["shape"].tolist()), [])
         components[name] = _Component(own, record, stored, is_constant=variable is None)
     return components
 
@@ -146,13 +148,13 @@ def _is_in_step(group: str, attributes: Attributes) -> bool:
     return bool(attributes.first(_GROUP_TABLE + group) == attributes.first(_GROUP_TABLE + "/data"))
 
 
-def _mesh(component: _Component) -> Variable:
+def _mesh(component: _Component) -> AdiosVariable:
     stored, chunks, unit_si = component.variable, component.variable.chunks, component.unit_si
     if component.is_constant:
         chunks = [
             Chunk((0,) * len(stored.shape), np.broadcast_to(component.attributes["value"], stored.shape))
         ]
-    return Variable(
+    return AdiosVariable(
         GLOBAL_ARRAY,
         standard.dtype_in_si(stored.dtype, unit_si),
         stored.shape,

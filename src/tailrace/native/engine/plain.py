@@ -6,21 +6,21 @@ from tailrace.bridge.particles.declaration import Particles
 from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, LOCAL_VALUE
 from tailrace.native.engine.settings import Settings, listed, matches
 from tailrace.native.engine.steps import (
+    AdiosStep,
+    AdiosVariable,
     Chunk,
-    Output,
+    SortedStep,
     Species,
-    Step,
-    Variable,
     count_rows,
     joined,
     tally_rows,
 )
 
 
-def read_step(output: Output, settings: Settings) -> Step:
+def read_step(output: AdiosStep, settings: Settings) -> SortedStep:
     if (settings.interval or 1) > 1:
         raise ValueError("without openPMD each step is an iteration, so leave the parameter Interval out")
-    step = Step(time=_time(output, settings) if settings.rank == 0 else None)
+    step = SortedStep(time=_time(output, settings) if settings.rank == 0 else None)
     step.arrays = {name: name for name in output.variables}
     for name in listed(settings.particles):
         step.arrays |= {path: name for path in output.variables if path.startswith(f"{name}/")}
@@ -35,7 +35,7 @@ def read_step(output: Output, settings: Settings) -> Step:
             variable = replace(variable, chunks=variable.chunks[-1:])
         elif variable.kind == LOCAL_VALUE:
             cell = Chunk((settings.rank,), variable.chunks[-1].values.reshape(1))
-            variable = Variable(GLOBAL_ARRAY, variable.dtype, (settings.ranks,), [cell])
+            variable = AdiosVariable(GLOBAL_ARRAY, variable.dtype, (settings.ranks,), [cell])
         elif variable.kind != GLOBAL_ARRAY:
             raise ValueError(
                 f"{name!r} has no global shape and start, so its blocks have no place: "
@@ -45,7 +45,7 @@ def read_step(output: Output, settings: Settings) -> Step:
     return step
 
 
-def _time(output: Output, settings: Settings) -> float | None:
+def _time(output: AdiosStep, settings: Settings) -> float | None:
     clock = output.variables.get(settings.time or "time")
     if clock and clock.chunks and clock.chunks[-1].values.size == 1:
         return float(clock.chunks[-1].values.item())
@@ -54,13 +54,13 @@ def _time(output: Output, settings: Settings) -> float | None:
     return None
 
 
-def _units(name: str, output: Output) -> str | None:
+def _units(name: str, output: AdiosStep) -> str | None:
     attributes = output.attributes.under(name)
     units = attributes.first("units", attributes.first("unit"))
     return units if isinstance(units, str) else None
 
 
-def _species(name: str, output: Output, settings: Settings) -> Species:
+def _species(name: str, output: AdiosStep, settings: Settings) -> Species:
     columns = {
         path.removeprefix(f"{name}/"): variable
         for path, variable in output.variables.items()

@@ -7,10 +7,10 @@ from tailrace.bridge import exits
 from tailrace.native.engine import openpmd, plain
 from tailrace.native.engine.feed import Feed
 from tailrace.native.engine.settings import Settings
-from tailrace.native.engine.steps import Output, Step
+from tailrace.native.engine.steps import AdiosStep, SortedStep
 
 
-class Series:
+class OutputSeries:
     def __init__(self, settings: Settings, report: Callable[[str], None]) -> None:
         self.settings = settings
         """Those of its latest file."""
@@ -23,12 +23,12 @@ class Series:
         """Whether the last step of that run was not skipped. Otherwise the next run waits for nothing."""
         self._uses_steps = False
         """Whether the program begins or ends steps, instead of only closing files."""
-        self._blank: Output | None = None
+        self._blank: AdiosStep | None = None
         """A first file in which this rank has put nothing. The next one tells whether it was a step."""
         self._forget_exit: Callable[[], None] = lambda: None
         self._pid = os.getpid()
 
-    def take(self, output: Output, is_explicit: bool) -> bool:
+    def take(self, output: AdiosStep, is_explicit: bool) -> bool:
         """Returns whether the output was a step. An explicit one would be a step even without puts."""
         has_puts = any(variable.chunks for variable in output.variables.values())
         if not openpmd.is_openpmd(output):
@@ -50,7 +50,7 @@ class Series:
         finally:
             self._close(failure)
 
-    def _take_plain(self, output: Output, is_explicit: bool, has_puts: bool) -> bool:
+    def _take_plain(self, output: AdiosStep, is_explicit: bool, has_puts: bool) -> bool:
         """A file without a step or a put is no step, unless other ranks may have put something into it."""
         settings, is_blank = self.settings, not (is_explicit or has_puts)
         self._uses_steps |= is_explicit
@@ -75,7 +75,7 @@ class Series:
                 "call BeginStep and EndStep in the files that hold one"
             )
 
-    def _put(self, step: Step) -> None:
+    def _put(self, step: SortedStep) -> None:
         if self.feed is None:
             number = self.settings.first_number(step.iteration, self._next_number)
             self.feed = Feed(self.settings, step, number, self._was_flowing, self._report)

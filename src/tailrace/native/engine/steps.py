@@ -22,7 +22,7 @@ class Chunk(NamedTuple):
 
 
 @dataclass
-class Variable:
+class AdiosVariable:
     kind: str
     dtype: np.dtype[Any]
     shape: tuple[int, ...]
@@ -35,10 +35,10 @@ class Variable:
         return [in_si(chunk.values, self.unit_si) for chunk in self.chunks]
 
 
-class Output(NamedTuple):
+class AdiosStep(NamedTuple):
     """A step in ADIOS2's terms."""
 
-    variables: dict[str, Variable]
+    variables: dict[str, AdiosVariable]
     """All that are defined and hold numbers, whether or not this rank has put them."""
     attributes: Attributes
 
@@ -52,8 +52,8 @@ class Species(NamedTuple):
 
 
 @dataclass
-class Step:
-    fields: dict[str, Variable] = field(default_factory=dict)
+class SortedStep:
+    fields: dict[str, AdiosVariable] = field(default_factory=dict)
     """Those of which this rank has a block."""
     particles: dict[str, Species] = field(default_factory=dict)
     grids: dict[str, Grid] = field(default_factory=dict)
@@ -70,7 +70,7 @@ def without_iteration(variable: str) -> str:
     return re.sub(r"^/data/\d+/", "/data/", variable)
 
 
-def count_rows(species: str, columns: Mapping[str, Variable]) -> int:
+def count_rows(species: str, columns: Mapping[str, AdiosVariable]) -> int:
     """This rank's number of particles. It must have put the same rows of every column."""
     for name, variable in columns.items():
         if any(chunk.values.ndim != 1 for chunk in variable.chunks):
@@ -86,14 +86,14 @@ def count_rows(species: str, columns: Mapping[str, Variable]) -> int:
     return sum(stop - start for start, stop in first)
 
 
-def tally_rows(columns: Iterable[Variable]) -> RowTally | None:
+def tally_rows(columns: Iterable[AdiosVariable]) -> RowTally | None:
     """This rank's share in the global shape, for columns that have passed `count_rows`."""
     if not (shaped := [column for column in columns if column.kind == GLOBAL_ARRAY]):
         return None
     return tally_of(_spans(shaped[0]), max(column.shape[0] for column in shaped))
 
 
-def _spans(column: Variable) -> list[tuple[int, int]]:
+def _spans(column: AdiosVariable) -> list[tuple[int, int]]:
     """The runs of consecutive rows. The chunks of a local array have no start, and follow each other."""
     spans: list[tuple[int, int]] = []
     stop = 0
@@ -104,6 +104,6 @@ def _spans(column: Variable) -> list[tuple[int, int]]:
     return spans
 
 
-def joined(column: Variable) -> NDArray[Any]:
+def joined(column: AdiosVariable) -> NDArray[Any]:
     parts = [chunk.values for chunk in column.chunks]
     return parts[0] if len(parts) == 1 else np.concatenate([np.empty(0, column.dtype), *parts])

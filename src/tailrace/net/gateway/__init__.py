@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from tailrace.net import contact
-from tailrace.net.threads import Pool
+from tailrace.net.threads import ThreadPool
 from tailrace.net.waiting import logger
 
 
@@ -21,7 +21,7 @@ class Gateway:
     def __init__(self, addresses: Callable[[], Iterable[str]]) -> None:
         self.addresses = addresses
         """Returns those of the present workers. It leads nowhere else."""
-        self._thread = Pool(1, "tailrace-gateway").started()
+        self._thread = ThreadPool(1, "tailrace-gateway").started()
         """Starting the child may wait for a file system, which the event loop must not."""
         self._child: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 

@@ -80,7 +80,7 @@ def body_nonce(header: Payload) -> bytes:
     return bytes(header[SERIAL]) + BODY
 
 
-class Progress(NamedTuple):
+class PayloadProgress(NamedTuple):
     """Where another process can see how much of a payload has come, before any of it has been checked."""
 
     word: memoryview
@@ -108,7 +108,7 @@ class Segments(Reader):
         self.is_hopeless = False
         self.coming_bytes = 0
         """The size of the body that is coming, if its header has."""
-        self.progress: Progress | None = None
+        self.progress: PayloadProgress | None = None
         self.tagger = Tagger(keys.sending)
         openssl.functions()
         self.stream = _receiver.open_stream(keys.receiving, keys.mark)
@@ -145,7 +145,9 @@ class Segments(Reader):
 
     def publish(self, word: memoryview, size_bytes: int) -> None:
         """Call it when the buffer of a large payload is chosen. The pump counts its bytes in the word."""
-        self.progress = Progress(word.cast("q"), self._received_bytes, self._received_bytes + size_bytes)
+        self.progress = PayloadProgress(
+            word.cast("q"), self._received_bytes, self._received_bytes + size_bytes
+        )
         self.progress.word[0] = 0
 
     def void_progress(self) -> None:

@@ -20,7 +20,7 @@ from tailrace.errors import ClusterError
 from tailrace.net.stream.parsing import Reader
 from tailrace.net.system import pages
 from tailrace.net.system.memfd import memfd
-from tailrace.net.system.pool import Pool
+from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.state_machine import Payload
 
 RECORD_BYTES = 16 << 10
@@ -34,7 +34,7 @@ KEY_RECORD = struct.Struct(f"<cI{KEY_BYTES}s")
 """`KEY`, the size of the batch that follows, and its key."""
 NONCE = bytes(12)
 """It can be fixed, because no key is used twice."""
-_FULL_BATCHES = Pool(BATCH_BYTES + TAG_BYTES, pages.allocate)
+_FULL_BATCHES = BufferPool(BATCH_BYTES + TAG_BYTES, pages.allocate)
 """A few buffers are used again, since fresh pages cost more than the cipher."""
 _FULL_BATCHES.idle = deque(maxlen=4)
 HANDSHAKE_FAILED = "the token is right, but the TLS handshake failed"

@@ -13,7 +13,7 @@ from tailrace.net.system import pages
 Buffer: TypeAlias = NDArray[np.uint8]
 
 
-class Pool:
+class BufferPool:
     """Buffers of one size. One comes back when its last view dies, so no queued write is overwritten."""
 
     def __init__(self, size_bytes: int, make: Callable[[int], Buffer]) -> None:

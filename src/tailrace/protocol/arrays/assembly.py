@@ -46,7 +46,7 @@ class _Share(Struct, frozen=True, array_like=True):
     values: Coordinates
 
 
-class Packed(Struct, frozen=True, array_like=True, gc=False):
+class PackedDeclaration(Struct, frozen=True, array_like=True, gc=False):
     """One rank's declaration, as it travels."""
 
     outline: bytes
@@ -54,7 +54,7 @@ class Packed(Struct, frozen=True, array_like=True, gc=False):
     shares: tuple[_Share, ...]
 
 
-def pack(declared: Declaration) -> Packed:
+def pack(declared: Declaration) -> PackedDeclaration:
     entries, row, shares = [], bytearray(), list[_Share]()
     offsets: dict[bytes, int] = {}
     for name, held in declared.items():
@@ -71,14 +71,14 @@ def pack(declared: Declaration) -> Packed:
                 row += numbers
                 shares += [_Share(offsets[key], *share) for share in given]
             entries.append(_Entry(name, empty_block, labelled, offsets[key], len(blocks)))
-    return Packed(msgpack.encode(entries), bytes(row), tuple(shares))
+    return PackedDeclaration(msgpack.encode(entries), bytes(row), tuple(shares))
 
 
 def assemble(declared: Sequence[Declaration]) -> dict[str, Layout]:
     return assemble_packed(list(map(pack, declared)))
 
 
-def assemble_packed(declared: Sequence[Packed]) -> dict[str, Layout]:
+def assemble_packed(declared: Sequence[PackedDeclaration]) -> dict[str, Layout]:
     """Joins each rank's declaration. Raises ValueError, naming the ranks, if they do not fit."""
     by_outline: dict[bytes, list[int]] = defaultdict(list)
     for rank, packed in enumerate(declared):
@@ -113,7 +113,7 @@ def _numbers(block: Block) -> bytes:
 class _Table:
     """The declarations of the ranks that have one outline."""
 
-    def __init__(self, ranks: list[int], declared: list[Packed]) -> None:
+    def __init__(self, ranks: list[int], declared: list[PackedDeclaration]) -> None:
         self.ranks, self.rank_column = ranks, np.array(ranks)
         self.shares = [
             (rank, share) for rank, packed in zip(ranks, declared, strict=True) for share in packed.shares

@@ -13,7 +13,7 @@ from tailrace.protocol.arrays import boxes, coordinates
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.arrays.particles import Column
+from tailrace.protocol.arrays.particles import ColumnSpec
 
 MOST_AXES = 32
 MOST_BYTES = 2**63 - 1
@@ -38,7 +38,7 @@ class Block(Struct):
     """The unit of the values, or a dict of units by axis name and by the array's own name."""
     digests: dict[str, coordinates.Digest] | None = None
     """By axis name: what stands for this block's coordinates. It is filled in from `coords`."""
-    columns: tuple[Column, ...] = ()
+    columns: tuple[ColumnSpec, ...] = ()
     """Only particles have these. The block is then the one cell that stands for the rank's rows."""
     nodal: Any = None
     """For each axis, whether neighbours both hold their common face. The block that starts there owns it."""
@@ -144,7 +144,7 @@ class Layout(Struct, frozen=True):
     every: int = 1
     static: bool = False
     labels: Labels | None = None
-    columns: tuple[Column, ...] = ()
+    columns: tuple[ColumnSpec, ...] = ()
     """Only particles have these. The array then has one cell for each rank."""
     moving: tuple[str, ...] = ()
 

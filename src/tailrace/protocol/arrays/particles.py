@@ -22,7 +22,7 @@ Relation: TypeAlias = Literal["less", "less_equal", "greater", "greater_equal", 
 """The name of one of NumPy's functions."""
 
 
-class Column(Struct, frozen=True, order=True, array_like=True):
+class ColumnSpec(Struct, frozen=True, order=True, array_like=True):
     name: str
     dtype: str
     unit: str | None = None

@@ -68,7 +68,7 @@ class Checkpoint(NamedTuple):
     coverage: Coverage = Coverage()
 
 
-class Turn(NamedTuple):
+class TimeReversal(NamedTuple):
     """A step after which the simulation's time went back."""
 
     step: int
@@ -92,7 +92,7 @@ class Watermark(Struct, frozen=True, array_like=True):
     """What its next value has to say: that the state began afresh, or left steps out."""
     times: Times = Times()
     """Those of its scans' state, as far as they are known."""
-    turns: tuple[Turn, ...] = ()
+    turns: tuple[TimeReversal, ...] = ()
     """Those that led to a step which it still lags to. By them a new executor knows a stray time."""
     reads: bytes = b""
     """As `Signature.reads`, for its state."""

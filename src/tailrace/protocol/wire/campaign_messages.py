@@ -81,7 +81,7 @@ class Follow(Message):
 
 
 class Recorded(Message):
-    """How far a recorder, or a reader of a stream, has come. The worker sends an empty `Answer`."""
+    """How far a recorder, or a reader of a stream, has come. The worker sends an empty `Reply`."""
 
     positions: dict[int, tuple[int, int]]
     """By pipeline: the steps before which its results, and its captures, are on disk."""

@@ -87,7 +87,7 @@ class Run(Struct, frozen=True):
         return rank < self.size and self.instances[rank] == instance
 
 
-class Form(NamedTuple):
+class ReadForm(NamedTuple):
     """All of a `Read` but its box. Only the boxes of one form can be joined or taken from each other."""
 
     array: str
@@ -230,12 +230,12 @@ def bytes_by_form(reads: Iterable[Read], layouts: Mapping[str, Layout], rank: in
     return sizes
 
 
-def form_of(read: Read) -> Form:
-    return Form(read.array, read.narrowed, read.summary, read.lists, read.column)
+def form_of(read: Read) -> ReadForm:
+    return ReadForm(read.array, read.narrowed, read.summary, read.lists, read.column)
 
 
-def by_form(reads: Iterable[Read]) -> dict[Form, set[boxes.Box]]:
-    found: dict[Form, set[boxes.Box]] = {}
+def by_form(reads: Iterable[Read]) -> dict[ReadForm, set[boxes.Box]]:
+    found: dict[ReadForm, set[boxes.Box]] = {}
     for read in reads:
         found.setdefault(form_of(read), set()).add(read.box)
     return found
@@ -246,7 +246,7 @@ class ReadIndex:
 
     def __init__(self, reads: Iterable[Read]) -> None:
         self._boxes = by_form(reads)
-        self._indexes: dict[Form, boxes.Index] = {}
+        self._indexes: dict[ReadForm, boxes.Index] = {}
 
     def __contains__(self, read: Read) -> bool:
         return read.box in self._boxes.get(form_of(read), ())

@@ -10,7 +10,7 @@ from itertools import accumulate, groupby, pairwise
 from msgspec import Struct
 
 
-class Place(Struct, frozen=True, array_like=True, gc=False):
+class ProcessPlace(Struct, frozen=True, array_like=True, gc=False):
     process: int | None = None
     """The rank's own process, if the launcher says and no communicator narrows it down."""
     first: int | None = None
@@ -23,7 +23,7 @@ class Place(Struct, frozen=True, array_like=True, gc=False):
     """Whether nothing names its launch, so that it goes only with the ranks of its own process."""
 
     @classmethod
-    def of_communicator(cls, processes: list[int]) -> "Place":
+    def of_communicator(cls, processes: list[int]) -> "ProcessPlace":
         distances = groupby(after - before for before, after in pairwise(processes))
         return cls(None, processes[0], tuple((distance, len(list(same))) for distance, same in distances))
 

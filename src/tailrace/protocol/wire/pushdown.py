@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Layout
-from tailrace.protocol.arrays.particles import Column, ColumnRead
+from tailrace.protocol.arrays.particles import ColumnRead, ColumnSpec
 from tailrace.protocol.arrays.summaries import PACKED
 from tailrace.protocol.control.jobs import AnalysisSpec, Read, Reads
 from tailrace.protocol.wire import documents, sum_costs
@@ -30,12 +30,12 @@ MOST_FILTERS = 4
 """A pipeline with more different filters than this for one kind of particle is sent whole columns."""
 
 
-class Holding(NamedTuple):
+class RankHolding(NamedTuple):
     """What one rank holds of an array."""
 
     dtype: str
     blocks: list[Box]
-    columns: tuple[Column, ...] = ()
+    columns: tuple[ColumnSpec, ...] = ()
 
 
 class PipelineReads(NamedTuple):
@@ -47,7 +47,7 @@ class PipelineReads(NamedTuple):
 
 
 def choose(
-    requests: Sequence[PipelineReads], held: Mapping[str, Holding], lent: Container[str]
+    requests: Sequence[PipelineReads], held: Mapping[str, RankHolding], lent: Container[str]
 ) -> dict[int, list[Read]]:
     """By pipeline: what the rank sends for it.
 
@@ -124,7 +124,7 @@ def verdicts_on_sums(
 
 def _requests_to(
     rank: int, pipelines: Iterable[tuple[int, int, AnalysisSpec]], layouts: Mapping[str, Layout]
-) -> tuple[list[PipelineReads], dict[str, Holding]]:
+) -> tuple[list[PipelineReads], dict[str, RankHolding]]:
     """Also returns what the rank holds of the arrays that it is asked to reduce."""
     requests = [
         PipelineReads(
@@ -135,7 +135,7 @@ def _requests_to(
     asked = (read for request in requests for read in request.reads)
     reduced = {read.array for read in asked if read.summary or read.narrowed or read.column}
     return requests, {
-        name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank), layouts[name].columns)
+        name: RankHolding(layouts[name].dtype, layouts[name].boxes_of(rank), layouts[name].columns)
         for name in reduced
     }
 
@@ -144,7 +144,7 @@ def _urgency(request: PipelineReads) -> tuple[int, int]:
     return -request.priority, request.pipeline
 
 
-def _judge_sums(ordered: Sequence[PipelineReads], held: Mapping[str, Holding]) -> dict[Read, Verdict]:
+def _judge_sums(ordered: Sequence[PipelineReads], held: Mapping[str, RankHolding]) -> dict[Read, Verdict]:
     asked = dict.fromkeys(read for request in ordered for read in request.reads)
     return sum_costs.judge(_within_passes(asked, held)) if documents.programs_of(asked) else {}
 
@@ -168,7 +168,7 @@ def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
     return replace(spec, reads=Reads.of(spec.reads.unpacked() | plain)) if plain else spec
 
 
-def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[Read]:
+def _within_passes(reads: Iterable[Read], held: Mapping[str, RankHolding]) -> list[Read]:
     """The same reads, but with elements in place of the summaries that come after `MOST_PASSES`."""
     room = {array: MOST_PASSES * sum(map(boxes.size, holding.blocks)) for array, holding in held.items()}
     forms = []
@@ -179,7 +179,7 @@ def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[R
     return forms
 
 
-def _with_useful_filters(reads: list[Read], held: Mapping[str, Holding]) -> list[Read]:
+def _with_useful_filters(reads: list[Read], held: Mapping[str, RankHolding]) -> list[Read]:
     """One pipeline's reads, with whole columns in place of the filters that would only slow `put` down.
 
     Those are the filters whose columns the pipeline gets anyway, or all of them if there are too many.
@@ -194,7 +194,7 @@ def _with_useful_filters(reads: list[Read], held: Mapping[str, Holding]) -> list
     return forms
 
 
-def whole_columns(read: Read, declared: Iterable[Column]) -> list[Read]:
+def whole_columns(read: Read, declared: Iterable[ColumnSpec]) -> list[Read]:
     """The unfiltered reads from which a worker can make this read of particles."""
     if not (read.column and read.column.where):
         return [read]
@@ -202,7 +202,7 @@ def whole_columns(read: Read, declared: Iterable[Column]) -> list[Read]:
     return [replace(read, column=ColumnRead(c.name, c.dtype)) for c in declared if c.name in names]
 
 
-def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, Holding]) -> set[str]:
+def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, RankHolding]) -> set[str]:
     """The arrays whose narrowed and plain elements together would be no smaller than the plain ones alone."""
     elements = [read for read in reads if not (read.summary or read.lists or read.narrowed == PACKED)]
     widened = set()

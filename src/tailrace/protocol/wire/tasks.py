@@ -31,7 +31,7 @@ class Leave(Message):
     """From the store: forget the seat's pipeline. From an engine: its steps are long, so run it apart."""
 
 
-class Table(Message):
+class ProgramTable(Message):
     """Payload: a table of the program that the next `Load` brings."""
 
     number: int
@@ -238,7 +238,7 @@ class Rebuild(Message):
     answer: Rebuilt
 
 
-Input: TypeAlias = Table | Load | Pins | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
+Input: TypeAlias = ProgramTable | Load | Pins | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
 Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished
 AboutSeats: TypeAlias = Seat | Leave
 AboutRebuilding: TypeAlias = Ingredient | Rebuild | Rebuilt

@@ -134,7 +134,7 @@ class _Taken:
 
     def __init__(self) -> None:
         self.readers: dict[Read, list[int]] = {}
-        self.indexes: dict[documents.Form, list[boxes.Index]] = {}
+        self.indexes: dict[documents.ReadForm, list[boxes.Index]] = {}
 
     def add(self, reads: Sequence[Read], pipelines: Sequence[int] = ()) -> None:
         for form, found in documents.by_form(read for read in reads if read not in self.readers).items():

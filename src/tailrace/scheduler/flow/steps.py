@@ -16,7 +16,7 @@ from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import Offer, Schedule
 
 
-class State(Enum):
+class StepState(Enum):
     UNLISTED = auto()
     """It has no record. It is skipped if the ranks pass it like this."""
     OFFERED = auto()
@@ -27,7 +27,7 @@ class State(Enum):
     """It is admitted, a rank has put it, and no offer up to it is open. So it gets no more readers."""
 
 
-class Event(Enum):
+class StepEvent(Enum):
     OFFER = auto()
     AGREE = auto()
     """Every rank has voted for one of its offers."""
@@ -42,31 +42,31 @@ class Event(Enum):
 
 
 TRANSITIONS = {
-    State.UNLISTED: {Event.OFFER: State.OFFERED},
-    State.OFFERED: {
-        Event.OFFER: State.OFFERED,
-        Event.AGREE: State.ADMITTED,
-        Event.DECLINE: State.UNLISTED,
-        Event.TAKE_OVER: State.INHERITED,
+    StepState.UNLISTED: {StepEvent.OFFER: StepState.OFFERED},
+    StepState.OFFERED: {
+        StepEvent.OFFER: StepState.OFFERED,
+        StepEvent.AGREE: StepState.ADMITTED,
+        StepEvent.DECLINE: StepState.UNLISTED,
+        StepEvent.TAKE_OVER: StepState.INHERITED,
     },
-    State.INHERITED: {
-        Event.OFFER: State.INHERITED,
-        Event.AGREE: State.ADMITTED,
-        Event.DECLINE: State.UNLISTED,
+    StepState.INHERITED: {
+        StepEvent.OFFER: StepState.INHERITED,
+        StepEvent.AGREE: StepState.ADMITTED,
+        StepEvent.DECLINE: StepState.UNLISTED,
     },
-    State.ADMITTED: {
-        Event.OFFER: State.ADMITTED,
-        Event.AGREE: State.ADMITTED,
-        Event.DECLINE: State.ADMITTED,
-        Event.PASS: State.PASSED,
+    StepState.ADMITTED: {
+        StepEvent.OFFER: StepState.ADMITTED,
+        StepEvent.AGREE: StepState.ADMITTED,
+        StepEvent.DECLINE: StepState.ADMITTED,
+        StepEvent.PASS: StepState.PASSED,
     },
-    State.PASSED: {Event.RELEASE: State.UNLISTED, Event.WITHDRAW: State.UNLISTED},
+    StepState.PASSED: {StepEvent.RELEASE: StepState.UNLISTED, StepEvent.WITHDRAW: StepState.UNLISTED},
 }
 
 
 @dataclass(slots=True)
-class Record:
-    state: State = State.UNLISTED
+class StepRecord:
+    state: StepState = StepState.UNLISTED
     offers: list[Offer] = field(default_factory=list)
     """Its open offers, oldest first. Ranks vote on them in this order."""
     declined: set[int] = field(default_factory=set)
@@ -82,8 +82,8 @@ class StepTable:
     def __init__(self, schedule: Schedule) -> None:
         """Reads the records back from a schedule, which is how they outlive a scheduler."""
         self._records = {
-            step: Record(
-                State.PASSED if step < schedule.decided else State.ADMITTED,
+            step: StepRecord(
+                StepState.PASSED if step < schedule.decided else StepState.ADMITTED,
                 declined=set(schedule.declined.get(step, ())),
             )
             for step in schedule.admitted
@@ -97,21 +97,21 @@ class StepTable:
         return replace(
             schedule,
             offers=[offer for _, record in records for offer in record.offers],
-            admitted=sorted(self._steps_in(State.ADMITTED, State.PASSED)),
+            admitted=sorted(self._steps_in(StepState.ADMITTED, StepState.PASSED)),
             declined={step: sorted(record.declined) for step, record in records if record.declined},
         )
 
     def add(self, offer: Offer) -> None:
-        record = self._records.setdefault(offer.step, Record())
+        record = self._records.setdefault(offer.step, StepRecord())
         record.offers.append(offer)
         record.declined.difference_update(offer.readers)
-        self._apply(offer.step, Event.OFFER)
+        self._apply(offer.step, StepEvent.OFFER)
 
     def take_over(self, delivered: Set[int]) -> None:
         """`delivered` has the steps of which any worker reported a replicated copy, even a benched one."""
         self._delivered = delivered
-        for step in self._steps_in(State.OFFERED):
-            self._apply(step, Event.TAKE_OVER)
+        for step in self._steps_in(StepState.OFFERED):
+            self._apply(step, StepEvent.TAKE_OVER)
 
     def count_votes(self, progress: ProgressReport, doubted_before: int = 0) -> Verdicts:
         """`doubted_before` is as in `RunState`."""
@@ -121,50 +121,52 @@ class StepTable:
                 if self._is_agreed(offer, record, progress):
                     record.offers.remove(offer)
                     verdicts.agreed.append(offer)
-                    self._apply(step, Event.AGREE)
+                    self._apply(step, StepEvent.AGREE)
                 elif self._is_declined(offer, progress, doubted_before):
                     record.offers.remove(offer)
                     record.declined.update(offer.readers)
                     verdicts.declined.append(offer)
                     if not record.offers:
-                        self._apply(step, Event.DECLINE)
+                        self._apply(step, StepEvent.DECLINE)
         return verdicts
 
     def pass_before(self, decided: int) -> int:
         """Returns how many admitted steps have newly been passed."""
-        passed = [step for step in self._steps_in(State.ADMITTED) if step < decided]
+        passed = [step for step in self._steps_in(StepState.ADMITTED) if step < decided]
         for step in passed:
-            self._apply(step, Event.PASS)
+            self._apply(step, StepEvent.PASS)
         return len(passed)
 
     def withdraw(self, steps: Set[int]) -> None:
         for step in steps:
-            self._apply(step, Event.WITHDRAW)
+            self._apply(step, StepEvent.WITHDRAW)
 
     def release_before(self, heard: int, leased: Set[int]) -> None:
-        for step in self._steps_in(State.PASSED):
+        for step in self._steps_in(StepState.PASSED):
             if step < heard and step not in leased:
-                self._apply(step, Event.RELEASE)
+                self._apply(step, StepEvent.RELEASE)
 
-    def _is_agreed(self, offer: Offer, record: Record, progress: ProgressReport) -> bool:
+    def _is_agreed(self, offer: Offer, record: StepRecord, progress: ProgressReport) -> bool:
         """A rank that has died or left cannot vote again, so an inherited step is also admitted on evidence.
 
         Some rank has heard that verdict, or a worker holds a replicated copy, as is true of every step that a
         rank has called accepted. That shows only that the step's oldest offer was agreed to.
         """
         has_evidence = offer.step in progress.votes.admitted or offer.step in self._delivered
-        return offer.id in (progress.votes.yes or ()) or (record.state is State.INHERITED and has_evidence)
+        return offer.id in (progress.votes.yes or ()) or (
+            record.state is StepState.INHERITED and has_evidence
+        )
 
     def _is_declined(self, offer: Offer, progress: ProgressReport, doubted_before: int) -> bool:
         """A rank that leaves declines all. A doubted offer first waits for what the others know of it."""
         is_known_open = progress.present or offer.id >= doubted_before
         return offer.id in progress.votes.no or (progress.ranks.left and is_known_open)
 
-    def _steps_in(self, *states: State) -> list[int]:
+    def _steps_in(self, *states: StepState) -> list[int]:
         return [step for step, record in self._records.items() if record.state in states]
 
-    def _apply(self, step: int, event: Event) -> None:
+    def _apply(self, step: int, event: StepEvent) -> None:
         record = self._records[step]
         record.state = TRANSITIONS[record.state][event]
-        if record.state is State.UNLISTED:
+        if record.state is StepState.UNLISTED:
             del self._records[step]

@@ -11,7 +11,7 @@ from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 
-class Changes:
+class RecordChanges:
     def __init__(self, registry: JobRegistry) -> None:
         self._registry = registry
         self._of_run: tuple[object, ...] = ()

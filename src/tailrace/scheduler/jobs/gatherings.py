@@ -13,17 +13,17 @@ NAMED_READERS = 8
 """A reader that waits is told of no more than this many others."""
 
 
-class _Reader(NamedTuple):
+class _StreamReader(NamedTuple):
     link: Link
     job: int
-    seat: m.Seat
+    seat: m.ReaderSeat
 
 
 class Gatherings:
     def __init__(self) -> None:
-        self._streams: dict[tuple[str, str], dict[int, _Reader]] = {}
+        self._streams: dict[tuple[str, str], dict[int, _StreamReader]] = {}
         """By the stream's run and name, and then by the reader's number."""
-        self._seats: dict[Link, m.Seat] = {}
+        self._seats: dict[Link, m.ReaderSeat] = {}
 
     def enter(self, link: Link, request: m.Submit) -> str:
         """Notes the request if it is for a stream. Returns why it cannot join the other readers, if so."""
@@ -40,7 +40,7 @@ class Gatherings:
                     "same arrays of the same run, with the same maths and the same constants, and also the "
                     "same priority and number of shards."
                 )
-            present[seat.reader], self._seats[link] = _Reader(link, request.job, seat), seat
+            present[seat.reader], self._seats[link] = _StreamReader(link, request.job, seat), seat
         return ""
 
     def leave(self, link: Link) -> None:
@@ -69,5 +69,5 @@ class Gatherings:
         }
 
 
-def _missing(present: dict[int, _Reader]) -> list[int]:
+def _missing(present: dict[int, _StreamReader]) -> list[int]:
     return [number for number in range(present[min(present)].seat.readers) if number not in present]

@@ -40,7 +40,7 @@ class _Goal:
     """The states of those that have reached it since the last save."""
 
 
-class Pins:
+class PinKeeper:
     def __init__(self, registry: JobRegistry, histories: Histories) -> None:
         self._registry, self._histories = registry, histories
         self._held_until: dict[tuple[int, int], int] = {}

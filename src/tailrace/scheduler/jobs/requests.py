@@ -19,7 +19,7 @@ from tailrace.scheduler.jobs.supervisor import Supervisor
 REMEMBERED_REFUSALS = 64
 
 Request: TypeAlias = m.Submit | Propose | Pin | Forget | Follow | m.Cancel | m.Hold | m.Steer
-_Answer: TypeAlias = m.Answer | Pinned | Forgotten
+_Answer: TypeAlias = m.Reply | Pinned | Forgotten
 
 
 class RequestHandler:
@@ -43,7 +43,7 @@ class RequestHandler:
         if isinstance(request, m.Hold):
             self._holds.hold(request)
         elif isinstance(request, m.Submit) and (refusal := self.gatherings.enter(link, request)):
-            self._answer(link, m.Answer(refusal))
+            self._answer(link, m.Reply(refusal))
 
     def leave(self, link: Link) -> None:
         """Forgets a link's request.
@@ -95,7 +95,7 @@ class RequestHandler:
         for link, (request, packed) in list(self._requests.items()):
             answer: _Answer | None
             match request:
-                case m.Submit(seat=m.Seat()):
+                case m.Submit(seat=m.ReaderSeat()):
                     answer = None
                 case m.Submit():
                     answer = self._submit(link, request, packed, placement)
@@ -111,11 +111,11 @@ class RequestHandler:
                     if answer.is_known and self.revision < self._registry.table.revision:
                         answer = None
                 case Follow():
-                    answer = m.Answer() if self.revision >= self._supervisor.follow(request) else None
+                    answer = m.Reply() if self.revision >= self._supervisor.follow(request) else None
                 case m.Cancel():
                     answer = self._cancel(request)
                 case m.Hold(job, keep):
-                    answer = m.Answer() if keep or self._holds.has_ended(job) else None
+                    answer = m.Reply() if keep or self._holds.has_ended(job) else None
                 case m.Steer():
                     answer = self._steer(link, request)
             if answer:
@@ -134,53 +134,51 @@ class RequestHandler:
         assert isinstance(request, m.Submit)
         if answer := self._submit(links[0], request, packed, placement):
             for link in links:
-                self._answer(link, m.Answer(answer.refusal, job=request.job))
+                self._answer(link, m.Reply(answer.refusal, job=request.job))
 
-    def _submit(
-        self, link: Link, request: m.Submit, packed: Payload, placement: Placement
-    ) -> m.Answer | None:
+    def _submit(self, link: Link, request: m.Submit, packed: Payload, placement: Placement) -> m.Reply | None:
         registry = self._registry
         self._holds.renew(request.job)
         if request.job in self._refusals:
-            return m.Answer(self._refusals.pop(request.job))
+            return m.Reply(self._refusals.pop(request.job))
         job = registry.jobs.get(request.job)
         if job is None and (version := registry.table.versions.get(request.job)):
             # The ranks have redistributed before it started, so the cluster compiles it for the new blocks.
             span = version.spans[-1]
             if refusal := span.refusal:
                 self._supervisor.cancel(version.id)
-                return m.Answer(refusal)
+                return m.Reply(refusal)
             if (job := registry.jobs.get(span.job)) is None:
                 is_latest = registry.table.record(version.name).is_latest(version)
-                return m.Answer() if not is_latest or self._has_waited_long(link) else None
+                return m.Reply() if not is_latest or self._has_waited_long(link) else None
         if job is None:
             refusal = self._supervisor.submit(request, packed, placement)
-            return m.Answer(refusal) if refusal else None
+            return m.Reply(refusal) if refusal else None
         if job.is_over and job.aborted == endings.LEFT_BEHIND:
             registry.discard(job.id)  # The client builds it for the new blocks, and submits that.
-            return m.Answer(job.aborted)
+            return m.Reply(job.aborted)
         if (progress := self._progress_since(job)) is None or registry.may_yet_be_blocked(job):
             return None
         ids = {pipeline.id for pipeline in job.pipelines}
         if job.state != "running" or ids <= progress.pipelines.watermarks.keys():
-            return m.Answer()
+            return m.Reply()
         if not ids.isdisjoint(progress.pipelines.loading) or registry.has_started(job):
             return None
         # A silent rank delays the job's first step, but need not keep the analyst waiting.
         is_rank_silent = self._has_waited_long(link) or progress.contracts.adopted < job.revision
-        return m.Answer() if is_rank_silent else None
+        return m.Reply() if is_rank_silent else None
 
     def _has_waited_long(self, link: Link) -> bool:
         ticks = self._machine.ticks
         return ticks - self._loaded_at.setdefault(link, ticks) >= TIMEOUTS.silent_rank
 
-    def _propose(self, request: Propose, recipe: Payload, placement: Placement) -> m.Answer | None:
+    def _propose(self, request: Propose, recipe: Payload, placement: Placement) -> m.Reply | None:
         if (version := self._registry.table.versions.get(request.campaign)) is None:
             refusal = self._supervisor.propose(request, recipe, placement)
-            return m.Answer(refusal) if refusal else None
-        return m.Answer() if self.revision >= version.revision else None
+            return m.Reply(refusal) if refusal else None
+        return m.Reply() if self.revision >= version.revision else None
 
-    def _cancel(self, request: m.Cancel) -> m.Answer | None:
+    def _cancel(self, request: m.Cancel) -> m.Reply | None:
         registry = self._registry
         job_id = self._supervisor.cancel(request.job)
         if (version := registry.table.versions.get(request.job)) and self.revision < version.revision:
@@ -190,10 +188,10 @@ class RequestHandler:
         if job and not (job.is_over and progress):
             return None
         if run is None:
-            return m.Answer()
+            return m.Reply()
         last_step = self._last_step_for(job, progress) if job and progress and job.run == run.id else -1
         if last_step >= run.first_step:
-            return m.Answer(last_step=last_step)
+            return m.Reply(last_step=last_step)
         if (
             job
             and (not version or version.is_one_program)
@@ -201,7 +199,7 @@ class RequestHandler:
             and run.first_step
         ):
             # That program has had steps of no later leg.
-            return m.Answer(last_step=run.first_step - 1)
+            return m.Reply(last_step=run.first_step - 1)
         own = version.spans if version else []
         ends = [
             span.end
@@ -209,7 +207,7 @@ class RequestHandler:
             if span.job and legs.is_other_leg(span.run, run.id)
             if span.first < span.end
         ]
-        return m.Answer(last_step=max(ends) - 1 if ends else None)
+        return m.Reply(last_step=max(ends) - 1 if ends else None)
 
     def _last_step_for(self, job: JobEntry, progress: ProgressReport) -> int:
         """The last step that ranks may send for a cancelled job, or call accepted for its sake alone."""
@@ -229,19 +227,19 @@ class RequestHandler:
         )
         return max(schedule.reached - 1, progress.contracts.since - 1, *admissible_without)
 
-    def _steer(self, link: Link, request: m.Steer) -> m.Answer | None:
+    def _steer(self, link: Link, request: m.Steer) -> m.Reply | None:
         registry, admission = self._registry, self._registry.admission
         if registry.run is None or not legs.is_same_run(registry.run.id, request.run):
-            return m.Answer(steering.NO_RUN)
+            return m.Reply(steering.NO_RUN)
         if link not in self._steered:
             if refusal := steering.why_refused(request, admission.run_state) or registry.why_not_steer(
                 [request.name]
             ):
-                return m.Answer(refusal)
+                return m.Reply(refusal)
             admission.steer(request.name, request.numbers)
             self._steered[link] = (admission.run_state.schedule.epoch, admission.serial + admission.has_news)
         progress = admission.progress
-        return m.Answer() if progress and (progress.epoch, progress.serial) >= self._steered[link] else None
+        return m.Reply() if progress and (progress.epoch, progress.serial) >= self._steered[link] else None
 
     def _progress_since(self, job: JobEntry) -> ProgressReport | None:
         """The latest progress report, if all workers and all ranks that answer know the job's state."""

@@ -24,7 +24,7 @@ RETAINED_PROGRAM_BYTES = 128 << 10
 """A job that is over keeps programs of up to this size, which saves sending a second document."""
 
 
-class Plan(NamedTuple):
+class ProgramPlan(NamedTuple):
     """What taking a program on would come to."""
 
     spec: JobSpec
@@ -40,7 +40,7 @@ class Plan(NamedTuple):
     """By pipeline: as `Pipeline.left_out`."""
 
 
-def take_on(registry: JobRegistry, request: Submit, plan: Plan, epoch: int, version_id: int) -> None:
+def take_on(registry: JobRegistry, request: Submit, plan: ProgramPlan, epoch: int, version_id: int) -> None:
     """Enters the program in the table. An analyst's program has the id of its version, which is new."""
     run, table, spec = registry.run, registry.table, plan.spec
     assert run
@@ -68,7 +68,7 @@ def _why_not_beside_others(registry: JobRegistry, request: Submit, spec: JobSpec
 
 def plan(
     registry: JobRegistry, request: Submit, spec: JobSpec, placement: Placement, version: JobVersion | None
-) -> Plan | str:
+) -> ProgramPlan | str:
     """Finds room and a first step for a program, or returns why there is none. It changes no job.
 
     `version` is the one that a worker has compiled it from, if any.
@@ -100,7 +100,7 @@ def plan(
         return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
     if version:  # A recipe that came before the run's first put has a result for each step.
         first = registry.run.first_step
-    return Plan(spec, first, rooms, emptied, _reserved_by(claims, budget.reservations))
+    return ProgramPlan(spec, first, rooms, emptied, _reserved_by(claims, budget.reservations))
 
 
 def _may_overdraw(
@@ -212,7 +212,9 @@ def _with_others(registry: JobRegistry, shortfall: str, priority: int, name: str
     return f"together with the running jobs, {among}{shortfall}{_or_cancel(lower or holding)}"
 
 
-def _entry(registry: JobRegistry, request: Submit, plan: Plan, epoch: int, version_id: int) -> JobEntry:
+def _entry(
+    registry: JobRegistry, request: Submit, plan: ProgramPlan, epoch: int, version_id: int
+) -> JobEntry:
     assert registry.run
     spec = plan.spec
     pipelines = [

@@ -29,10 +29,10 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import submission, validation, verdicts
 from tailrace.scheduler.jobs.borders import dicts, spans, tenants
-from tailrace.scheduler.jobs.changes import Changes
+from tailrace.scheduler.jobs.changes import RecordChanges
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
-from tailrace.scheduler.jobs.pins import Pins
+from tailrace.scheduler.jobs.pins import PinKeeper
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.jobs.verdicts import FromWorker, ToRefuse, ToStart, ToWait
@@ -76,9 +76,13 @@ def _memory_bytes(placement: Placement) -> int:
 
 class Supervisor:
     def __init__(self, registry: JobRegistry) -> None:
-        self._registry, self._histories, self._changes = registry, Histories(registry), Changes(registry)
+        self._registry, self._histories, self._changes = (
+            registry,
+            Histories(registry),
+            RecordChanges(registry),
+        )
         self.origins = Origins(registry, self._histories)
-        self._pins = Pins(registry, self._histories)
+        self._pins = PinKeeper(registry, self._histories)
         self._offers: dict[int, _Offer] = {}
         self._last_saves: dict[str, list[tuple[int, int]]] = {}
         """By name: the states of a recipe's latest save. Workers hear of a job's only once it is over."""

@@ -39,7 +39,7 @@ class FromWorker(NamedTuple):
 
 
 class ToStart(NamedTuple):
-    plan: submission.Plan
+    plan: submission.ProgramPlan
     entrance: Entrance | None = None
     """None for an analyst's program, which has no past."""
     adopted: dict[str, Snapshot] = {}

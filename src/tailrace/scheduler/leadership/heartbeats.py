@@ -16,7 +16,7 @@ from tailrace.protocol.wire.messages import Leading
 from tailrace.scheduler.leadership.log import Log
 
 
-class Watched(Protocol):
+class WatchedScheduler(Protocol):
     """What the heartbeats read of their scheduler."""
 
     ticks: int
@@ -24,7 +24,7 @@ class Watched(Protocol):
 
 
 class Heartbeats(Machine):
-    def __init__(self, scheduler: Watched, log: Log, contact_file: str) -> None:
+    def __init__(self, scheduler: WatchedScheduler, log: Log, contact_file: str) -> None:
         """It only reads values that the scheduler replaces whole, and so needs no lock."""
         super().__init__()
         self._scheduler, self._log = scheduler, log

@@ -11,7 +11,7 @@ from tailrace.scheduler.leadership.entries import EPOCHS_AHEAD, Entry
 from tailrace.scheduler.leadership.folder import LogFolder
 
 
-class Operation(NamedTuple):
+class LogOperation(NamedTuple):
     """An append, or else a read. A read that brings no news also checks that an append should work."""
 
     known: Entry
@@ -45,7 +45,7 @@ class Log:
         self._machine = machine
         self._assumed = latest
         """The latest pending entry whose epoch has begun without waiting for it."""
-        self._running: Operation | None = None
+        self._running: LogOperation | None = None
         self._began_at = 0
         self._read_at = TIMEOUTS.log_read
 
@@ -87,12 +87,12 @@ class Log:
         self.is_checked = False
         self.read_soon()
 
-    def take_operation(self) -> Operation | None:
+    def take_operation(self) -> LogOperation | None:
         """For the shell, after each flush. It runs the operation, and gives the outcome to `finish`."""
         ticks, retry_at = self._machine.ticks, self._began_at + TIMEOUTS.retry if self.error else 0
         if self._running or ticks < (retry_at if self.pending else self._read_at):
             return None
-        self._running = Operation(self.latest, self.pending, tries_write=not self.is_checked)
+        self._running = LogOperation(self.latest, self.pending, tries_write=not self.is_checked)
         self._began_at, self._read_at = ticks, ticks + TIMEOUTS.log_read
         return self._running
 

@@ -24,7 +24,7 @@ from tailrace.net.handshake import OTHER_VERSION
 from tailrace.net.locator import WATCH_S
 from tailrace.protocol import paths
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
-from tailrace.protocol.wire.messages import Count, Counted
+from tailrace.protocol.wire.messages import AskCounts, Counted
 from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.leadership.folder import LogFolder
 
@@ -82,7 +82,7 @@ async def check_vacant(contact_file: Path) -> None:
     """
     try:
         with closing(Caller(str(contact_file))) as caller:
-            await caller.ask(SCHEDULER, Count(), Counted)
+            await caller.ask(SCHEDULER, AskCounts(), Counted)
     except ClusterError as error:
         if OTHER_VERSION not in str(error):
             return

@@ -28,7 +28,7 @@ SEPARATE_PROCESSES = Wait(
 )
 
 
-class Origin(NamedTuple):
+class CohortKey(NamedTuple):
     """What the ranks of one cohort have in common."""
 
     run: str
@@ -80,15 +80,15 @@ class Communicators:
             for rank, process in enumerate(islice(join.place.processes(), join.size))
         }
 
-    def by_origin(self, joins: dict[Link, Join]) -> dict[Origin, dict[Link, Join]]:
+    def by_origin(self, joins: dict[Link, Join]) -> dict[CohortKey, dict[Link, Join]]:
         claimed = set(map(attrgetter("cohort", "simulation", "launch_id", "place.first"), joins.values()))
         if len(claimed) == 1 and not (self._listings and any(first is None for *_, first in claimed)):
-            return {Origin(*claimed.pop()): joins}  # This usual case is several times as quick.
-        found: dict[Origin, dict[Link, Join]] = defaultdict(dict)
+            return {CohortKey(*claimed.pop()): joins}  # This usual case is several times as quick.
+        found: dict[CohortKey, dict[Link, Join]] = defaultdict(dict)
         for link, join in joins.items():
             names = join.simulation, join.launch_id
             first = self._firsts.get((*names, join.rank, join.place.process), join.place.first)
-            found[Origin(join.cohort, *names, first)][link] = join
+            found[CohortKey(join.cohort, *names, first)][link] = join
         return found
 
 

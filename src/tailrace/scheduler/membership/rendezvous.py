@@ -20,7 +20,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.membership import cohorts
-from tailrace.scheduler.membership.cohorts import Communicators, Origin, Roll
+from tailrace.scheduler.membership.cohorts import CohortKey, Communicators, Roll
 
 MOST_LOBBIES = 256
 """Ranks are told of this many workers. With 65,536 ranks, each of those then has as many links as that."""
@@ -42,7 +42,7 @@ class _Census:
 
 def _by_origin(
     joins: dict[Link, m.Join], communicators: Communicators
-) -> list[tuple[Origin, dict[Link, m.Join], Roll]]:
+) -> list[tuple[CohortKey, dict[Link, m.Join], Roll]]:
     return [(origin, own, Roll.of(own.values())) for origin, own in communicators.by_origin(joins).items()]
 
 
@@ -116,8 +116,8 @@ class Rendezvous:
         self.state = m.Wait("a simulation")
         self._machine = machine
         self._lobbies: dict[Link, _Lobby] = {}
-        self._cohorts: dict[Origin, _Cohort] = {}
-        self._awake: dict[Origin, _Cohort] = {}
+        self._cohorts: dict[CohortKey, _Cohort] = {}
+        self._awake: dict[CohortKey, _Cohort] = {}
         """The cohorts that `form_run` looks at. Thousands of ranks may each be a lone process, so those
         that have been told why they wait are left out until the next news or reminder."""
         self._has_news = False
@@ -250,8 +250,8 @@ class Rendezvous:
         listings = {key: join for census in censuses.values() for key, join in census.listings.items()}
         if (communicators := Communicators(listings)).outline != self._communicators.outline:
             self._communicators = communicators
-        links: dict[Origin, dict[_Lobby, dict[Link, m.Join]]] = defaultdict(dict)
-        rolls: dict[Origin, list[Roll]] = defaultdict(list)
+        links: dict[CohortKey, dict[_Lobby, dict[Link, m.Join]]] = defaultdict(dict)
+        rolls: dict[CohortKey, list[Roll]] = defaultdict(list)
         for lobby, census in censuses.items():
             for origin, members, roll in census.by_origin(self._communicators):
                 links[origin][lobby] = members
@@ -283,13 +283,13 @@ class Rendezvous:
 
 
 def _undo_false_starts(
-    links: dict[Origin, dict[_Lobby, dict[Link, m.Join]]], rolls: dict[Origin, list[Roll]]
+    links: dict[CohortKey, dict[_Lobby, dict[Link, m.Join]]], rolls: dict[CohortKey, list[Roll]]
 ) -> None:
     """Puts ranks back among those that they were with before, if only some of them have heard of a run.
 
     That happens when a scheduler is replaced as it begins the run, and its successor never learns of it.
     """
-    scattered: dict[Origin, list[Origin]] = defaultdict(list)
+    scattered: dict[CohortKey, list[CohortKey]] = defaultdict(list)
     for origin, by_lobby in links.items():
         if origin.run:
             earlier, *others = {join.earlier_cohort for own in by_lobby.values() for join in own.values()}

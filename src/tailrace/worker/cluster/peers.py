@@ -1,7 +1,7 @@
 """A worker's links to other workers, and the heartbeats on them.
 
 A message belongs to one epoch, and nothing is ever resent within an epoch: a link that breaks ends the epoch,
-and the next repeats whatever was lost. Each `Channel` has its own
+and the next repeats whatever was lost. Each `PeerChannel` has its own
 link, so that no heartbeat, small message or state waits behind a tile, or shares its TCP back-off.
 
 A working control link outlasts a seal, and its dialler takes it up again in place of a new dial. Each end
@@ -13,23 +13,23 @@ from collections.abc import Iterable, Iterator, Set
 
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
-from tailrace.protocol.wire.messages import Beat, Channel, Goodbye, Hello
+from tailrace.protocol.wire.messages import Beat, Goodbye, Hello, PeerChannel
 from tailrace.worker.cluster.reachability import Reachability
 from tailrace.worker.view import View
 
 BULK_BYTES = 256 << 10
 
 
-def channel_for(payload: Payload) -> Channel:
+def channel_for(payload: Payload) -> PeerChannel:
     """Returns the channel of a message with this payload, which is not a tile."""
-    return Channel.RESULTS if len(payload) >= BULK_BYTES else Channel.CONTROL
+    return PeerChannel.RESULTS if len(payload) >= BULK_BYTES else PeerChannel.CONTROL
 
 
 class Peers:
     def __init__(self, machine: Machine, reachability: Reachability, view: View) -> None:
         self.workers: dict[Link, int] = {}
         self._machine, self._reachability, self._view = machine, reachability, view
-        self._links: dict[tuple[int, Channel], Link] = {}
+        self._links: dict[tuple[int, PeerChannel], Link] = {}
         self._silent: dict[Link, int] = {}
         self._clocks: dict[Link, int | None] = {}
         """By control link: the tick in the latest heartbeat, less this worker's own when that came."""
@@ -74,13 +74,13 @@ class Peers:
         """Returns the link for a message with this payload, which is not a tile."""
         return self.link_on(worker, channel_for(payload))
 
-    def link_on(self, worker: int, channel: Channel) -> Link:
+    def link_on(self, worker: int, channel: PeerChannel) -> Link:
         """Returns the link to a worker on one channel, dialling it if need be."""
         if (worker, channel) not in self._links:
-            if channel is not Channel.CONTROL:
+            if channel is not PeerChannel.CONTROL:
                 self.link(worker)
             peer = self._view.workers[worker]
-            spare = self._spares.pop(peer.id, None) if channel is Channel.CONTROL else None
+            spare = self._spares.pop(peer.id, None) if channel is PeerChannel.CONTROL else None
             link = spare[0] if spare else self._machine.dial(peer.address)
             self._machine.send(link, Hello(self._view.epoch, self._view.me, channel, is_again=bool(spare)))
             self._add(link, worker, channel)
@@ -181,8 +181,8 @@ class Peers:
     def _serves(self, worker: int) -> bool:
         return worker < len(self._view.placement.members)
 
-    def _add(self, link: Link, worker: int, channel: Channel) -> None:
+    def _add(self, link: Link, worker: int, channel: PeerChannel) -> None:
         self._links.setdefault((worker, channel), link)
         self.workers[link], self._silent[link] = worker, 0
-        if channel is Channel.CONTROL:
+        if channel is PeerChannel.CONTROL:
             self._clocks[link] = None

@@ -14,7 +14,7 @@ import psutil
 
 from tailrace.errors import ClusterError
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity, Work
-from tailrace.net.threads import Pool
+from tailrace.net.threads import ThreadPool
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state_machine import TICK_S
@@ -46,9 +46,9 @@ HELPER_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca.api"]
 PRELOADED += ["llvmlite.binding"]  # The executors share LLVM's memory, and none waits for it at a failover.
 
-_starter = Pool(1, "tailrace-starter")
+_starter = ThreadPool(1, "tailrace-starter")
 """The fork server starts one process at a time, so more threads would only take the GIL from the store."""
-_counter = Pool(1, "tailrace-counter")
+_counter = ThreadPool(1, "tailrace-counter")
 """It counts the memory of the executors' children, which would take the store's own thread too long."""
 
 
@@ -145,8 +145,8 @@ class Executor:
         """Sets how much memory it may take from its next batch of tasks on, and how much without asking."""
         self._activity.allow(limit_bytes, own_bytes)
 
-    def seat(self, number: int) -> "Seat":
-        return Seat(self, self._activity, number)
+    def seat(self, number: int) -> "SeatedPipeline":
+        return SeatedPipeline(self, self._activity, number)
 
     def cpu_s(self) -> float:
         with suppress(psutil.Error, OSError):
@@ -248,7 +248,7 @@ class Executor:
         return 0
 
 
-class Seat:
+class SeatedPipeline:
     """What an executor does for one of its pipelines."""
 
     def __init__(self, executor: Executor, activity: Activity, number: int) -> None:

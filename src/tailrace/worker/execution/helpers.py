@@ -455,7 +455,7 @@ class HelperManager:
 
         It needs no second copy, because any worker can cut it from the snapshot again.
         """
-        self._replicas.add(m.Copy(m.Key(m.Kind.STATE, RESUMED, partition, pipeline)), state, shared=False)
+        self._replicas.add(m.ItemCopy(m.Key(m.Kind.STATE, RESUMED, partition, pipeline)), state, shared=False)
 
 
 def _most_tries(order: cm.Order, death: m.Died) -> int:

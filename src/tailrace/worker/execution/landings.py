@@ -19,7 +19,7 @@ LEAST_BYTES = 16 << 20
 """A smaller tile is still in the cache when it is whole."""
 
 
-class Landings:
+class LandingTiles:
     def __init__(self, arena: Arena, connections: Mapping[Link, Connection]) -> None:
         self._arena, self._connections, self._numbers = arena, connections, count(1)
         self._coming: dict[Link, tuple[int, memoryview]] = {}

@@ -25,7 +25,7 @@ CLAIMED_PEAKS = 2
 """The store holds a copy of each value that enters or leaves an executor."""
 
 
-class Turn(NamedTuple):
+class StepTurn(NamedTuple):
     """One step of one pipeline. These compare in the order in which they run."""
 
     step: int
@@ -33,8 +33,8 @@ class Turn(NamedTuple):
     priority: int
 
 
-class Request(NamedTuple):
-    turn: Turn
+class ScratchRequest(NamedTuple):
+    turn: StepTurn
     size_bytes: int | None
     """None for an executor's first step, whose peak is not known."""
     waiting_bytes: int = 0
@@ -49,9 +49,9 @@ class Request(NamedTuple):
 class Scratch:
     def __init__(self, executors: Mapping[Link, Executor]) -> None:
         self._executors = executors
-        self._waiting: dict[Link, Request] = {}
+        self._waiting: dict[Link, ScratchRequest] = {}
         self._waited_ticks: dict[Link, int] = {}
-        self._loans: dict[Link, Request] = {}
+        self._loans: dict[Link, ScratchRequest] = {}
         self._held_bytes: dict[Link, int] = {}
         """The memory of each executor, as last measured while it had no loan."""
         self._claimed_bytes: dict[Link, int] = {}
@@ -67,7 +67,7 @@ class Scratch:
         left_bytes = allowed_bytes - max(self._claimed_bytes.values(), default=0)
         return max(left_bytes // count, min(EXECUTOR_BASE_BYTES, allowed_bytes // count))
 
-    def ask(self, link: Link, request: Request) -> None:
+    def ask(self, link: Link, request: ScratchRequest) -> None:
         self._waiting[link], self._waited_ticks[link] = request, 0
         self.note_held(link, self._executors[link].own_bytes())
 
@@ -105,7 +105,7 @@ class Scratch:
         self,
         measure_room_bytes: Callable[[], int],
         allowed_bytes: int,
-        turns: Callable[[], Mapping[Link, Turn]],
+        turns: Callable[[], Mapping[Link, StepTurn]],
         unreserved_bytes: int,
     ) -> list[Link]:
         """Returns the executors that may now run, by priority and then by turn.
@@ -143,7 +143,7 @@ class Scratch:
             granted.append(link)
         return granted
 
-    def _claims_before(self, link: Link, turns: Mapping[Link, Turn]) -> dict[Link, int]:
+    def _claims_before(self, link: Link, turns: Mapping[Link, StepTurn]) -> dict[Link, int]:
         if (own := turns.get(link)) is None:
             return {}
         earlier = (other for other, turn in turns.items() if turn < own and turn.priority >= own.priority)

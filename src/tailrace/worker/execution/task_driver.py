@@ -370,7 +370,7 @@ class TaskDriver:
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(
                 self._view.me,
-                m.Ended(self._pipeline.id, due, "lost", reason, restart=True),
+                m.StepEnded(self._pipeline.id, due, "lost", reason, restart=True),
                 b"",
             )
 
@@ -433,7 +433,7 @@ class TaskDriver:
                 return
             program, tables = share
             for number, contents in tables.items():
-                self._send(tasks.Table(number), self._tables.setdefault(number, contents))
+                self._send(tasks.ProgramTable(number), self._tables.setdefault(number, contents))
             in_turn, ranks = (
                 view.placement.primaries_in_turn(self._pipeline.ranks),
                 view.run_of(self._pipeline).size,
@@ -566,7 +566,7 @@ class TaskDriver:
             return
         if status == "failed":
             self._finished.add(step)
-        ended = m.Ended(
+        ended = m.StepEnded(
             self._pipeline.id,
             step,
             status,
@@ -630,4 +630,4 @@ class PeekDriver(TaskDriver):
 
     def _give_up(self, step: int, reason: str) -> None:
         self._finished.add(step)
-        self._tell(self._view.me, m.Ended(self._pipeline.id, step, "lost", reason), b"")
+        self._tell(self._view.me, m.StepEnded(self._pipeline.id, step, "lost", reason), b"")

@@ -4,14 +4,14 @@ from collections import deque
 from statistics import median_low
 
 from tailrace.protocol.control.step_timings import HUNG_S, Timing
-from tailrace.worker.execution.executors import Seat
+from tailrace.worker.execution.executors import SeatedPipeline
 
 OVERDUE = 2
 """A task hangs after `HUNG_S`, and this many times both the time between steps and the longest step yet."""
 
 
 class TaskTimer:
-    def __init__(self, seat: Seat) -> None:
+    def __init__(self, seat: SeatedPipeline) -> None:
         self._seat = seat
         self._work = seat.work()
         self._busy_since: float | None = None

@@ -41,7 +41,7 @@ _KIND_BY_TYPE = {
     m.TileCopy: m.Kind.PIECE,
     m.TimestampCopy: m.Kind.TIMESTAMP,
     m.EndMarkerCopy: m.Kind.END_MARKER,
-    m.Copy: m.Kind.EMPTY,
+    m.ItemCopy: m.Kind.EMPTY,
 }
 _KINDS_OF_FIRST_RANK = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.TIMESTAMP)
 _KINDS_OF_OTHER_RANKS = (m.Kind.PIECE, m.Kind.END_MARKER, m.Kind.EMPTY)
@@ -132,7 +132,7 @@ class Ranks:
         if type(message) is m.EndMarkerCopy:
             self._control_links.note_end_marker(attach, message)
         match message:
-            case m.Copy() if session and not session.gone and _is_well_formed(attach.rank, message):
+            case m.ItemCopy() if session and not session.gone and _is_well_formed(attach.rank, message):
                 if attach.bulk:
                     session.delivered_at = self._machine.ticks
                 self._take(session, message, payload)
@@ -207,7 +207,7 @@ class Ranks:
                 frozenset(), report.closed, last_words=report.last_words
             )
 
-    def note(self, copy: m.Copy) -> None:
+    def note(self, copy: m.ItemCopy) -> None:
         """Takes in what an item says about its rank."""
         key, self.has_changed = copy.key, True
         if isinstance(copy, m.TileCopy) and copy.excess_bytes and self._view.holders(key)[0] == self._view.me:
@@ -281,7 +281,7 @@ class Ranks:
         for report in self._link_reports.values():
             last_words |= report.last_words
         for rank in ranks:
-            copy = m.Copy(m.Key(m.Kind.DEATH, 0, rank))
+            copy = m.ItemCopy(m.Key(m.Kind.DEATH, 0, rank))
             if rank in last_words:
                 copy = m.EndMarkerCopy(
                     m.Key(m.Kind.END_MARKER, self._view.run.first_step, rank), last_words[rank]
@@ -462,7 +462,7 @@ class Ranks:
             return False
         return sum(documents.bytes_by_rank(specs, view.run.layouts, ranks, as_read=True)) <= SMALL_BYTES
 
-    def _take(self, session: RankSession, copy: m.Copy, payload: Payload) -> None:
+    def _take(self, session: RankSession, copy: m.ItemCopy, payload: Payload) -> None:
         self.received_bytes += len(payload)
         self._replicas.add(copy, payload, shared=False)
         session.received.append(copy.key)
@@ -494,7 +494,7 @@ class Ranks:
                 self._tell(session, m.Replicated(done))
 
 
-def _is_well_formed(rank: int, copy: m.Copy) -> bool:
+def _is_well_formed(rank: int, copy: m.ItemCopy) -> bool:
     """Whether the copy is one that this rank could have made."""
     key = copy.key
     if type(copy) is m.TileCopy and len(copy.counts) != len(key.readers):

@@ -14,7 +14,7 @@ from collections.abc import Callable, Collection, Iterator
 
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import Channel, Ended, Key, Kind, NextState, Routed, Saved
+from tailrace.protocol.wire.messages import Key, Kind, NextState, PeerChannel, Routed, Saved, StepEnded
 from tailrace.worker.cluster.peers import channel_for
 from tailrace.worker.view import Analysis, View
 
@@ -55,7 +55,7 @@ class _Heard:
         self.children: dict[Kind, set[int]] = defaultdict(set)
         """The own partitions and the children whose states or shards are on two workers."""
         self.endings: set[tuple[ResultStatus, bool]] = set()
-        """The `status` and `restart` of each `Ended` that has gone to the parent."""
+        """The `status` and `restart` of each `StepEnded` that has gone to the parent."""
 
 
 class CommitTree:
@@ -85,17 +85,17 @@ class CommitTree:
         self._steps[key.step].partitions[key.kind].add(key.partition)
         self._report_if_saved(key.step, key.kind)
 
-    def receive(self, message: Routed | Saved | Ended | NextState, payload: Payload) -> None:
+    def receive(self, message: Routed | Saved | StepEnded | NextState, payload: Payload) -> None:
         """Passes on what a neighbour or this worker says, as far as it is news."""
         match message:
             case Routed(worker=worker) if worker != self._view.me:
                 # A result may be gathered from every worker. Its size is limited, so few parts are large.
-                goes_up = worker == self._root and channel_for(payload) is Channel.CONTROL
+                goes_up = worker == self._root and channel_for(payload) is PeerChannel.CONTROL
                 self._tell(self._parent if goes_up and self._parent is not None else worker, message, payload)
             case Saved(step=step, kind=kind, worker=child):
                 self._steps[step].children[kind].add(child)
                 self._report_if_saved(step, kind)
-            case Ended(step=step, status=status, restart=restart):
+            case StepEnded(step=step, status=status, restart=restart):
                 if self._parent is not None and (status, restart) not in self._steps[step].endings:
                     self._steps[step].endings.add((status, restart))
                     self._tell(self._parent, message, payload)

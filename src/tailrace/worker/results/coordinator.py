@@ -15,7 +15,14 @@ from msgspec.structs import replace
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
-from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Placement, Turn, Watermark
+from tailrace.protocol.control.placement import (
+    FORFEIT,
+    RESUMED,
+    Checkpoint,
+    Placement,
+    TimeReversal,
+    Watermark,
+)
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
 from tailrace.protocol.restarts import first_copies, import_pins, reads
@@ -77,16 +84,16 @@ class Coordinator:
         self._written = self._pipeline.resume
         self._unsent: deque[tuple[m.Record, Payload]] = deque()
         """The records that are written, and that have yet to be stored and sent to the standby."""
-        self._channel = m.Channel.CONTROL
+        self._channel = m.PeerChannel.CONTROL
         """The channel that the latest record was sent on."""
-        self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
-        self._losses: dict[int, m.Ended] = {}
+        self._outcomes: dict[int, tuple[m.StepEnded, Payload]] = {}
+        self._losses: dict[int, m.StepEnded] = {}
         self._judged_in: Placement | None = None
         """The placement by which it last judged its first copies of the analyst's functions."""
         self._held_up_at: int | None = None
         """The tick since which the next result has been waiting for a recorder."""
 
-    def receive(self, message: m.Ended, payload: Payload) -> None:
+    def receive(self, message: m.StepEnded, payload: Payload) -> None:
         if message.step < self._written.step:
             return
         if message.status != "lost":
@@ -178,7 +185,7 @@ class Coordinator:
         time, shift = (timestamp.time, timestamp.shift) if timestamp else (None, ())
         ended, payload = self._outcomes.get(step, (None, b""))
         if ended and shift and (refusal := self._refusal_of(shift)):
-            ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
+            ended, payload = m.StepEnded(self._pipeline.id, step, "failed", refusal), b""
         view, imports = self._view, ended.imports if ended else b""
         pins = import_pins.to_judge_by(
             view.placement, view.run_state, self._pipeline, self._written.imports, imports
@@ -186,7 +193,7 @@ class Coordinator:
         if pins is None:
             return False
         if refusal := import_pins.refusal(pins, imports):
-            ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
+            ended, payload = m.StepEnded(self._pipeline.id, step, "failed", refusal), b""
         unsure = False
         if ended and time is not None and ended.status == "failed":
             if self._follows_clock and self._past and self._past.awaits:  # Its time may have gone back.
@@ -196,7 +203,7 @@ class Coordinator:
                 return False
             state_version = step if self._has_state else None
         elif self.error and step < self._run_state.schedule.reached:
-            ended, payload = m.Ended(self._pipeline.id, step, "failed", self.error), b""
+            ended, payload = m.StepEnded(self._pipeline.id, step, "failed", self.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
             # Coordinators that are gone may have published a value for it, which must not turn into `lost`.
@@ -256,7 +263,7 @@ class Coordinator:
         self._judged_in = placement
         return first_copies.judged(placement, self._pipeline, cursor.first, known or behind_step)
 
-    def _turns(self, step: int, cursor: Cursor) -> tuple[Turn, ...]:
+    def _turns(self, step: int, cursor: Cursor) -> tuple[TimeReversal, ...]:
         """The watermark's turns after the step, which ends the lease of the earliest step that it lags to."""
         turns, depth, timestamps = self._written.turns, self._pipeline.depth, self._timestamps
         if not depth:
@@ -264,7 +271,7 @@ class Coordinator:
         place = bisect_left(cursor.leased, step)
         before, now = timestamps.get(cursor.leased[place - 1]) if place else None, timestamps.get(step)
         if before and now and now.time < before.time:
-            turns = (*turns, Turn(before.step, before.time, now.time))[-MOST_TURNS:]
+            turns = (*turns, TimeReversal(before.step, before.time, now.time))[-MOST_TURNS:]
         if not turns:
             return ()
         lagged = cursor.leased[max(0, place + 1 - depth) : place + 1]
@@ -301,7 +308,7 @@ class Coordinator:
         origin, run = pipeline.past and pipeline.past.origin, self._view.placement.job_with(pipeline).run
         return pipeline.lacks_place and not (origin and legs.is_other_leg(origin.run, run))
 
-    def _noting_warm_up(self, watermark: Watermark, ended: m.Ended) -> Watermark:
+    def _noting_warm_up(self, watermark: Watermark, ended: m.StepEnded) -> Watermark:
         """Leaves the step out, if the scans' lags have lost their past and are filling up again.
 
         That happens after a gap. If it happens for another cause, the first such step has that as its reason.
@@ -329,7 +336,7 @@ class Coordinator:
             return replace(watermark, since=state_version, times=Times(time, time))
         return replace(watermark, times=Times(watermark.times.first, time))
 
-    def _is_safe(self, ended: m.Ended, value: Payload) -> bool:
+    def _is_safe(self, ended: m.StepEnded, value: Payload) -> bool:
         """Whether all that the step has made will be on two workers by the time that its record is.
 
         The coordinator's own state goes to the same standby as the record. Waiting for it to be confirmed
@@ -341,7 +348,7 @@ class Coordinator:
         are_shards_safe = not ended.numbers or self._tree.is_saved(ended.step, m.Kind.SHARD)
         return are_shards_safe and self._tree.is_saved(ended.step, m.Kind.STATE, ahead)
 
-    def _index_capture(self, ended: m.Ended) -> tuple[CaptureIndex | None, str]:
+    def _index_capture(self, ended: m.StepEnded) -> tuple[CaptureIndex | None, str]:
         """The capture index after the step, and the reason for the step's record."""
         capture_index, room = self._written.capture_index, self._pipeline.room
         if not (self._shards and room and ended.numbers):

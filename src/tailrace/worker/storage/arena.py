@@ -16,7 +16,7 @@ from tailrace.net.frames import INLINE
 from tailrace.net.system import shared_pages
 from tailrace.net.system.memfd import memfd
 from tailrace.net.system.pages import HUGE_PAGE_BYTES
-from tailrace.net.system.pool import Buffer, Pool
+from tailrace.net.system.pool import Buffer, BufferPool
 
 IDLE_TICKS = 300
 RELEASE_BYTES = 64 << 20
@@ -56,15 +56,15 @@ class Arena:
         self._origin: int = self._all.ctypes.data
         self._unused = [(0, len(self._all))]
         """The stretches of the span that no buffer has, as sorted starts and ends."""
-        self._pools: dict[int, Pool] = {}
+        self._pools: dict[int, BufferPool] = {}
         """By buffer size. The pool that was last taken from comes last."""
         self._taken = WeakValueDictionary[int, Buffer]()
         """The buffers in use, by offset."""
         self._fewest_idle: dict[int, int] = {}
         """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
-        self._wanted: Counter[Pool] = Counter()
+        self._wanted: Counter[BufferPool] = Counter()
         self._step_bytes = 0
-        self._needless: Counter[Pool] = Counter()
+        self._needless: Counter[BufferPool] = Counter()
         """How many idle buffers are still to be given back."""
         self._populator = shared_pages.Populator()
 
@@ -158,19 +158,19 @@ class Arena:
                 excess_bytes, spare_bytes = excess_bytes - size_bytes, spare_bytes - size_bytes
                 self._release(pool)
 
-    def _release(self, pool: Pool) -> None:
+    def _release(self, pool: BufferPool) -> None:
         size_bytes = pool.size_bytes
         if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
             shared_pages.release(self._all[offset : offset + size_bytes])
             self._free(offset, size_bytes)
         self._fewest_idle[size_bytes] = min(self._fewest_idle.get(size_bytes, 0), len(pool.idle))
 
-    def _pool(self, size_bytes: int) -> Pool:
+    def _pool(self, size_bytes: int) -> BufferPool:
         """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""
         unit = max(mmap.PAGESIZE, 1 << max(0, size_bytes.bit_length() - 5))
         size_bytes += -size_bytes % unit
         if size_bytes not in self._pools:
-            self._pools[size_bytes] = Pool(size_bytes, self._make)
+            self._pools[size_bytes] = BufferPool(size_bytes, self._make)
         return self._pools[size_bytes]
 
     def _has_room(self, size_bytes: int, budget_bytes: int) -> bool:

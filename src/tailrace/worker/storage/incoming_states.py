@@ -13,7 +13,7 @@ from functools import partial
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.messages import Copy, Got, Have, Key, Kind, StateCopies
+from tailrace.protocol.wire.messages import Got, Have, ItemCopy, Key, Kind, StateCopies
 from tailrace.protocol.wire.states import Blob, BlobId, Incoming, PackedState, Recipe
 from tailrace.worker.storage.replicas import Replicas
 
@@ -51,7 +51,7 @@ class IncomingStates:
             if (state := states.get(key.partition)) is None:  # It builds on a state that is not here.
                 lacking.append(key)
             elif key.partition not in recipes:
-                whole.append((Copy(key), *state))
+                whole.append((ItemCopy(key), *state))
             elif not self._rebuild(link, key, state, recipes[key.partition]):
                 lacking.append(key)
         self._replicas.take(link, whole)
@@ -65,7 +65,7 @@ class IncomingStates:
         unfinished.state.blobs[unfinished.orders.pop(message.order)] = payload
         if not unfinished.orders:
             del self._unfinished[key]
-            self._replicas.take(unfinished.source, [(Copy(key), *unfinished.state)])
+            self._replicas.take(unfinished.source, [(ItemCopy(key), *unfinished.state)])
 
     def watch(self) -> None:
         """Gives up on an executor that is late, whether it has died, is stuck or gets no core."""

@@ -55,7 +55,7 @@ class Programs:
                 self._tell(coordinator, m.Want(wanted), b"")
                 self._asked.update(wanted)
 
-    def receive(self, copy: m.Copy, payload: Payload) -> bool:
+    def receive(self, copy: m.ItemCopy, payload: Payload) -> bool:
         """Returns whether the fragment is only for this worker to run, and not to keep for others."""
         key, analysis = copy.key, self._view.analyses.get(copy.key.pipeline)
         if key in self._asked and analysis:
@@ -75,7 +75,9 @@ class Programs:
         ):
             return m.Uploaded(None)
         if upload.number is not None and upload.number in range(analysis.spec.manifest.count) and payload:
-            self._replicas.add(m.Copy(fragment_key(upload.pipeline, upload.number)), payload, shared=False)
+            self._replicas.add(
+                m.ItemCopy(fragment_key(upload.pipeline, upload.number)), payload, shared=False
+            )
             return m.Uploaded([])
         return m.Uploaded([key.step for key in self._all(analysis) if not self._replicas.get(key)])
 

@@ -22,13 +22,13 @@ from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import states
 from tailrace.protocol.wire.messages import (
-    Channel,
-    Copy,
     Got,
     Have,
+    ItemCopy,
     Key,
     Kind,
     Lack,
+    PeerChannel,
     StateCopies,
     TileCopy,
     Want,
@@ -45,7 +45,7 @@ MADE_BY_STEPS = (Kind.STATE, Kind.SHARD, Kind.RESULT)
 
 @dataclass(slots=True)
 class Item:
-    copy: Copy
+    copy: ItemCopy
     payload: Payload
     shared: bool
     """Whether it belongs on both holders. False while only its rank is known to have had another copy."""
@@ -141,7 +141,7 @@ class Replicas:
         item = self.get(key)
         if item is None or not item.shared or item.blobs:
             return False
-        return channel_for(item.payload) is channel_for(payload) is Channel.CONTROL
+        return channel_for(item.payload) is channel_for(payload) is PeerChannel.CONTROL
 
     def seal(self) -> None:
         self._expected.clear()
@@ -188,7 +188,13 @@ class Replicas:
             del self._backlog[-BATCH_KEYS:]
 
     def add(
-        self, copy: Copy, payload: Payload, *, shared: bool, fresh: bool = False, blobs: Blobs | None = None
+        self,
+        copy: ItemCopy,
+        payload: Payload,
+        *,
+        shared: bool,
+        fresh: bool = False,
+        blobs: Blobs | None = None,
     ) -> None:
         """Stores an item, unless it is already here or obsolete.
 
@@ -211,7 +217,7 @@ class Replicas:
         """As `add`, for states that one step has just made here. They go to the standby together."""
         unsent: dict[Link, list[Item]] = {}
         for key, (packed, blobs) in made.items():
-            self.add(Copy(key), packed, shared=False, blobs=blobs)
+            self.add(ItemCopy(key), packed, shared=False, blobs=blobs)
             item = self.items.get(key)
             if item and not item.shared and (link := self._await_other_holder(item)) is not None:
                 unsent.setdefault(link, []).append(item)
@@ -241,7 +247,7 @@ class Replicas:
         # Once every copy is in its place, the standby cannot have what was only its rank's.
         key = item.copy.key
         is_of_step = key.kind in (Kind.PIECE, Kind.TIMESTAMP) and key.step >= 0
-        is_small = channel_for(item.payload) is Channel.CONTROL
+        is_small = channel_for(item.payload) is PeerChannel.CONTROL
         if fresh or (is_of_step and is_small and self._view.run_state.complete):
             self._machine.send(link, item.copy, item.payload)
         else:
@@ -300,7 +306,7 @@ class Replicas:
                     else:
                         self.drop(key)
 
-    def take(self, link: Link, copies: Iterable[tuple[Copy, Payload, Blobs]]) -> None:
+    def take(self, link: Link, copies: Iterable[tuple[ItemCopy, Payload, Blobs]]) -> None:
         """Stores what a peer has sent. What nobody has offered is the second copy of something fresh."""
         confirmed, sender = [], self._view.workers[self._peers.workers[link]].id
         for copy, payload, blobs in copies:
@@ -361,7 +367,7 @@ class Replicas:
 
     def _link_for(self, item: Item, worker: int) -> Link:
         if isinstance(item.copy, TileCopy) and not item.copy.is_summary:
-            return self._peers.link_on(worker, Channel.TILES)
+            return self._peers.link_on(worker, PeerChannel.TILES)
         return self._peers.link(worker, max(item.parts, key=len))
 
     def _send_states(

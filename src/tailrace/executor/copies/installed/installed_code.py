@@ -27,7 +27,7 @@ COMMON_LIBRARIES = {"dask", "matplotlib", "numba", "numpy", "pandas", "scipy", "
 """In these, only a function that the analyst names is followed."""
 
 
-class Reach:
+class Reachable:
     """What some functions may run and read. A method counts if any of that code spells its name."""
 
     def __init__(self, copied: Sequence[FunctionType], by_name: Iterable[Any]) -> None:

@@ -25,7 +25,7 @@ class _Library(NamedTuple):
     set: Callable[[Any, str, Any], object]
 
 
-class Changes(NamedTuple):
+class OptionChanges(NamedTuple):
     """What a block of code has done with the options of arithmetic."""
 
     left: Options
@@ -34,7 +34,7 @@ class Changes(NamedTuple):
     """For each copy that it has made, the changed options at that time."""
 
 
-_CHANGES = ContextVar[Changes | None]("changes", default=None)
+_CHANGES = ContextVar[OptionChanges | None]("changes", default=None)
 
 
 class _AddedColourMap(NamedTuple):
@@ -134,7 +134,7 @@ def take(modules: Iterable[str]) -> Options:
     return options
 
 
-def set_by_imports(first: Changes, second: Changes) -> Options:
+def set_by_imports(first: OptionChanges, second: OptionChanges) -> Options:
     """What imports have set in the first of two runs of the same code, which began with the same options.
 
     If the code goes on to set such an option itself, the import's value shows only in the copies before that.
@@ -165,11 +165,11 @@ def of_installed(options: Options) -> Options:
 
 
 @contextmanager
-def undone() -> Iterator[Changes]:
+def undone() -> Iterator[OptionChanges]:
     """Puts back the options of arithmetic that the block changes."""
     libraries, left = _LIBRARIES.keys() - {"matplotlib"}, Options()
     before = changed_in(libraries)
-    token = _CHANGES.set(changes := Changes(left, []))
+    token = _CHANGES.set(changes := OptionChanges(left, []))
     try:
         yield changes
     finally:

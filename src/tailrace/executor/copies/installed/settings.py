@@ -19,7 +19,7 @@ import numpy as np
 from tailrace.executor.copies.installed import library_options
 from tailrace.executor.copies.installed.installed_code import (
     COMMON_LIBRARIES,
-    Reach,
+    Reachable,
     attributes_of,
     is_small,
 )
@@ -49,7 +49,7 @@ class _Opaque(Enum):
         return self.value
 
 
-class Setting(NamedTuple):
+class PackageSetting(NamedTuple):
     module: str
     name: str
     parts: dict[str, Any]
@@ -60,7 +60,7 @@ class Setting(NamedTuple):
     """Whether a part that only one side has is a difference. It is not in a cache or a registry."""
 
 
-def settings_behind(reach: Reach) -> list[Setting]:
+def settings_behind(reach: Reachable) -> list[PackageSetting]:
     """The values that the code reads and does not change itself."""
     settings = []
 
@@ -93,11 +93,11 @@ def settings_behind(reach: Reach) -> list[Setting]:
         if not is_whole and may_be_registry and last in empty_lists_in(file):
             continue  # It is a registry, whose entries lie in the order in which their modules were imported.
         if parts or is_whole:
-            settings.append(Setting(module, name, parts, tuple(sorted(names)), is_whole))
+            settings.append(PackageSetting(module, name, parts, tuple(sorted(names)), is_whole))
     return settings
 
 
-def compare(settings: Iterable[Setting]) -> None:
+def compare(settings: Iterable[PackageSetting]) -> None:
     """Raises if this process has another value than the analyst's had."""
     for module, name, parts, attributes, is_whole in settings:
         package, own = module.partition(".")[0], parts

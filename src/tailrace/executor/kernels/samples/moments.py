@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
-from tailrace.simd.binding import Bound, Layout, bound_by, plan
+from tailrace.simd.binding import Bound, OperandLayout, bound_by, plan
 from tailrace.simd.vectors import LANES
 
 MIN_TILE_SAMPLES = 1024
@@ -52,16 +52,16 @@ def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...], rank: int 
     features = math.prod(piece.shape[axis] for axis in feature_axes)
     if not piece.size:
         return no_moments(features, piece.dtype)
-    if piece.flags.aligned and (kernel := scatter_kernel(Layout.of(piece), feature_axes, rank)):
+    if piece.flags.aligned and (kernel := scatter_kernel(OperandLayout.of(piece), feature_axes, rank)):
         table = np.empty((features + 1, features))
         if not kernel.run(piece, table):
             return Moments(piece.size // features, table)
-    samples = piece.transpose(*_sample_axes(Layout.of(piece), feature_axes), *feature_axes)[None]
+    samples = piece.transpose(*_sample_axes(OperandLayout.of(piece), feature_axes), *feature_axes)[None]
     return _centred_moments(samples, samples.ndim - len(feature_axes), features)
 
 
 @lru_cache(256)
-def scatter_kernel(piece: Layout, feature_axes: tuple[int, ...], rank: int | None) -> Bound | None:
+def scatter_kernel(piece: OperandLayout, feature_axes: tuple[int, ...], rank: int | None) -> Bound | None:
     """The `Samples` of `scatter.h`, for aligned floats. Its output is a table of `Moments`.
 
     It gives up if a sample is not finite, or lies so far from the rest that digits were lost.
@@ -83,12 +83,12 @@ def scatter_kernel(piece: Layout, feature_axes: tuple[int, ...], rank: int | Non
         offsets = [offset + index * strides[axis] for offset in offsets for index in range(shape[axis])]
     features, padded = len(offsets), [*offsets, *[0] * (-len(offsets) % LANES)]
     head = dtype.itemsize, size // features, features, len(axes), -1 if rank is None else rank
-    table = Layout.dense(np.float64, (features + 1, features), (0, 1))
+    table = OperandLayout.dense(np.float64, (features + 1, features), (0, 1))
     walk = [(axis, shape[axis]) for axis in (*sample_axes, *feature_axes)]
     return bound_by([plan("scatter", size, 2, *head, *chain(*axes), *padded)], [piece], [table], walk)
 
 
-def _sample_axes(piece: Layout, feature_axes: tuple[int, ...]) -> list[int]:
+def _sample_axes(piece: OperandLayout, feature_axes: tuple[int, ...]) -> list[int]:
     """The samples' order is free, so they are read in the order of memory."""
     others = [axis for axis in range(len(piece.shape)) if axis not in feature_axes]
     return sorted(others, key=lambda axis: (piece.shape[axis] > 1, -abs(piece.strides[axis])))

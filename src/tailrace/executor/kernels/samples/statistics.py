@@ -18,7 +18,7 @@ from tailrace.executor.kernels.samples.moments import (
     precise,
 )
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
-from tailrace.simd.programs import Output, Program
+from tailrace.simd.programs import KernelProgram, Output
 
 Batches: TypeAlias = Iterable[Sequence[Array]]
 """One batch of samples or more. Each has a flat array for every variable, and may be empty."""
@@ -143,7 +143,8 @@ class Histogram(Statistic):
                 samples = [*values, *[readable(part(column)) for column in batch[len(edges) :]]]
                 counts = Output("histogram", tuple(range(len(samples))), "float64")
                 total += run(
-                    Program(len(samples) + len(edges), (), (counts,), (), len(edges)), [*samples, *edges]
+                    KernelProgram(len(samples) + len(edges), (), (counts,), (), len(edges)),
+                    [*samples, *edges],
                 )[0]
         return totals
 

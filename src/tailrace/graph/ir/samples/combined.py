@@ -94,7 +94,7 @@ class Combined(Derived):
         return graph.add(CALL, (conclude,), [*parameters, merged], answer_bytes or nbytes)
 
 
-class Item(Derived):
+class TableColumn(Derived):
     """One column of a statistic whose answer is a `RowTable`, padded to the most rows that it may have."""
 
     in_whole_cells = True
@@ -114,5 +114,5 @@ def as_arrays(step: Any) -> Any:
     if isinstance(step, Selection) and isinstance(step.field, Combined) and step.field.columns:
         if len(dict(step.field.columns)) < len(step.field.columns):
             raise ValueError(f"this adds a column {FOUND!r}, so leave the simulation's out, as in e[['x']]")
-        return {name: Item(step, name, answer).view() for name, answer in step.field.columns}
+        return {name: TableColumn(step, name, answer).view() for name, answer in step.field.columns}
     return step

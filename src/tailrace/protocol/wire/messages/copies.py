@@ -64,13 +64,13 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     shift: Shift = ()
 
 
-class Copy(Message):
+class ItemCopy(Message):
     """One item on its way. The kinds of item that need more than a key and a payload have a subclass."""
 
     key: Key
 
 
-class TileCopy(Copy):
+class TileCopy(ItemCopy):
     """Payload: a tile of a piece."""
 
     parts: list[Part]
@@ -95,7 +95,7 @@ class TileCopy(Copy):
         return self.particle_bytes if is_excess else 0
 
 
-class TimestampCopy(Copy):
+class TimestampCopy(ItemCopy):
     time: float
     checkpoints: tuple[int, ...] = ()
     """The last two steps up to this one that were put as checkpoints."""
@@ -104,20 +104,20 @@ class TimestampCopy(Copy):
     """Whether the step is the one of `Clock.irregular_step`."""
 
 
-class EndMarkerCopy(Copy):
+class EndMarkerCopy(ItemCopy):
     failure: str = ""
     """The error that made the rank close."""
     refusals: tuple[Refusal, ...] = ()
     """The rank's latest ones, which go on counting after it has left."""
 
 
-class ResultCopy(Copy):
+class ResultCopy(ItemCopy):
     """Payload: the result's value, or a page of results."""
 
     record: Record
 
 
-class ShardCopy(Copy):
+class ShardCopy(ItemCopy):
     """Payload: the parts, end to end."""
 
     parts: list[Part]
@@ -125,7 +125,7 @@ class ShardCopy(Copy):
     shift: Shift = ()
 
 
-AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | EndMarkerCopy | ResultCopy | ShardCopy
+AnyCopy: TypeAlias = ItemCopy | TileCopy | TimestampCopy | EndMarkerCopy | ResultCopy | ShardCopy
 
 
 class Have(Message):
@@ -141,7 +141,7 @@ class Have(Message):
 
 
 class Want(Message):
-    """Asks for a `Copy` of each of these items."""
+    """Asks for a `ItemCopy` of each of these items."""
 
     keys: list[Key]
 

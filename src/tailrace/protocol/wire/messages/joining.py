@@ -5,14 +5,14 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta
 from msgspec.structs import replace
 
-from tailrace.protocol.arrays.assembly import Packed
+from tailrace.protocol.arrays.assembly import PackedDeclaration
 from tailrace.protocol.state_machine import Link, Message
 from tailrace.protocol.wire.messages.bounds import (
     MAX_RANKS,
     RankNumber,
     Step,
 )
-from tailrace.protocol.wire.places import Place
+from tailrace.protocol.wire.places import ProcessPlace
 
 ID_CHARACTERS = 16
 """A rank's instance begins with this many random characters, which it keeps from run to run."""
@@ -36,7 +36,7 @@ class Join(Message):
     """The rank's latest run. Only ranks that come from the same run form a new one together."""
     rank: RankNumber
     size: Annotated[int, Meta(gt=0, le=MAX_RANKS)]
-    declared: Packed
+    declared: PackedDeclaration
     buffer_bytes: int | None
     put_timeout_s: float
     machine: str = ""
@@ -49,7 +49,7 @@ class Join(Message):
     """What the ranks of one start have in common. Ranks form a run only if this and the name are the same."""
     follows: str = ""
     """The `Bridge.id` of the run that the simulation restarts from, if it says so. Only rank 0 does."""
-    place: Place = Place()
+    place: ProcessPlace = ProcessPlace()
     redistributions: int = 0
     """How often the rank has called `redistribute`. `declared` has its latest blocks."""
     leg_end: Step | None = None

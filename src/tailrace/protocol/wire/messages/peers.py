@@ -12,7 +12,7 @@ from tailrace.protocol.wire.messages.copies import Key, Kind
 from tailrace.protocol.wire.states import Listed
 
 
-class Channel(IntEnum):
+class PeerChannel(IntEnum):
     """What a link between two workers carries. Each has a link of its own, so none waits behind another."""
 
     CONTROL = 0
@@ -28,7 +28,7 @@ class Hello(Message):
 
     epoch: int
     worker: int
-    channel: Channel
+    channel: PeerChannel
     is_again: bool = False
     """Whether the link has served an earlier epoch. The other worker then answers with its own `Hello`."""
 
@@ -81,7 +81,7 @@ class Saved(Message):
     """The sender, which is the top of that subtree."""
 
 
-class Ended(Message):
+class StepEnded(Message):
     """Up a pipeline's tree: how a step came out. Payload: its value, if ok."""
 
     pipeline: int
@@ -132,7 +132,7 @@ AmongPeers: TypeAlias = (
     | Alive
     | Routed
     | Saved
-    | Ended
+    | StepEnded
     | NextState
     | Committed
     | StateCopies

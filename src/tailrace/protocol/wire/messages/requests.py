@@ -41,7 +41,7 @@ class Overview(Message):
     """By the `job` of each `Submit` that waits for a stream's other readers: their numbers."""
 
 
-class Count(Message):
+class AskCounts(Message):
     """Asks for the scheduler's statistics. The answer is `Counted`."""
 
 
@@ -49,7 +49,7 @@ class Counted(Message):
     statistics: SchedulerStatistics
 
 
-class Seat(Struct, frozen=True):
+class ReaderSeat(Struct, frozen=True):
     """Which of a stream's readers a client is."""
 
     stream: str
@@ -66,7 +66,7 @@ class Submit(Message):
     job: JobId
     priority: Annotated[int, Meta(ge=-(1 << 31), lt=1 << 31)] = 0
     replace: bool = False
-    seat: Seat | None = None
+    seat: ReaderSeat | None = None
     """Every reader of a stream submits it. Once all have, the job of reader 0 is taken on for them all."""
 
 
@@ -107,7 +107,7 @@ class Stop(Message):
     """If it is given, the scheduler refuses unless that is still the version of its placement."""
 
 
-class Answer(Message):
+class Reply(Message):
     """The scheduler's answer to a request. An empty `refusal` means that it was granted."""
 
     refusal: str = ""
@@ -118,5 +118,5 @@ class Answer(Message):
 
 
 AboutRequests: TypeAlias = (
-    Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Stop | Answer
+    Describe | Overview | AskCounts | Counted | Submit | Cancel | Hold | Steer | GiveUp | Stop | Reply
 )
