@@ -104,7 +104,7 @@ def test_no_folder_is_crowded():
     assert {folder.name: count for folder, count in modules.items() if count > 16} == {}
 
 
-READERS = ["client/recipes", "cli/watch", "cli/submit", "recording", "dashboard"]
+READERS = ["client/recipes", "cli/watch", "cli/notify", "cli/submit", "recording", "dashboard"]
 RECORDS = {"job_records", "RunState", "Cursor"}
 WAYS_TO_RECORDS = {"job_versions", "job_version", "record_with", "spans", "run_state", "cursors"}
 

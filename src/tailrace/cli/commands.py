@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -290,6 +290,8 @@ def status(address: str, json: bool, timeout: float) -> None:
     metavar="COMMAND",
     help="A shell command to run when an alert begins. It gets the result as JSON on standard input.",
 )
+@options.notify
+@options.quiet_for
 @options.timeout(default=60)
 def watch(
     address: str,
@@ -298,22 +300,26 @@ def watch(
     start: int | None,
     json: bool,
     on_alert: str | None,
+    notify: str | None,
+    quiet_for: float,
     timeout: float,
 ) -> None:
     """Print a line for each result of a job, until the job ends."""
     _interrupt_once()
     log_as("watch")
-    from tailrace.cli.watch import Printer, ending_with_cluster, print_results
+    from tailrace.cli.notify.notifier import Notifier, Notify
+    from tailrace.cli.watch import Form, Printer, ending_with_cluster, print_results
 
+    form: Form = "json" if json else "text"
+    telling = Notify(notify, quiet_for) if notify else None
     if _pool_at(address, timeout):
         from tailrace.cli.watch_pool import PoolWatch
-        from tailrace.net.loops import raise_file_limit
 
-        raise_file_limit()
-        PoolWatch(address, list(analysis), json, on_alert).print_results(job, start)
+        PoolWatch(address, list(analysis), form, on_alert, telling).print_results(job, start)
         return
-    with _connect(address, timeout) as client, ending_with_cluster(client):
-        print_results(client, job, list(analysis), start, Printer(json, on_alert))
+    notifier = telling and Notifier(telling, address, job)
+    with _connect(address, timeout) as client, notifier or nullcontext(), ending_with_cluster(client):
+        print_results(client, job, list(analysis), start, Printer(form, on_alert, notifier))
 
 
 @app.command(epilog=ADDRESS_OR_POOL)
@@ -330,8 +336,9 @@ def watch(
     "--until",
     type=click.Choice(["closed", "ended", "stopped", "cancelled"]),
     default="closed",
-    help="With --keep: stay until a run has closed (the default), until one has ended even if it was "
-    "aborted, until one has stopped (the same, but an abort is no error), or until the job is cancelled.",
+    help="With --keep or --notify: stay until a run has closed (the default), until one has ended "
+    "even if it was aborted, until one has stopped (the same, but an abort is no error), "
+    "or until the job is cancelled.",
 )
 @options.size(
     "--keep-states", help="With --keep: the room for saved states. Default: 100 checkpoints or 50GB."
@@ -347,6 +354,8 @@ def watch(
 @click.option(
     "--members", metavar="PATTERN", help="In a pool: only the members whose names match, as in 'c1_*'."
 )
+@options.notify
+@options.quiet_for
 @options.timeout(default=60)
 def submit(
     address: str,
@@ -360,11 +369,15 @@ def submit(
     replace: bool,
     adopt: dict[str, str],
     members: str | None,
+    notify: str | None,
+    quiet_for: float,
     timeout: float,
 ) -> None:
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
     _interrupt_once()
     log_as("submit")
+    from tailrace.cli.notify.notifier import Notify
+    from tailrace.cli.notify.silent_watch import notifying
     from tailrace.cli.recipe_file import load_recipe
     from tailrace.cli.submit import (
         Keep,
@@ -376,6 +389,7 @@ def submit(
         submit_and_keep,
     )
 
+    telling = Notify(notify, quiet_for) if notify else None
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
     if scan := _pool_at(address, timeout):
@@ -393,6 +407,10 @@ def submit(
             keep_captures=keep_captures,
         )
         say(name)
+        if telling:
+            from tailrace.cli.watch_pool import PoolWatch
+
+            PoolWatch(address, [], None, None, telling).print_results(name, None)
         return
     if members:
         raise click.UsageError(f"--members is for a pool, and {address} is no pool's folder")
@@ -407,9 +425,12 @@ def submit(
                     note_run(client, keep, timeout)
         if not goes_on:
             raise
-    with _connect(address, timeout) as client:
+    watching = notifying(telling, address, wanted.name, timeout) if telling else nullcontext()
+    with _connect(address, timeout) as client, watching as own_watch:
         if keep is None:
             submit(client, wanted)
+            if own_watch:
+                own_watch.stay(until)
         else:
             submit_and_keep(client, wanted, Keep(keep, until, keep_states, keep_captures))
 

@@ -1,8 +1,8 @@
-"""`tailrace watch --on-alert`."""
+"""Which results begin an alert, and the command that `tailrace watch --on-alert` runs for them."""
 
 import subprocess
 import sys
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
@@ -14,39 +14,43 @@ from tailrace.client import Result
 COMMANDS_AT_ONCE = 8
 
 
-class AlertCommand:
-    """A shell command that runs in the background each time that an alert goes from quiet to fired."""
+class Firings:
+    """Notices when an alert goes from quiet to fired."""
 
-    def __init__(
-        self, command: str, analyses: Iterable[str], live_from: Mapping[tuple[str, str], int]
-    ) -> None:
-        """`live_from` has the first step that counts, by run and analysis. Earlier alerts are history."""
-        self._command, self._live_from = command, live_from
+    def __init__(self) -> None:
         self._firing: dict[str, dict[Hashable, tuple[int, set[tuple[Any, ...]]]]] = {}
         """The latest step with a value, and what fired on it, by analysis and job.
 
         A replaced job's last results may come among its successor's first.
         """
-        self._may_alert = set(analyses)
-        self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
-        self._runs: list[Future[bool]] = []
 
-    def see(self, source: Hashable, analysis: str, result: Result, details: object) -> None:
+    def begins(self, source: Hashable, analysis: str, result: Result) -> bool:
         """A step without a value neither begins an alert nor ends one.
 
         The `source` is the job, or whatever else gives its steps in order.
         """
-        if result.status != "ok" or result.step < self._live_from.get((result.run, analysis), 0):
-            return
-        alerts = alerts_in(result.value)
-        firing = {path for path, alert in alerts.items() if alert.fired}
+        if result.status != "ok":
+            return False
+        firing = {path for path, alert in alerts_in(result.value).items() if alert.fired}
         by_job = self._firing.setdefault(analysis, {})
         # A replacement goes on from the old job's alerts only if those are known for the step before.
         inherited = next((seen for seen in by_job.values() if seen[0] == result.step - 1), (0, set()))
-        if firing - by_job.get(source, inherited)[1]:
+        before, by_job[source] = by_job.get(source, inherited)[1], (result.step, firing)
+        return bool(firing - before)
+
+
+class AlertCommand:
+    """A shell command that runs in the background for each alert that begins."""
+
+    def __init__(self, command: str, analyses: Iterable[str]) -> None:
+        self._command, self._may_alert = command, set(analyses)
+        self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
+        self._runs: list[Future[bool]] = []
+
+    def see(self, analysis: str, result: Result, has_fired: bool, details: object) -> None:
+        if has_fired:
             self._runs.append(self._pool.submit(self._run, b"".join([*to_json(details), b"\n"])))
-        by_job[source] = result.step, firing
-        if not alerts and analysis in self._may_alert:
+        if result.status == "ok" and analysis in self._may_alert and not alerts_in(result.value):
             self._may_alert.remove(analysis)
             if not self._may_alert:
                 note("None of these analyses is a tailrace.alert, so the --on-alert command will not run.")

@@ -17,6 +17,15 @@ def parse_seconds(text: str) -> float:
     return value
 
 
+def parse_duration(text: str) -> float:
+    """Returns the seconds of a text such as `90`, `10m` or `2h`."""
+    unit_s = {"m": 60, "h": 3600}.get(text[-1:], 1)
+    try:
+        return unit_s * parse_seconds(text if unit_s == 1 else text[:-1])
+    except ValueError:
+        raise ValueError(f"{text!r} is no duration such as 30s, 10m or 2h") from None
+
+
 def parse_axis(text: str) -> str | int:
     return int(text) if re.fullmatch(r"-?[0-9]+", text) else text
 
@@ -58,6 +67,19 @@ memory_limit = size("--memory-limit", help="Each worker's memory, such as 4GB.")
 port = partial(number, "--port", type=IntRange(0, 65535), help="The port to listen on; 0 takes a free one.")
 workers = partial(number, "--workers", help="How many workers to start.")
 timeout = partial(seconds, "--timeout", help="How long to wait for the cluster to answer.")
+notify = click.option(
+    "--notify",
+    metavar="COMMAND",
+    help="A shell command to run when an alert fires or is blind, a run stalls, aborts or closes, "
+    "or the cluster is lost. It gets the event as JSON on standard input.",
+)
+quiet_for = click.option(
+    "--quiet-for",
+    type=parse_duration,
+    default="10m",
+    metavar="TIME",
+    help="With --notify: an event's repeats within this time become one summary.",
+)
 
 
 def states_by_analysis(

@@ -4,9 +4,11 @@ import threading
 import time
 from collections.abc import Hashable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from typing import Literal, TypeAlias
 
 from tailrace.cli.json_lines import print_json
-from tailrace.cli.on_alert import AlertCommand
+from tailrace.cli.notify.notifier import Notifier
+from tailrace.cli.on_alert import AlertCommand, Firings
 from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result
 from tailrace.client.feed import events
@@ -23,44 +25,60 @@ from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.status import JobStatus
 from tailrace.protocol.state import legs
 
+Form: TypeAlias = Literal["text", "json"] | None
+"""How results are printed, if they are."""
+
 POLL_S = 0.25
 JSON_FIELDS = ("step", "time", "status", "value", "reason", "run", "since")
 
 
 class Printer:
-    """Prints one simulation's results, and runs the command for its alerts."""
+    """Prints one simulation's results, and hands them to `--on-alert` and `--notify`."""
 
     _printing = threading.Lock()
 
-    def __init__(self, as_json: bool, on_alert: str | None, member: str | None = None) -> None:
-        self.member, self._as_json, self._on_alert = member, as_json, on_alert
+    def __init__(
+        self, form: Form, on_alert: str | None, notifier: Notifier | None, member: str | None = None
+    ) -> None:
+        self.member, self.notifier, self._form, self._on_alert = member, notifier, form, on_alert
+        self._firings = Firings()
+        self._live_from: dict[tuple[str, str], int] | None = None
+        """The first step that is news, by run and analysis. Earlier alerts are history."""
         self.next_steps: dict[tuple[str, str], int] = {}
         """By run and analysis. A member's results may be read twice, and are printed once."""
         self._command: AlertCommand | None = None
 
     def begin(self, analyses: Iterable[str], live_from: dict[tuple[str, str], int]) -> None:
-        if self._on_alert and not self._command:
-            self._command = AlertCommand(self._on_alert, analyses, live_from)
+        if self._live_from is None:
+            self._live_from = live_from
+            self._command = AlertCommand(self._on_alert, analyses) if self._on_alert else None
 
     def note(self, text: str) -> None:
-        with self._printing:
-            note(f"{self.member}: {text}" if self.member else text)
+        if self._form:
+            with self._printing:
+                note(f"{self.member}: {text}" if self.member else text)
 
     def show(self, job: str, source: Hashable, analysis: str, result: Result) -> None:
         details: dict[str, object] = {"job": job, "analysis": analysis}
+        series = legs.whole_run(result.run), analysis
         if self.member:
-            if result.step < self.next_steps.get(series := (legs.whole_run(result.run), analysis), 0):
+            if result.step < self.next_steps.get(series, 0):
                 return
-            self.next_steps[series], details = result.step + 1, {"member": self.member} | details
+            details = {"member": self.member} | details
         details |= {key: getattr(result, key) for key in JSON_FIELDS}
         details |= {"shift": result.shift} if result.shift else {}
         self.begin([], {})
-        if self._command:
-            self._command.see(source, analysis, result, details)
+        if result.step >= (self._live_from or {}).get((result.run, analysis), 0):
+            has_fired = self._firings.begins(source, analysis, result)
+            if self._command:
+                self._command.see(analysis, result, has_fired, details)
+            if self.notifier:
+                self.notifier.see_result(analysis, result, has_fired)
+        self.next_steps[series] = result.step + 1
         with self._printing:
-            if self._as_json:
+            if self._form == "json":
                 print_json(details)
-            else:
+            elif self._form:
                 say((f"{self.member:<12} " if self.member else "") + _line(analysis, result))
 
     def finish(self) -> int:
@@ -99,6 +117,8 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
             shell.count_back(analysis, -(start or 0))
         while not feed.has_ended:
             watch.see(shell.next_event())
+    if output.notifier and not output.member and client.directory.caller.has_ended:
+        output.notifier.see_stop(client.directory.placement)
     return watch.end_reason
 
 

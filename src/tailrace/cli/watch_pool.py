@@ -2,14 +2,16 @@
 
 import threading
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 
+from tailrace.cli.notify.notifier import Notifier, Notify
 from tailrace.cli.text import note
-from tailrace.cli.watch import POLL_S, Printer, follow
+from tailrace.cli.watch import POLL_S, Form, Printer, follow
 from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net.calls import ClusterStopped
+from tailrace.net.loops import raise_file_limit
 from tailrace.pool.folder import SILENT_S, PoolFolder, PoolJob, read
 from tailrace.protocol.state import legs
 from tailrace.recording import manifest, schemas, stores
@@ -18,9 +20,11 @@ from tailrace.recording.reading import read_datasets
 
 
 class PoolWatch:
-    def __init__(self, address: str, analyses: list[str], as_json: bool, on_alert: str | None) -> None:
+    def __init__(
+        self, address: str, analyses: list[str], form: Form, on_alert: str | None, notify: Notify | None
+    ) -> None:
         self._pool, self._analyses = PoolFolder(address), analyses
-        self._as_json, self._on_alert = as_json, on_alert
+        self._form, self._on_alert, self._notify = form, on_alert, notify
         self._seats: dict[str, str] = {}
         """By cluster: the member's key. It is empty once the watch is ending."""
         self._errors: list[Exception] = []
@@ -29,6 +33,7 @@ class PoolWatch:
 
     def print_results(self, name: str, start: int | None) -> None:
         """Ends when the job is cancelled or the pool is stopped."""
+        raise_file_limit()
         (pool := self._pool).require()
         earlier_stop, job = read(pool.stop_file, str), pool.jobs().get(name)
         if job and job.is_cancelled:
@@ -45,13 +50,7 @@ class PoolWatch:
                 if job and cluster not in threads and (own := pool.description(key)) and job.is_for(own.name):
                     # All alerts of a member that comes later are news, however soon they have fired.
                     first_step = 0 if start is None and cluster not in earlier_clusters else start
-                    arguments = (
-                        job,
-                        key,
-                        cluster,
-                        Printer(self._as_json, self._on_alert, own.name),
-                        first_step,
-                    )
+                    arguments = job, key, cluster, own.name, first_step
                     threads[cluster] = threading.Thread(target=self._watch, args=arguments, daemon=True)
                     threads[cluster].start()
             time.sleep(POLL_S)
@@ -64,13 +63,21 @@ class PoolWatch:
         if failures := sum(self._failed_commands):
             raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
 
-    def _watch(self, job: PoolJob, key: str, cluster: str, output: Printer, start: int | None) -> None:
+    def _watch(self, job: PoolJob, key: str, cluster: str, member: str, start: int | None) -> None:
+        address = str(self._pool.clusters / cluster / "contact.json")
+        notifier = self._notify and Notifier(
+            self._notify, address, job.name, member, has_history=start is None
+        )
+        output = Printer(self._form, self._on_alert, notifier, member)
         try:
-            earlier_run = self._pool.report(key).run
-            self._follow(job, key, cluster, output, start)
-            run = self._pool.report(key).run
-            if job.keep and run and run != earlier_run:
-                self._print_rest(job, legs.whole_run(run.id), output, max(0, start or 0))
+            with notifier or nullcontext():
+                earlier_run = self._pool.report(key).run
+                self._follow(job, key, cluster, output, start)
+                if (run := self._pool.report(key).run) and run != earlier_run:
+                    if job.keep:
+                        self._print_rest(job, legs.whole_run(run.id), output, max(0, start or 0))
+                    if notifier and run.state != "running":
+                        notifier.see_end(legs.whole_run(run.id), run.reason)
             if failures := output.finish():
                 self._failed_commands.append(failures)
         except Exception as error:

@@ -9,7 +9,7 @@ import pytest
 import tailrace
 from tailrace import Result
 from tailrace.analyses.values import Alert
-from tailrace.cli.on_alert import AlertCommand
+from tailrace.cli.on_alert import Firings
 from tailrace.cli.recipe_file import load_recipe
 from tests.cluster.campaigns import Simulation, check, killed_at, unbroken
 from tests.cluster.commands import Command, one_rank, run
@@ -121,12 +121,14 @@ OLD, NEW = 1, 2
     ],
     ids=["it fires throughout", "the old job is behind"],
 )
-def test_a_replacement_neither_repeats_nor_hides_an_alert(tmp_path, results, commands):
-    command = AlertCommand(f"cat >> {tmp_path}/steps", ["hot"], {})
-    for job, step, fired in results:
-        command.see(job, "hot", Result(step, None, "ok", Alert(fired, int(fired), 1.0, ())), step)
-    assert command.finish() == 0
-    assert sorted(map(int, (tmp_path / "steps").read_text().split())) == commands
+def test_a_replacement_neither_repeats_nor_hides_an_alert(results, commands):
+    firings = Firings()
+    begun = [
+        step
+        for job, step, fired in results
+        if firings.begins(job, "hot", Result(step, None, "ok", Alert(fired, int(fired), 1.0, ())))
+    ]
+    assert begun == commands
 
 
 def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, client, recipe):

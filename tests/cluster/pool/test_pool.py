@@ -209,8 +209,9 @@ def alerts(arrays):
 @pytest.mark.parametrize("is_late", [False, True])
 def test_watch_prints_each_members_results_once_and_runs_the_command(pool, tmp_path, is_late):
     pool.submit(alerts, "job", keep=tmp_path / "kept")
-    fired = tmp_path / "fired"
-    with Command("watch", pool.address, "job", "--json", "--on-alert", f"cat >> {fired}") as watch:
+    fired, told = tmp_path / "fired", tmp_path / "told"
+    commands = "--on-alert", f"cat >> {fired}", "--notify", f"cat >> {told}"
+    with Command("watch", pool.address, "job", "--json", *commands) as watch:
         watch.line("Waiting for results of job")
         with bridge_at(pool.address, 0, simulation="b <i>") as bridge:
             put(bridge, range(1), 100)
@@ -231,6 +232,10 @@ def test_watch_prints_each_members_results_once_and_runs_the_command(pool, tmp_p
     assert sorted(printed) == [("a", 0), ("a", 1), *(("b <i>", value) for value in range(100, 104))]
     alert = json.loads(fired.read_text())
     assert (alert["member"], alert["step"], alert["value"]["fired"]) == ("b <i>", 2, True)
+    events = sorted(
+        (event["member"], event["event"]) for event in map(json.loads, told.read_text().splitlines())
+    )
+    assert events == [("a", "closed"), ("b <i>", "closed"), ("b <i>", "fired")]
 
 
 def test_plan_takes_a_members_cluster_and_recording_from_the_pool(pool, tmp_path):

@@ -157,6 +157,13 @@ class Listing:
             return None
         return endings.graver(reason, span.refusal and endings.refused_from(span.first, span.refusal))
 
+    @property
+    def run_endings(self) -> dict[str, str]:
+        """By whole run, the reasons of those that have ended. Stopping the job ends no run."""
+        spans = self.spans[:-1] if self.was_stopped else self.spans
+        last = {legs.whole_run(span.run): span.ending for span in spans}
+        return {run: reason for run, reason in last.items() if reason is not None}
+
     @cached_property
     def _last_served(self) -> Span | None:
         """The last span of the latest run in which the job has had a program."""

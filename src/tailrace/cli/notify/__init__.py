@@ -1,0 +1,1 @@
+"""`--notify`, which `tailrace submit` and `tailrace watch` share."""

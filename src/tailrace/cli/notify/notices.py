@@ -1,0 +1,138 @@
+"""Decides what `--notify` tells of one simulation's job. It does no I/O, and time is an input."""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Literal, TypeAlias
+
+from tailrace.analyses.values import alerts_in
+from tailrace.client import Result
+from tailrace.protocol.control.status import JobStatus, RunStatus, Status
+from tailrace.protocol.state import legs
+
+NoticeKind: TypeAlias = Literal["fired", "blind", "stalled", "aborted", "cluster-lost", "closed"]
+Notice: TypeAlias = dict[str, Any]
+
+BLIND_STEPS = 3
+"""An alert is blind once so many steps in a row have given it no value."""
+STALLED_PERIODS = 10
+SILENT_S = 10.0
+"""A run is stalled after that many of its usual periods without a step, and no sooner than this.
+
+A cluster is lost once it has not served for this long, which is far longer than any failover takes.
+"""
+
+
+@dataclass
+class _QuietTime:
+    until: float
+    repeats: int = 0
+    latest: Notice | None = None
+
+
+class Notices:
+    def __init__(self, job: str, quiet_s: float, now: float, *, has_history: bool) -> None:
+        """With `has_history`, runs that have ended before the first status are no news."""
+        self._job, self._quiet_s, self._has_history = job, quiet_s, has_history
+        self.endings: dict[str, str] = {}
+        """By run, for those whose end it has told: the reason, which is empty for a closed one."""
+        self._earlier_runs: set[str] = set()
+        self._run = ""
+        self._step, self._stepped_at, self._served_at = -1, now, now
+        self._conditions: set[tuple[NoticeKind, str]] = set()
+        """The lasting troubles of the latest status, each with its analysis. Only a new one is told."""
+        self._is_alert: dict[str, bool] = {}
+        """An analysis counts as an alert until it has had a value, since it may fail from the start."""
+        self._misses: Counter[str] = Counter()
+        self._quiet: dict[tuple[NoticeKind, str, str], _QuietTime] = {}
+        self._due: list[Notice] = []
+
+    def see_result(self, analysis: str, result: Result, has_fired: bool, now: float) -> None:
+        """`has_fired` says that an alert in it has gone from quiet to fired."""
+        details = {"analysis": analysis, "step": result.step, "time": result.time}
+        run = legs.whole_run(result.run)
+        if result.status == "ok":
+            self._is_alert[analysis] = self._is_alert.get(analysis, False) or bool(alerts_in(result.value))
+        if has_fired:
+            self._tell("fired", run, now, "", value=result.value, **details)
+        self._misses[analysis] = 0 if result.status in ("ok", "warmup") else self._misses[analysis] + 1
+        if self._misses[analysis] == BLIND_STEPS and self._is_alert.get(analysis, True):
+            self._tell("blind", run, now, f"{result.status}: {result.reason}", **details)
+
+    def see_status(
+        self, status: Status, job: JobStatus | None, earlier: Mapping[str, str], now: float
+    ) -> None:
+        """`earlier` has the reasons of the job's runs, since one may come and go between two looks."""
+        run = status.run
+        present = legs.whole_run(run.id) if run else ""
+        endings = {name: reason for name, reason in earlier.items() if name != present}
+        endings |= {present: run.reason} if run and run.state != "running" else {}
+        if self._has_history:
+            self._earlier_runs, self._has_history = set(endings), False
+        for name, reason in endings.items():
+            self.see_end(name, reason, now)
+        if not any(worker.state == "serving" for worker in status.workers):
+            self.see_silence(f"the cluster is waiting for {status.waiting_for or 'workers'}", now)
+            return
+        if run and (present, run.step) != (self._run, self._step):
+            self._run, self._step, self._stepped_at = present, run.step, now
+        self._served_at = now
+        self._note(self._troubles(status, run, job, now) if run and run.state == "running" else {}, now)
+
+    def see_end(self, run: str, reason: str, now: float) -> None:
+        if run not in self.endings and run not in self._earlier_runs:
+            self.endings[run] = reason
+            self._tell("aborted" if reason else "closed", run, now, reason)
+
+    def see_silence(self, reason: str, now: float) -> None:
+        """The cluster has given no status, so nothing is known of the run's steps."""
+        self._stepped_at = now
+        if now - self._served_at >= SILENT_S:
+            self._note({("cluster-lost", ""): reason}, now)
+
+    def see_stop(self, now: float) -> None:
+        if self._run and self._run not in self.endings and self._run not in self._earlier_runs:
+            self._note({("cluster-lost", ""): "the cluster was stopped before the run was seen to end"}, now)
+
+    def take(self, now: float) -> list[Notice]:
+        """Returns what is to be told now. A time of infinity gives every summary that is still owed."""
+        for key, quiet in [*self._quiet.items()]:
+            if quiet.until <= now:
+                del self._quiet[key]
+                if quiet.latest:
+                    self._due.append(quiet.latest | {"repeats": quiet.repeats})
+                    self._quiet[key] = _QuietTime(now + self._quiet_s)
+        due, self._due = self._due, []
+        return due
+
+    def _troubles(
+        self, status: Status, run: RunStatus, job: JobStatus | None, now: float
+    ) -> dict[tuple[NoticeKind, str], str]:
+        troubles: dict[tuple[NoticeKind, str], str] = {}
+        idle_s = now - self._stepped_at
+        if idle_s >= max(SILENT_S, STALLED_PERIODS * run.period_s or self._quiet_s):
+            troubles["stalled", ""] = f"step {run.step} has not been put for {idle_s:.0f} s" + (
+                status.waiting_for and f", and the cluster is waiting for {status.waiting_for}"
+            )
+        if job and job.state == "refused":
+            troubles["blind", ""] = f"the job is refused: {job.reason}"
+        for analysis in job.analyses if job else ():
+            if analysis.suspended and self._is_alert.get(analysis.name, True):
+                troubles["blind", analysis.name] = "it hangs"
+        return troubles
+
+    def _note(self, troubles: Mapping[tuple[NoticeKind, str], str], now: float) -> None:
+        for (kind, analysis), reason in troubles.items():
+            if (kind, analysis) not in self._conditions:
+                self._tell(kind, self._run, now, reason, **({"analysis": analysis} if analysis else {}))
+        self._conditions = set(troubles)
+
+    def _tell(self, kind: NoticeKind, run: str, now: float, reason: str, **details: Any) -> None:
+        """Each alert's firing is news by itself, whereas one cause often blinds them all."""
+        notice = {"event": kind, "job": self._job, "run": run, "reason": reason, "repeats": 0} | details
+        key = kind, run, details["analysis"] if kind == "fired" else ""
+        if quiet := self._quiet.get(key):
+            quiet.repeats, quiet.latest = quiet.repeats + 1, notice
+        else:
+            self._quiet[key] = _QuietTime(now + self._quiet_s)
+            self._due.append(notice)

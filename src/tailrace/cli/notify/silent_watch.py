@@ -1,0 +1,77 @@
+"""`tailrace submit --notify`: the command watches its own job, without printing the results."""
+
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from tailrace.cli.notify.notices import SILENT_S
+from tailrace.cli.notify.notifier import Notifier, Notify
+from tailrace.cli.watch import POLL_S, Printer, follow
+from tailrace.client import Client
+from tailrace.errors import ClusterError
+from tailrace.net.calls import ClusterStopped
+from tailrace.protocol.control import endings
+from tailrace.protocol.state import legs
+from tailrace.recording import Until
+
+
+class SilentWatch(threading.Thread):
+    def __init__(self, address: str, job: str, timeout_s: float, notifier: Notifier) -> None:
+        super().__init__(daemon=True)
+        self._address, self._job, self._timeout_s, self._notifier = address, job, timeout_s, notifier
+        self._output = Printer(None, None, notifier)
+        self._earlier = notifier.job_status
+        """The job that had the name before the submit."""
+        self._error: ClusterError | None = None
+
+    def run(self) -> None:
+        try:
+            with suppress(ClusterStopped), Client(self._address, self._timeout_s) as client:
+                client.directory.caller.ends_with_cluster = True
+                while not self._has_job():
+                    time.sleep(POLL_S)
+                follow(client, self._job, [], None if self._earlier else 0, self._output)
+        except ClusterError as error:
+            self._error = error
+
+    def stay(self, until: Until) -> None:
+        """Returns or raises when a recorder would."""
+        while self.is_alive():
+            reasons = self._notifier.endings if until != "cancelled" else []
+            if "" in reasons or (reasons and until == "stopped"):
+                return
+            if reasons and until == "ended":
+                raise ClusterError(endings.warn_of_results(self._job, reasons[0]))
+            self.join(POLL_S)
+        if self._error:
+            raise self._error
+
+    def catch_up(self) -> None:
+        """Waits for the results that are published, since the last of them may begin an alert."""
+        self._notifier.look()
+        job, deadline = self._notifier.job_status, time.monotonic() + SILENT_S
+        for analysis in job.analyses if job and self._has_job() else ():
+            series = legs.whole_run(job.run if job else ""), analysis.name
+            while self.is_alive() and time.monotonic() < deadline:
+                if not analysis.steps.between(self._output.next_steps.get(series, 0), analysis.committed):
+                    break
+                self.join(POLL_S / 10)
+
+    def _has_job(self) -> bool:
+        job = self._notifier.job_status
+        is_over = job and job.state in ("finished", "cancelled")
+        return job is not None and not (is_over and self._earlier and job.id == self._earlier.id)
+
+
+@contextmanager
+def notifying(notify: Notify, address: str, job: str, timeout_s: float) -> Iterator[SilentWatch]:
+    """Enter it before the submit, so that a run which ends at once is still told of."""
+    with Notifier(notify, address, job) as notifier:
+        (watch := SilentWatch(address, job, timeout_s, notifier)).start()
+        try:
+            yield watch
+        except ClusterError:
+            watch.catch_up()
+            raise
+        watch.catch_up()

@@ -1,0 +1,108 @@
+"""What `--notify` tells, and when."""
+
+import math
+
+import pytest
+
+from tailrace.analyses.values import Alert
+from tailrace.cli.notify.notices import Notices
+from tailrace.cli.options import parse_duration
+from tailrace.client import Result
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.status import AnalysisStatus, JobStatus, RunStatus, Status, WorkerStatus
+
+QUIET = Alert(False, 0, 1.0, ())
+
+
+def status(run="r", step=0, state="running", reason="", period_s=0.1, worker="serving"):
+    own = RunStatus(run, state, 1, [], step, 0, 0, 0.0, reason, period_s=period_s)
+    return Status("healthy", 1, "", own, [], [WorkerStatus("w", "", "", worker)])
+
+
+def job(state="running", suspended=False):
+    return JobStatus(
+        "job", "r", state, 0, 0, 0.0, [AnalysisStatus("hot", Steps(), 0, suspended)], reason="why"
+    )
+
+
+def told(notices, now):
+    return [(notice["event"], notice["repeats"]) for notice in notices.take(now)]
+
+
+@pytest.fixture
+def notices():
+    return Notices("job", 600, 0, has_history=True)
+
+
+def test_the_first_firing_goes_at_once_and_repeats_become_one_summary_for_each_quiet_time(notices):
+    def fire(analysis, now):
+        notices.see_result(analysis, Result(now, None, "ok", QUIET, run="r"), True, now)
+        return told(notices, now)
+
+    assert [fire("hot", now) for now in range(24)] == [[("fired", 0)]] + 23 * [[]]
+    assert fire("cold", 30) == [("fired", 0)]
+    assert [(notice["step"], notice["repeats"]) for notice in notices.take(600)] == [(23, 23)]
+    assert fire("hot", 601) == []
+    assert told(notices, 1200) == [("fired", 1)]
+    assert told(notices, 1800) == []
+    assert fire("hot", 1801) + fire("hot", 1802) + told(notices, math.inf) == [("fired", 0), ("fired", 1)]
+
+
+@pytest.mark.parametrize(
+    ("first", "statuses", "is_blind"),
+    [
+        (QUIET, "failed lost skipped skipped", True),
+        (QUIET, "skipped skipped ok skipped skipped", False),
+        (QUIET, "warmup warmup warmup", False),
+        (None, "failed failed failed", True),
+        (1.5, "failed failed failed", False),
+    ],
+)
+def test_an_alert_is_blind_after_three_steps_without_a_value(notices, first, statuses, is_blind):
+    if first is not None:
+        notices.see_result("hot", Result(0, None, "ok", first), False, 0)
+    for step, result in enumerate(statuses.split(), 1):
+        notices.see_result("hot", Result(step, None, result, QUIET), False, step)
+    assert told(notices, math.inf) == [("blind", 0)] * is_blind
+
+
+@pytest.mark.parametrize("own", [job(suspended=True), job("refused")])
+def test_an_alert_that_hangs_or_is_refused_is_blind_once(notices, own):
+    for now in range(5):
+        notices.see_status(status(step=now), own, {}, now)
+    assert told(notices, math.inf) == [("blind", 0)]
+
+
+@pytest.mark.parametrize(("period_s", "stalled_at"), [(0.1, 10), (5, 50), (0, 600)])
+def test_a_run_is_stalled_after_ten_of_its_periods(notices, period_s, stalled_at):
+    times = []
+    for now in range(2000):
+        notices.see_status(status(period_s=period_s), job(), {}, now)
+        times += [(now, notice["event"]) for notice in notices.take(now)]
+    assert times == [(stalled_at, "stalled")]
+
+
+def test_a_failover_is_no_news_and_a_lost_cluster_is_no_stall(notices):
+    notices.see_status(status(), job(), {}, 0)
+    for now in range(1, 9):
+        notices.see_silence("no scheduler", now)
+    notices.see_status(status(), job(), {}, 11)
+    assert told(notices, 11) == []
+    for now in range(12, 60):
+        notices.see_status(status(worker="unreachable"), job(), {}, now)
+    assert told(notices, math.inf) == [("cluster-lost", 0)]
+
+
+def test_each_end_is_told_once_even_if_no_status_showed_its_run(notices):
+    notices.see_status(status("old", state="ended"), job(), {"older": "it died"}, 0)
+    notices.see_status(status("c", state="ended"), job(), {"old": "", "a": "it died", "b": ""}, 1)
+    notices.see_status(status("c", state="ended"), job(), {"a": "it died", "b": "", "c": ""}, 2)
+    notices.see_stop(3)
+    events = [(notice["event"], notice["run"], notice["reason"]) for notice in notices.take(math.inf)]
+    assert events == [("aborted", "a", "it died"), ("closed", "b", ""), ("closed", "c", "")]
+
+
+def test_a_duration_has_a_unit_or_is_in_seconds():
+    assert [*map(parse_duration, ["90", "30s", "10m", "1.5h"])] == [90, 30, 600, 5400]
+    with pytest.raises(ValueError, match="no duration"):
+        parse_duration("10min")
