@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from tailrace.bridge.arrays.blocks import BlockKey, ListedBlock, all_blocks, array_name
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays
+from tailrace.bridge.arrays.devices import DeviceBlock, WithDevices
 from tailrace.bridge.particles.cutting import Columns, TalliedColumns
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, BufferPool
@@ -70,7 +71,13 @@ class PutArguments:
             if block.columns:
                 checked[name] = _checked_columns(array_name(name), self._columns[name], given)
                 continue
-            array = given if type(given) is np.ndarray else _unmasked(name, given)
+            if type(array := given) is np.ndarray:
+                pass
+            elif dlpack.is_on_device(given) and not (block.static or self._lent):
+                array = DeviceBlock(given)
+                checked = checked if type(checked) is WithDevices else WithDevices(checked)
+            else:
+                array = _unmasked(name, given)
             if array.shape != block.shape:
                 raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
             if array.dtype is not self._dtypes[name] and array.dtype != self._dtypes[name]:
@@ -98,9 +105,13 @@ class PutArguments:
             if not isinstance(held := self.require(name), list):
                 yield name, given
                 continue
-            if hasattr(given, "__dlpack__"):
+            is_on_device = dlpack.is_on_device(given)
+            if hasattr(given, "__dlpack__") and not is_on_device:
                 given = _unmasked(name, given)
-            is_stack = isinstance(given, np.ndarray) and all(given.ndim == len(b.shape) + 1 for b in held)
+            is_array = is_on_device or isinstance(given, np.ndarray)
+            is_stack = is_array and all(given.ndim == len(b.shape) + 1 for b in held)
+            if is_stack and is_on_device:
+                given = [given[number, ...] for number in range(given.shape[0])]
             is_list = is_stack or isinstance(given, list | tuple)
             if not is_list or len(given) != len(held):
                 found = f"{len(given)}" if is_list else f"one {type(given).__name__}"

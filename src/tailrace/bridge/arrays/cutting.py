@@ -7,10 +7,12 @@ from itertools import compress
 from math import prod
 from typing import Any, NamedTuple, TypeAlias
 
+import numpy as np
 from msgspec.structs import replace
 
 from tailrace.bridge.arrays.blocks import Arrays as Arrays
 from tailrace.bridge.arrays.blocks import BlockKey, array_name, blocks_of, first_blocks, is_fortrans
+from tailrace.bridge.arrays.devices import Wanted, WithDevices
 from tailrace.bridge.arrays.sums import PlacedSum, SumKernel, Summing
 from tailrace.bridge.particles.cutting import ParticleCut
 from tailrace.protocol.arrays import boxes, index_lists
@@ -112,8 +114,9 @@ class Cut:
         bring the `later` arrays, and make the sums that need no others.
         """
         parts: list[Any] = []
-        offsets = []
-        for key, selection, gap, offset, reduction in self._copies:
+        offsets: list[int] = []
+        copies = self._fetch(arrays, parts, offsets) if type(arrays) is WithDevices else self._copies
+        for key, selection, gap, offset, reduction in copies:
             if key in arrays:
                 block = arrays[key]
                 source = block if selection is None else block[selection]
@@ -130,6 +133,27 @@ class Cut:
         if parts or calls:
             orders.update(zip(offsets, _native.gather(piece, parts, hold_gil, calls), strict=True))
         return orders
+
+    def _fetch(self, arrays: WithDevices, parts: list[Any], offsets: list[int]) -> list[Any]:
+        """Adds the parts that come from devices, and returns the copies that are left to the host."""
+        moves = [move for extent in self._extents.values() for move in extent.moves]
+        moves = [move for move in moves if not isinstance(move.in_c.summary, SumSpec)]
+        wanted = [
+            Wanted(move.block, move.selection, spec if isinstance(spec, SummarySpec) else None)
+            for move in moves
+            for spec in [None if move.in_c.narrowed else move.in_c.summary]
+        ]
+        left, summed = [], {key for kernel in self._kernels for key in kernel.changing}
+        for move, copy, fetched in zip(moves, self._copies, arrays.fetch(wanted, summed), strict=True):
+            if fetched is None:
+                left.append(copy)
+                continue
+            if isinstance(fetched, bytes):
+                parts.append((np.frombuffer(fetched, np.uint8), move.gap, move.offset, None, False))
+            else:
+                parts.append((fetched, move.gap, move.offset, move.reduction, False))
+            offsets.append(move.offset)
+        return left
 
     def tiles(
         self, orders: Orders, piece: memoryview, step: int, rank: int
