@@ -6,8 +6,8 @@ A quarter of it, in which the workers take 12 GB, is --ranks 128 --workers 2 --h
 
 steps     by job, how many of the timed steps it analysed. The goal is all of them.
 cpu_s     for each step that all jobs analysed. The goal for the workers is 8. The stores are their main
-          processes, which receive the pieces and keep the second copies, and the executors are the rest.
-          Those follow by job.
+          processes, which receive the pieces and keep the second copies, with their native threads for
+          receiving and sending. The executors are the rest, and follow by job.
 """
 
 import argparse
@@ -15,7 +15,7 @@ import os
 import sys
 from collections import Counter
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Any
 
@@ -127,8 +127,13 @@ def measure(
 
 def _cpu_seconds(roles: usage.Roles) -> dict[str, float]:
     used = usage.cpu_seconds(roles)
-    stores = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in roles["workers"])
-    return used | {"stores": stores, "executors": used["workers"] - stores}
+    stores, threads = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in roles["workers"]), Counter()
+    for pid in roles["workers"]:
+        for thread in psutil.Process(pid).threads():
+            with suppress(psutil.NoSuchProcess):
+                threads[psutil.Process(thread.id).name()] += thread.user_time + thread.system_time
+    native = {"receiving": threads["tailrace-pump"], "sending": threads["tailrace-send"]}
+    return used | {"stores": stores} | native | {"executors": used["workers"] - stores}
 
 
 def _step_cpu_seconds(client: tailrace.Client) -> dict[str, float]:

@@ -13,7 +13,6 @@ from itertools import product
 from statistics import median
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from tailrace.executor.kernels.chains import SINGLE, Chain
 from tailrace.executor.kernels.reducers import Fold
@@ -24,7 +23,6 @@ from tailrace.worker.storage.arena import Arena
 
 PIECES, ROWS, FEATURES, REPEATS = 8, 187_500, 64, 9
 STRETCH_BYTES = 1 << 20
-GMAC = Cipher(algorithms.AES(bytes(32)), modes.GCM(bytes(12)))
 GROWTH = Chain(3, ((np.subtract, (0, 1)), (np.divide, (3, 2)), (np.absolute, (4,))), SINGLE)
 SAMPLE = np.random.default_rng(0).standard_normal((ROWS, FEATURES), np.float32)
 
@@ -44,25 +42,23 @@ def send(link: socket.socket) -> None:
 
 def cpu_ms(link: socket.socket, store: np.ndarray, rows: int, passes: list[list[str]]) -> float:
     """A pass that has several stages runs them all on one stretch of `rows` after another."""
-    running, found = GMAC.encryptor(), set()
+    tagger = Tagger(bytes(32))
 
     def receive(now: np.ndarray, before: np.ndarray) -> None:
         room = now.data.cast("B")
         for start in range(0, len(room), STRETCH_BYTES):
             link.recv_into(stretch := room[start : start + STRETCH_BYTES], 0, socket.MSG_WAITALL)
-            running.authenticate_additional_data(stretch)
+            tagger.tag(bytes(12), stretch)
 
     stages, began = {"receive": receive, "growth": growth, "scatter": scatter}, time.thread_time()
     for now, before in zip(*store, strict=True):
         link.send(b"!")
-        running = GMAC.encryptor()
         for names in passes:
             length = rows if len(names) > 1 else ROWS
             for first, name in product(range(0, ROWS, length), names):
                 stages[name](now[first : first + length], before[first : first + length])
-        found.add(running.finalize() + running.tag)
     used_s = time.thread_time() - began
-    assert found == {Tagger(bytes(32)).tag(bytes(12), SAMPLE.tobytes())}
+    assert all(np.array_equal(piece, SAMPLE) for piece in store[0])
     return 1e3 * used_s / PIECES
 
 

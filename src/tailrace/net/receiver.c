@@ -30,6 +30,7 @@
 #define THREADS 2
 #define EVENTS 64
 #define STREAM_NAME "tailrace.net._receiver.Stream"
+#define TAGGER_NAME "tailrace.net._receiver.Tagger"
 #define PUMP_NAME "tailrace.net._receiver.Pump"
 
 typedef struct {
@@ -212,6 +213,42 @@ static PyObject *open_stream(PyObject *Py_UNUSED(module), PyObject *arguments) {
         return PyErr_NoMemory();
     }
     return capsule;
+}
+
+static void free_tagger(PyObject *capsule) {
+    Tagger *tagger = PyCapsule_GetPointer(capsule, TAGGER_NAME);
+    close_tagger(tagger);
+    free(tagger);
+}
+
+static PyObject *new_tagger(PyObject *Py_UNUSED(module), PyObject *key) {
+    if (!openssl.finish || PyBytes_Size(key) != KEY_BYTES)
+        return PyErr_Format(PyExc_ValueError, "a tagger needs a key, and `use_openssl` first");
+    Tagger *tagger = calloc(1, sizeof *tagger);
+    PyObject *capsule = tagger ? PyCapsule_New(tagger, TAGGER_NAME, free_tagger) : NULL;
+    if (capsule && open_tagger(tagger, PyBytes_AsString(key))) return capsule;
+    if (capsule) Py_DECREF(capsule);
+    else free(tagger);
+    return PyErr_NoMemory();
+}
+
+static PyObject *tag(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *capsule, *nonce;
+    Py_buffer contents;
+    uint64_t serial;
+    unsigned char made[TAG_BYTES];
+    if (!PyArg_ParseTuple(arguments, "OSy*", &capsule, &nonce, &contents)) return NULL;
+    Tagger *tagger = PyCapsule_GetPointer(capsule, TAGGER_NAME);
+    bool is_valid = tagger && PyBytes_Size(nonce) == NONCE_BYTES;
+    if (is_valid) {
+        memcpy(&serial, PyBytes_AsString(nonce), sizeof serial);
+        begin_tag(tagger, serial, PyBytes_AsString(nonce) + sizeof serial);
+        add_to_tag(tagger, contents.buf, contents.len);
+        finish_tag(tagger, made);
+    }
+    PyBuffer_Release(&contents);
+    if (!is_valid) return PyErr_Format(PyExc_ValueError, "a tag needs a tagger and a nonce");
+    return PyBytes_FromStringAndSize((char *)made, TAG_BYTES);
 }
 
 /* Copies the intact small bodies to `checked`, which has room for SMALL_BYTES. Returns how many bytes it has used.
@@ -433,6 +470,8 @@ static PyObject *working_s(PyObject *Py_UNUSED(module), PyObject *capsule) {
 static PyMethodDef methods[] = {
     {"use_openssl", use_openssl, METH_O, "use_openssl(table): takes the functions that compute tags."},
     {"open_stream", open_stream, METH_VARARGS, "open_stream(key, mark): the incoming direction of a new link."},
+    {"new_tagger", new_tagger, METH_O, "new_tagger(key): what makes the tags of a link's outgoing direction."},
+    {"tag", tag, METH_VARARGS, "tag(tagger, nonce, contents): their tag."},
     {"parse", parse, METH_VARARGS,
      "parse(stream, ready): checks segments. Returns the bytes used, the intact small bodies, the size of the body "
      "that is coming, the counts of received segments, of their bytes, of damaged segments and of failed tries, and "

@@ -13,11 +13,12 @@ from contextlib import suppress
 from tailrace.net.stream import openssl, segments
 from tailrace.net.stream.parsing import READ_BYTES
 from tailrace.net.stream.segments import BODY, BODY_START, FIELDS, HEADER, HEADER_BYTES, MARK_BYTES, SERIAL
-from tailrace.net.stream.tags import TAG_BYTES, Tagger
+from tailrace.net.stream.tags import TAG_BYTES
+from tests.unit.net.plain_tags import PlainTagger
 
 KEY, MARK = b"k" * 32, b"the mark"
 SIZES = [0, 0, 1, 15, 300, READ_BYTES - 1, READ_BYTES, READ_BYTES + 1, 40_000, 300_000]
-TAGGER = Tagger(KEY)
+TAGGER = PlainTagger(KEY)
 
 
 def segment(serial, its_round, number, body, answer=(0, 0, 0), size_bytes=None):

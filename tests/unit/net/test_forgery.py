@@ -11,10 +11,10 @@ from cryptography.hazmat.backends.openssl import backend
 
 from tailrace.net import frames, handshake
 from tailrace.net.stream import openssl, segments
-from tailrace.net.stream.tags import Tagger
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat, Wait
+from tests.unit.net.plain_tags import PlainTagger
 from tests.unit.wires import USES, Direction, wire
 
 UNENCRYPTED = [Use.PLAIN, Use.LOOKUP, Use.CONTROL_LINK, Use.BULK]
@@ -142,7 +142,7 @@ def test_each_tag_of_the_native_sender_has_a_nonce_of_its_own_while_bodies_queue
                 link.dialler.drain()
             assert [await link.far.get() for _ in sent] == sent
             assert link.accepted[0].damaged_frames >= 2
-            return memoryview(bytes(up.seen))[HANDSHAKE_BYTES:], Tagger(sending_key(up, down, Use.BULK))
+            return memoryview(bytes(up.seen))[HANDSHAKE_BYTES:], PlainTagger(sending_key(up, down, Use.BULK))
 
     rest, tagger = uvloop.run(exchange())
     serials = []

@@ -21,7 +21,6 @@ from typing import NamedTuple
 
 from tailrace.errors import ClusterError
 from tailrace.net import _receiver
-from tailrace.net.stream import openssl
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.tags import TAG_BYTES, LinkKeys, Tagger
 from tailrace.protocol.state_machine import Payload
@@ -110,7 +109,6 @@ class Segments(Reader):
         """The size of the body that is coming, if its header has."""
         self.progress: PayloadProgress | None = None
         self.tagger = Tagger(keys.sending)
-        openssl.functions()
         self.stream = _receiver.open_stream(keys.receiving, keys.mark)
         self._mark, self._reader, self._unsent = keys.mark, reader, unsent
         self._serial = 0
