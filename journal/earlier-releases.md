@@ -1,6 +1,6 @@
 # What the releases up to 0.6.0 added and fixed
 
-[The changelog](../CHANGELOG.md) has what users must do, and which results to distrust. This is the rest, as it was written then.
+[Upgrading](../UPGRADING.md) has what users must do, and which results to distrust. This is the rest, as it was written then.
 
 ## 0.6.0
 

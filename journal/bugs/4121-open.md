@@ -1,4 +1,4 @@
-# 4121
+# 4121: The dashboard repeats rows after redistributions and a replacement
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 

@@ -1,4 +1,4 @@
-# 4122
+# 4122: A firing alert's banner flickers at redistributions
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 

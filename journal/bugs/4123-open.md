@@ -1,4 +1,4 @@
-# 4123
+# 4123: A redistribution hides a missing worker on the dashboard
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 

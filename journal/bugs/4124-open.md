@@ -1,4 +1,4 @@
-# 4124
+# 4124: A late dashboard counts too few firings
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 

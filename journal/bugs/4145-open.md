@@ -1,4 +1,4 @@
-# 4145
+# 4145: The dashboard takes legs for runs
 
 State: fixed. Harm: promise. Found by the tester `dashboard`, a model.
 

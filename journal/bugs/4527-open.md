@@ -1,4 +1,4 @@
-# 4527
+# 4527: A job that crashes each scheduler is never set aside
 
 State: open. Harm: stops. Found by a model that tested or read `b4ebbfcf`.
 

@@ -1,4 +1,4 @@
-# 4528
+# 4528: With no scheduler, close leaves steps undelivered
 
 State: open. Harm: stops. Found by a model that tested or read `b4ebbfcf`.
 

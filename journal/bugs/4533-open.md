@@ -1,4 +1,4 @@
-# 4533
+# 4533: A large job that starts costs a higher alert steps
 
 State: open. Harm: promise. Found by a model that tested or read `b4ebbfcf`.
 

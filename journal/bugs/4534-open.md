@@ -1,4 +1,4 @@
-# 4534
+# 4534: A job that starts slowly in a leg skips steps
 
 State: partly fixed. Harm: promise. Found by a model that tested or read `b4ebbfcf`.
 

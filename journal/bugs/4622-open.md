@@ -1,4 +1,4 @@
-# 4622
+# 4622: The dashboard keeps a replaced alert's peak
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 

@@ -1,4 +1,4 @@
-# 4623
+# 4623: A recording's CSV rounds large ids
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 

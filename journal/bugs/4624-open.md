@@ -1,4 +1,4 @@
-# 4624
+# 4624: The metrics disagree with the page
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 

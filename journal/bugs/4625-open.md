@@ -1,4 +1,4 @@
-# 4625
+# 4625: Steps without an alert are drawn as firing
 
 State: fixed. Harm: wrong. Found by the tester `dashboard`, a model.
 
