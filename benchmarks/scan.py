@@ -5,25 +5,32 @@ Each member is a new Python process, which waits for the analysis once and then 
 first_step_s  from a member's launch to its first step's `accepted`. A member is launched only once the pool
               has a free place, so this has no time in the queue.
 idle          what a member's cluster takes while its simulation is in a run and puts nothing
+leaving_s     from the end of a member's simulation until its place is free
+cpu_s         what one member costs from its launch to its end, in the pool and in its own process
 pool_mb       the pool's own processes, before the first member and after the last
+files         in the pool's folder at the end, other than each member's description and report
+
+Progress goes to standard error.
 """
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
 
 import numpy as np
+import psutil
 
 import tailrace
 from benchmarks import rig, usage
 from tailrace.pool.folder import PoolFolder
 
-IDLE_S = 10.0
+IDLE_S = PROGRESS_S = 10.0
 MEMBER = """
 import json, sys, time
 import numpy as np
@@ -58,10 +65,32 @@ def launch(address: str, number: int, steps: int, period_s: float) -> tuple[subp
     return member, json.loads(member.stdout.readline()) - began
 
 
-def finish(folder: PoolFolder, member: subprocess.Popen, number: int) -> None:
+def finish(folder: PoolFolder, member: subprocess.Popen, number: int) -> float:
+    """Returns once the member's place is free, with the seconds since its simulation ended."""
     member.communicate()
+    began = time.monotonic()
     while f"m{number}" in folder.plan().seats:
         time.sleep(0.1)
+    return time.monotonic() - began
+
+
+def show_progress(folder: PoolFolder, plays: list[Future]) -> None:
+    began = time.monotonic()
+    while running := wait(plays, PROGRESS_S).not_done:
+        ended = [play.result() for play in plays if play not in running][-50:]
+        first_step_s, leaving_s = np.median(ended or [(np.nan, np.nan)], axis=0)
+        plan = folder.plan()
+        print(
+            f"{time.monotonic() - began:.0f} s: {len(plays) - len(running)} ended, {len(plan.seats)} seated, "
+            f"{len(plan.queue)} queued; first step {first_step_s:.1f} s, leaving {leaving_s:.1f} s, "
+            f"CPU {psutil.cpu_percent():.0f}%",
+            file=sys.stderr,
+            flush=True,
+        )
+
+
+def spread(seconds: Any) -> dict[str, float]:
+    return dict(zip(("median", "p99", "worst"), np.percentile(seconds, [50, 99, 100]).round(2), strict=True))
 
 
 def measure(options: argparse.Namespace, local: tailrace.LocalPool, keep: str) -> dict[str, Any]:
@@ -74,10 +103,14 @@ def measure(options: argparse.Namespace, local: tailrace.LocalPool, keep: str) -
     def megabytes() -> float:
         return usage.memory(roles)["pool"].pss_bytes / 1e6
 
-    def play(number: int) -> float:
+    def cpu_s() -> np.ndarray:
+        own = os.times()
+        agent_s = sum(psutil.Process(local.agent.pids[0]).cpu_times()[:2])
+        return np.array([usage.cpu_seconds(roles)["pool"], agent_s, own.children_user + own.children_system])
+
+    def play(number: int) -> tuple[float, float]:
         member, first_step_s = launch(local.address, number, options.steps, options.period)
-        finish(folder, member, number)
-        return first_step_s
+        return first_step_s, finish(folder, member, number)
 
     pool.submit(recipe, "scan", keep=keep)
     before_mb = megabytes()
@@ -91,9 +124,13 @@ def measure(options: argparse.Namespace, local: tailrace.LocalPool, keep: str) -
     }
     for number, (member, _) in enumerate(resting):
         finish(folder, member, number)
-    began = time.monotonic()
+    print(f"an idle member: {idle}", file=sys.stderr, flush=True)
+    began, earlier_cpu_s = time.monotonic(), cpu_s()
     with ThreadPoolExecutor(options.at_once) as threads:
-        delays_s = list(threads.map(play, range(options.idle, options.members)))
+        plays = [threads.submit(play, number) for number in range(options.idle, options.members)]
+        show_progress(folder, plays)
+    delays_s, leavings_s = zip(*(play.result() for play in plays), strict=True)
+    pool_s, agent_s, own_s = ((cpu_s() - earlier_cpu_s) / len(plays)).round(2)
     elapsed_s, after_mb, began = time.monotonic() - began, megabytes(), time.monotonic()
     table = pool.table("scan", "mean")
     table_s = time.monotonic() - began
@@ -103,12 +140,15 @@ def measure(options: argparse.Namespace, local: tailrace.LocalPool, keep: str) -
         "setup": {"members": options.members, "at_once": options.at_once, "steps": options.steps},
         "first_step_s": {
             "alone": round(float(np.median([delay_s for _, delay_s in resting])), 2),
-            **dict(
-                zip(("median", "p99", "worst"), np.percentile(delays_s, [50, 99, 100]).round(2), strict=True)
-            ),
+            **spread(delays_s),
         },
+        "leaving_s": spread(leavings_s),
+        "cpu_s": {"pool": pool_s, "of_that_agent": agent_s, "simulation": own_s},
         "idle": idle,
         "pool_mb": {"before": round(before_mb), "after": round(after_mb)},
+        "files": sum(
+            name not in ("member.json", "report.json") for *_, names in os.walk(folder.path) for name in names
+        ),
         "seconds": {"scan": round(elapsed_s), "table": round(table_s, 1)},
         "answers": {
             "checked": is_right.size,
@@ -127,6 +167,8 @@ def main() -> None:
     add("--steps", type=int, default=30)
     add("--period", type=float, default=0.5, help="seconds a step")
     options = parser.parse_args()
+    if options.idle > options.at_once:
+        parser.error("--idle cannot be more than --at-once")
     with tempfile.TemporaryDirectory() as keep, tailrace.LocalPool(options.at_once) as local:
         figures = measure(options, local, keep)
     rig.report(figures, options.json)
