@@ -118,9 +118,12 @@ class Applicant:
         if not os.path.isdir(self._address):
             return self._address
         locator.longest_pause_s = self._longest_pause_s  # A place may be free at any moment.
-        if self._launch and not self._is_described:
-            self._describe(self._launch)
-        if not contact.has_appeared(self._files.contact_file):
+        has_place = contact.has_appeared(self._files.contact_file)  # From then on the pool removes no launch.
+        if launch := self._launch:
+            is_forgotten = self._is_asking and not storage.exists(self._files.launch(launch))
+            if is_forgotten or not self._is_described:
+                self._describe(launch)
+        if not has_place:
             raise ClusterError(
                 f"the pool has yet to give {self._description.name!r} a place. "
                 f"`tailrace status {self._address}` shows its queue"

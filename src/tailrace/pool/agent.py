@@ -29,7 +29,7 @@ from tailrace.pool.processes import Processes
 from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan, next_plan
 from tailrace.preload import ONE_THREAD
 from tailrace.scheduler.placement.assignment import MACHINE_SHARE
-from tailrace.worker.execution import executors, starting
+from tailrace.worker.execution import executors
 
 logger = logging.getLogger("tailrace")
 
@@ -131,7 +131,6 @@ class Agent:
             if name in (seat.home, *seat.workers) and seat.cluster not in self._attendants:
                 self._attend(seat.cluster)
         self._announce()
-        starting.reap()
 
     def _attend(self, cluster: str) -> None:
         if not self.is_stopped:
@@ -165,6 +164,8 @@ class Agent:
                 following = next_plan(plan, machines, self.pool.requests(), partial(secrets.token_hex, 8))
                 if following != plan:
                     lock.replace_file(self.pool.plan_file, msgspec.json.encode(following))
+                    for key in {*plan.seats, *plan.queue} - {*following.seats, *following.queue}:
+                        self.pool.forget_launches(key)
                 time.sleep(POLL_S)
 
     def _sweep(self, plan: SeatingPlan, now: float) -> None:

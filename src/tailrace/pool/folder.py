@@ -35,6 +35,8 @@ T = TypeVar("T")
 POLL_S = 0.05
 SILENT_S = storage.LEASE_S
 """A machine or a request that has not been renewed for this long counts as gone."""
+UNPLACED = "unplaced.json"
+"""The description of a member that has only waited, so that the status can still name it."""
 
 
 class PoolJob(Struct, frozen=True):
@@ -126,8 +128,20 @@ class PoolFolder:
     def description(self, key: str) -> Description | None:
         """That of the member's latest run, or else that of a launch which has yet to become one."""
         own = self.description_file(key)
-        paths = [own] if own.exists() else [*own.parent.glob(self.member(key).launch("*").name), own]
+        paths = [own] if own.exists() else [*self._launches(key), own, own.with_name(UNPLACED)]
         return next(filter(None, (read(path, Description) for path in paths)), None)
+
+    def forget_launches(self, key: str) -> None:
+        """For a member that neither has a place nor waits. A launch that was only paused writes anew."""
+        unplaced = self.member(key).folder / UNPLACED
+        for path in self._launches(key):
+            path.replace(unplaced)
+        if self.description_file(key).exists():
+            unplaced.unlink(missing_ok=True)
+
+    def _launches(self, key: str) -> list[Path]:
+        files = self.member(key)
+        return list(files.folder.glob(files.launch("*").name))
 
     def report_file(self, key: str) -> Path:
         return self.member(key).folder / "report.json"

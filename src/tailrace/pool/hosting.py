@@ -51,7 +51,8 @@ class Home:
         except ClusterError:
             if may_start:  # It refuses to start while another scheduler answers.
                 storage.make_folders(self._cluster)
-                self._processes.start(SCHEDULER, partial(roles.run_scheduler, self._contact_file, self._host))
+                work = partial(roles.run_scheduler, self._contact_file, self._host, len(seat.workers))
+                self._processes.start(SCHEDULER, work)
             return
         if overview.is_learning or not self._description:
             return

@@ -18,21 +18,24 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 30.0
 
 class _Started(Struct):
     pid: int
-    born: float
-    """In seconds since the machine started, so that a step of the clock does not change it."""
+    born: int
+    """In clock ticks since the machine started, so that a step of the clock does not change it."""
     is_retiring: bool = False
     """A worker stops at once on a second signal, so it must get only one."""
 
-    def process(self) -> psutil.Process | None:
-        with suppress(psutil.Error):
-            found = psutil.Process(self.pid)
-            if abs(_born(found) - self.born) < 0.005 and found.status() != psutil.STATUS_ZOMBIE:
-                return found
+    @property
+    def is_alive(self) -> bool:
+        return _born(self.pid) == self.born
+
+
+def _born(pid: int) -> int | None:
+    """None if the process has ended. The agent asks this often, and `psutil` takes ten times as long."""
+    try:
+        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            fields = file.read(4096).rpartition(b")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
         return None
-
-
-def _born(process: psutil.Process) -> float:
-    return float(process.create_time() - psutil.Process(1).create_time())
+    return None if fields[0] == b"Z" else int(fields[19])
 
 
 class Processes:
@@ -43,7 +46,7 @@ class Processes:
         """By role: when it was last started, and the pause until it may be again."""
 
     def running(self) -> set[str]:
-        self._by_role = {role: started for role, started in self._by_role.items() if started.process()}
+        self._by_role = {role: started for role, started in self._by_role.items() if started.is_alive}
         return set(self._by_role)
 
     def start(self, role: str, work: Callable[[], None], error_file: Path | None = None) -> None:
@@ -55,22 +58,22 @@ class Processes:
         is_relapse = now < started_at + 2 * LONGEST_PAUSE_S
         self._last_starts[role] = now, min(LONGEST_PAUSE_S, max(FIRST_PAUSE_S, 2 * pause_s * is_relapse))
         arguments = f"{self._label} {role}", self._detaches, work, error_file
-        process = starting.context.Process(target=roles.main, args=arguments)
-        starting.start(process)
-        with suppress(psutil.Error):
-            self._by_role[role] = _Started(process.pid or 0, _born(psutil.Process(process.pid)))
+        pid = starting.start_unwatched(starting.context.Process(target=roles.main, args=arguments))
+        if (born := _born(pid)) is not None:
+            self._by_role[role] = _Started(pid, born)
             contact.write(self._path, self._by_role)
 
     def retire(self, role: str) -> None:
-        if (started := self._by_role.get(role)) and not started.is_retiring and (found := started.process()):
+        if (started := self._by_role.get(role)) and not started.is_retiring and started.is_alive:
             started.is_retiring = True
             contact.write(self._path, self._by_role)
             with suppress(psutil.Error):
-                found.terminate()
+                psutil.Process(started.pid).terminate()
 
     def kill(self, role: str) -> None:
-        if (started := self._by_role.get(role)) and (found := started.process()):
+        if (started := self._by_role.get(role)) and started.is_alive:
             with suppress(psutil.Error):
+                found = psutil.Process(started.pid)
                 for process in [found, *found.children(recursive=True)]:
                     with suppress(psutil.Error):
                         process.kill()

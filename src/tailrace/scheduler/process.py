@@ -37,6 +37,7 @@ def serve(
     contact_file: Path,
     lost_timeout_s: float | None = None,
     rank_timeout_s: float = 5.0,
+    all_workers: int = 0,
 ) -> None:
     """Runs a scheduler until it is told to stop. Raises ClusterError once another takes the contact file."""
     # A link on the way may later lead to another cluster's folder, so the real path is used.
@@ -58,6 +59,7 @@ def serve(
                 None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
                 round(rank_timeout_s / TICK_S),
                 contact_file=paths.text_of(path),
+                all_workers=all_workers,
             )
             claim = await loops.in_daemon_thread(partial(succession.claim, path, earlier, leader))
             latest = await _lead(claim, host, path, token, stop, is_first=True)

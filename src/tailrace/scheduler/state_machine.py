@@ -522,7 +522,8 @@ class Scheduler(Machine):
             if self._run_state.complete:  # The placement still names the holders from before it was.
                 self.absences.pairs.clear()
         # Workers start in groups, and those that a new log does not name may yet bring jobs.
-        is_early = self.ticks < TIMEOUTS.report and not self.placement.documents()
+        has_all = 0 < self.leader.all_workers <= len(self.membership.workers)
+        is_early = self.ticks < TIMEOUTS.report and not (has_all or self.placement.documents())
         if takeover.is_under_way or is_early or not phase.has_expected_reports(self.placement):
             return
         has_ranks = bool(self.placement.run) and not self._run_state.vacated

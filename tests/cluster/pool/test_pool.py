@@ -10,6 +10,7 @@ import pytest
 
 import tailrace
 from tailrace.net import loops
+from tailrace.pool.folder import PoolFolder
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
 from tests.cluster.manual.test_docs import blocks
@@ -274,3 +275,29 @@ def test_a_member_that_has_rolled_back_frees_its_place(pool, tmp_path):
         put(b, range(1))
         put(c, range(1))
     assert pool.table("flux", "sum").value.sel(member="a").values.tolist() == sums(11)
+
+
+def test_launches_that_end_in_the_queue_leave_one_description_for_their_member(pool):
+    def files(name):
+        return sorted(path.name for path in Path(pool.address, "members", name).iterdir())
+
+    def give_up(name, drive):
+        with bridge_at(pool.address, 0, simulation=name, parameters={"drive": drive}):
+            eventually(lambda: name in PoolFolder(pool.address).plan().queue)
+        eventually(lambda: files(name) == ["unplaced.json"])
+
+    pool.submit(latest, "plain")
+    with bridge_at(pool.address, 0, simulation="b") as b, bridge_at(pool.address, 0, simulation="c") as c:
+        put(b, range(1))
+        put(c, range(1))
+        give_up("a", 1)
+        give_up("a", 2)
+        member = pool.members()[0]
+        assert (member.parameters, member.remark) == ({"drive": 2}, "it ended before it had a place")
+        with bridge_at(pool.address, 0, simulation="a", parameters={"drive": 3}) as paused_launch:
+            eventually(lambda: "a" in PoolFolder(pool.address).plan().queue)
+            PoolFolder(pool.address).forget_launches("a")  # As for a rank that is silent for a while.
+            b.close()
+            put(paused_launch, range(1))
+            eventually(lambda: "member.json" in files("a"))
+    assert pool.members()[0].parameters == {"drive": 3}

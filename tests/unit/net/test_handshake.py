@@ -128,7 +128,7 @@ def test_the_holder_of_a_forwarded_port_can_send_nothing_of_their_own(use, forge
 
 
 def test_both_ends_say_why_their_tls_handshake_has_failed(monkeypatch):
-    def context(token, name, dialled, make=tls._context.__wrapped__):
+    def context(token, name, dialled, make=tls.context_for.__wrapped__):
         made = make(token, name, dialled)
         made.set_ecdh_curve("secp384r1" if dialled else "prime256v1")
         return made
@@ -137,7 +137,7 @@ def test_both_ends_say_why_their_tls_handshake_has_failed(monkeypatch):
         async with wire(Use.ANALYST, name=SCHEDULER, names=A_SCHEDULER) as link:
             return await link.near.get(), await link.far.get()
 
-    monkeypatch.setattr(tls, "_context", context)
+    monkeypatch.setattr(tls, "context_for", context)
     near, far = uvloop.run(reasons())
     assert near.startswith(tls.HANDSHAKE_FAILED) and "ALERT" in near
     assert far.startswith(tls.HANDSHAKE_FAILED)
@@ -177,12 +177,12 @@ def test_sealed_batches_open_only_as_they_were_sent(forge):
 @pytest.mark.parametrize("impostor_dials", [True, False])
 @pytest.mark.parametrize("known", [("another token", "head"), ("token", "another peer")])
 def test_tls_refuses_an_impostor_who_would_trust_the_true_certificate(known, impostor_dials):
-    tls._context.cache_clear()
+    tls.context_for.cache_clear()
     certificate = certificates.derive("token", "head")[1].decode()
     if impostor_dials:
-        tls._context(*known, True).verify_mode = 0
+        tls.context_for(*known, True).verify_mode = 0
     else:
-        tls._context(*known, False).load_verify_locations(cadata=certificate)
+        tls.context_for(*known, False).load_verify_locations(cadata=certificate)
     from_honest, from_impostor = [], []
     honest = tls.Tls("token", "head", frames.FrameReader(print), from_honest, dialled=not impostor_dials)
     impostor = tls.Tls(*known, frames.FrameReader(print), from_impostor, dialled=impostor_dials)
@@ -191,7 +191,7 @@ def test_tls_refuses_an_impostor_who_would_trust_the_true_certificate(known, imp
             impostor.feed(from_honest.pop(0) if from_honest else b"")
             honest.feed(from_impostor.pop(0) if from_impostor else b"")
     assert not honest.is_ready
-    tls._context.cache_clear()
+    tls.context_for.cache_clear()
 
 
 RANK = """

@@ -59,7 +59,7 @@ class Tls(Reader):
         """Whether the handshake has passed, so that `encrypt` may be called."""
         self._reader, self._unsent = reader, unsent
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        context = _context(token, name, dialled)
+        context = context_for(token, name, dialled)
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=not dialled)
         self._shake()
 
@@ -141,7 +141,7 @@ def _buffer_for(batch_bytes: int) -> memoryview:
 
 
 @lru_cache(CACHED_CONTEXTS)
-def _context(token: str, name: str, dialled: bool) -> ssl.SSLContext:
+def context_for(token: str, name: str, dialled: bool) -> ssl.SSLContext:
     from tailrace.net.stream import certificates  # Ranks never come here, and do not pay for this import.
 
     key, certificate = certificates.derive(token, name)

@@ -48,6 +48,8 @@ class Leader(Struct, frozen=True):
     """The path that it was given, which tells its entries from those of a log that was copied over them."""
     is_left_over: bool = False
     """Whether it has claimed for a minority, after all other schedulers had let their turns pass."""
+    all_workers: int = 0
+    """How many workers the cluster has, if a pool has said so. Once they have come, no more are awaited."""
 
 
 class Roster(Struct, frozen=True, dict=True):

@@ -75,6 +75,15 @@ def start(process: BaseProcess) -> None:
         process.start()
 
 
+def start_unwatched(process: BaseProcess) -> int:
+    """Returns the id of a process that nobody here waits for. Each start polls all that are watched."""
+    start(process)
+    tracking: Any = multiprocessing.process
+    tracking._children.discard(process)
+    assert process.pid
+    return process.pid
+
+
 def reap() -> None:
     """Closes the pipes to the processes that have ended, which else stay open until the next start."""
     multiprocessing.active_children()
