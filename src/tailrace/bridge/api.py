@@ -28,6 +28,7 @@ from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.pool_member import Applicant, Description, checked_parameters
 from tailrace.bridge.receipt import Receipt, limit_s
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
+from tailrace.bridge.shortcut import forms_of
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import AcceptancePredictor
 from tailrace.net import contact, loops
@@ -175,7 +176,7 @@ class Bridge:
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
         self._summary: Summary | None = None
-        self._worst_stall_s = 0.0
+        self._shortcut, self._handoff = self._shell.shortcut, self._machine.handoff
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
@@ -237,6 +238,7 @@ class Bridge:
         if order not in ("C", "F"):
             raise ValueError(f"order must be 'C' or 'F', not {order!r}")
         with self._step_lock, self._lock:
+            self._shortcut.is_open = False
             rooms = {key: self._machine.lend(key) for key in blocks_of({name: held}, name)}
         lent = [self._arguments.lend(key, order, room) for key, room in rooms.items()]
         return lent if isinstance(held, list) else lent[0]
@@ -261,10 +263,12 @@ class Bridge:
         `step` is this put's number, as a receipt has it. One past the next gives up the steps between.
         After a put that raised on one of several ranks, it must be given.
         """
-        # A full garbage collection walks all of the solver's objects, so it must wait until `put` is over.
-        is_collecting, position = gc.isenabled(), self._machine.handoff.position
+        position, is_collecting = self._handoff.position, False
         try:
-            if is_collecting:
+            if shift is None and not checkpoint and (receipt := self._shortcut.put(arrays, time, wait, step)):
+                return receipt
+            # A full collection walks all of the solver's objects, so it must wait until `put` is over.
+            if is_collecting := gc.isenabled():
                 gc.disable()
             if step is not None or self._refusal:
                 self._go_to(step)
@@ -301,7 +305,7 @@ class Bridge:
             if machine.closing:
                 raise ValueError("the bridge is closed")
             # A signal handler may put a step in the middle of another put.
-            interrupted = self._copying
+            interrupted, self._shortcut.is_open = self._copying, False
             self._copying = step = machine.handoff.position
             try:
                 receipt, reservation = machine.begin(checkpoint)
@@ -325,9 +329,11 @@ class Bridge:
                             ),
                         )
                     if cut.size_bytes or cut.particles:
-                        shell.postponed.append(
-                            (receipt.step, timestamp, shift, reservation, orders, lent, began, perf_counter())
-                        )
+                        forms = forms_of(self._arguments, arrays) if cut.takes_views else None
+                        copy = reservation, orders, lent, forms, began, perf_counter()
+                        shell.postponed.append((receipt.step, timestamp, shift, *copy))
+                        self._shortcut.is_open = not (checkpoint or machine.closing)
+                        del copy
                     else:  # With nothing to send, the step may be accepted at once.
                         shell.call_with_lock(partial(machine.finish, receipt.step, timestamp, [], shift))
                     self._copying, receipt.hurry = interrupted, shell.hurry
@@ -355,8 +361,8 @@ class Bridge:
         if starved:  # How late this timer fires shows whether the next put must wait for the thread too.
             shell.send_after(MIN_QUIET_S)
         stall_s = perf_counter() - began
-        if stall_s > self._worst_stall_s:
-            self._worst_stall_s = stall_s
+        if stall_s > self._shortcut.worst_stall_s:
+            self._shortcut.worst_stall_s = stall_s
         if copied:  # Under overload, the skipped steps would hide what the others cost.
             machine.stall_s = stall_s
         return receipt
@@ -366,6 +372,7 @@ class Bridge:
 
     def _note_refusal(self, step: object, checkpoint: bool) -> None:
         """A lone rank cannot fall out of step, so its next put is simply another try."""
+        self._shortcut.is_open = False
         if self.size > 1 and not self._machine.closing:
             number = index(step) if isinstance(step, Integral) else self._machine.position
             self._refusal = _Refusal(number, bool(checkpoint))
@@ -399,6 +406,7 @@ class Bridge:
         with self._step_lock, self._lock:
             if machine.closing:
                 return
+            self._shortcut.is_open = False
             unwanted, step = machine.release_wants(), machine.position
             self._arguments.give_up(step)
             machine.begin(checkpoint)
@@ -411,6 +419,7 @@ class Bridge:
         """Ends the run without waiting, so that the other ranks and the analysts wait for no more steps."""
         self._check_process()
         with self._step_lock, self._lock:
+            self._shortcut.is_open = False
             self._machine.close(failure)
         self._loop.call_soon_threadsafe(self._shell.flush)
 
@@ -430,6 +439,7 @@ class Bridge:
                 raise ValueError("the bridge is closed")
             if (refusal := self._refusal) and refusal.step == self._machine.position:
                 self._give_up_step(refusal.checkpoint)  # The ranks whose puts were not refused are past it.
+            self._shortcut.is_open = False
             self._arguments = PutArguments(declared, self._machine.position)
             self._machine.redistribute(blocks, packed, statics)
         self._loop.call_soon_threadsafe(self._shell.flush)
@@ -459,7 +469,7 @@ class Bridge:
                 pending=len(outbox.undelivered()),
                 sent_bytes=outbox.sent_bytes,
                 buffer_bytes=session.buffers.current_bytes if session else 0,
-                worst_stall_s=self._worst_stall_s,
+                worst_stall_s=self._shortcut.worst_stall_s,
                 waiting_for=self._shell.waiting_for,
             )
 
@@ -477,6 +487,7 @@ class Bridge:
         machine, shell, outbox = self._machine, self._shell, self._machine.outbox
         timeout_s = None if timeout == "auto" else limit_s(timeout)
         with self._step_lock, self._lock:
+            self._shortcut.is_open = False
             if self._copying is not None:  # That put cannot go on before this call returns.
                 machine.interrupt(self._copying)
             machine.close(failure, timeout_s)

@@ -12,7 +12,10 @@ T = TypeVar("T")
 
 
 class Handoff(Generic[T]):
-    """The simulation calls `take` and `uncollected`. The other methods need the bridge's lock."""
+    """The simulation calls `take` and `uncollected`. The other methods need the bridge's lock.
+
+    The shortcut takes a step by moving `position` alone, since nothing is placed while it is open.
+    """
 
     def __init__(self, first_step: int) -> None:
         self.position = first_step
@@ -35,7 +38,7 @@ class Handoff(Generic[T]):
         before = self._placed.get(step)
         self._placed[step] = item
         if step < self.position:  # Otherwise `take` has yet to look, and will find the item.
-            self._claims[step].append(before)
+            self._claims.setdefault(step, []).append(before)
             self._placed[step] = self._claims[step][0]
         return self._placed[step] is item
 
@@ -46,7 +49,7 @@ class Handoff(Generic[T]):
         return claims[0]
 
     def forget_collected(self) -> None:
-        for step in [step for step in list(self._claims) if step < self.collected]:
+        for step in [step for step in {*self._claims, *self._placed} if step < self.collected]:
             self._placed.pop(step, None)
             self._claims.pop(step, None)
 

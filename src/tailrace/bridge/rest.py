@@ -9,12 +9,15 @@ from __future__ import annotations
 
 import struct
 from collections.abc import Mapping
+from dataclasses import dataclass
 from math import pi
 from typing import NamedTuple, cast
 
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Orders
+from tailrace.bridge.shortcut import Forms, Ready, Rehearsal
 from tailrace.bridge.state_machine import Rank
+from tailrace.bridge.timing import LEAST_GIL_WAIT_S
 from tailrace.net import _sender, frames
 from tailrace.net.channel import Channel
 from tailrace.net.connection import Connection
@@ -29,6 +32,17 @@ REST_TICKS = TIMEOUTS.beat + 1
 TIME = struct.Struct(">d")
 """A float as MessagePack has it."""
 _ANSWER = frames.head(Beat(), 0)
+
+
+@dataclass(slots=True)
+class Habit:
+    """How the latest step of some cut was put."""
+
+    orders: Orders
+    pause_s: float
+    """Between its copy and the sending of its elements."""
+    forms: Forms | None
+    rehearsal: Rehearsal | None = None
 
 
 class Prepared(NamedTuple):
@@ -50,7 +64,7 @@ class Rest:
         self._primary = self._channels[machine.session.links.primary]
         self._bulk = [self._channels[link] for link in self._links.open_bulk_links]
         self._queues = tuple(channel.queue for channel in (self._primary, *self._bulk))
-        self._checkpoints, self._count = machine.checkpoints, machine.ticks // TIMEOUTS.beat
+        self.checkpoints, self._count = machine.checkpoints, machine.ticks // TIMEOUTS.beat
         self._prepared: dict[int, Prepared] = {}
 
     @property
@@ -65,7 +79,7 @@ class Rest:
         machine, time = self._machine, None
         tiles = reservation.tiles(orders, step, machine.join.rank)
         segments = []
-        for copy, payload in machine.copies(step, pi, tiles, self._checkpoints):
+        for copy, payload in machine.copies(step, pi, tiles, self.checkpoints):
             channel = self._channels[self._links.link_for(copy)]
             bodies: list[Payload] = [head := frames.head(copy, len(payload))]
             if not isinstance(copy, TileCopy):
@@ -76,6 +90,19 @@ class Rest:
         self._prepared[step] = Prepared(
             _sender.prepare(self._queues, segments), reservation, orders, tiles, time
         )
+
+    def ready(self, step: int, habit: Habit) -> Ready | None:
+        """What the shortcut needs for a prepared step, if arrays of the habit's forms are all that is due."""
+        frames, reservation, orders, _, time = self._prepared[step]
+        if habit.forms is None or not dict(habit.forms[1]).keys() >= set(habit.forms[0].due(step)):
+            return None
+        if (plan := habit.rehearsal) is None:
+            plan = habit.rehearsal = Rehearsal(reservation.cut, habit.forms, step)
+        session, receipt = self._machine.session, reservation.entry.receipt
+        assert session and receipt
+        copy = plan.outlines, plan.blocks, reservation.piece, plan.parts, plan.sums
+        terms = session.assignment.small, self._primary.queue, LEAST_GIL_WAIT_S
+        return Ready(step, *copy, frames, time, reservation, orders, receipt, *terms)
 
     def begin(self, heartbeat: bytes, alarm: int, alarm_at: float) -> None:
         """Each further heartbeat like this one puts off the alarm, which is a timer of the kernel."""
@@ -92,7 +119,7 @@ class Rest:
             return False
         if prepared.time is not None:
             machine = self._machine
-            if shift or machine.checkpoints is not self._checkpoints or machine.irregular_step == step:
+            if shift or machine.checkpoints is not self.checkpoints or machine.irregular_step == step:
                 return False
             TIME.pack_into(prepared.time, 0, time)
         return _sender.launch(prepared.frames)

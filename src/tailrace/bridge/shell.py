@@ -11,13 +11,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from math import inf
 from time import perf_counter
+from typing import TypeAlias
 from weakref import WeakKeyDictionary
 
 from tailrace.bridge import _copy, late_puts
+from tailrace.bridge._shortcut import Shortcut
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders
 from tailrace.bridge.pool_member import Applicant
-from tailrace.bridge.rest import REST_TICKS, Rest
+from tailrace.bridge.rest import REST_TICKS, Habit, Rest
+from tailrace.bridge.shortcut import Forms, Ready
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import StarvationDetector
 from tailrace.net import frames, logs, loops
@@ -46,6 +49,8 @@ a step, or it would lower the highest rate.
 """
 NO_LINKS: frozenset[Link] = frozenset()
 
+_Put: TypeAlias = tuple[int, float, Shift, Reservation, Orders, Arrays | None, Forms | None, float, float]
+
 
 class RankShell(Shell[Rank]):
     def __init__(
@@ -62,11 +67,12 @@ class RankShell(Shell[Rank]):
         self._lock: threading.RLock = lock
         self._waiters: dict[threading.Lock, Callable[[], bool]] = {}
         """For each waiting thread: the lock that it sleeps on, and the condition that ends its wait."""
-        self.postponed: deque[tuple[int, float, Shift, Reservation, Orders, Arrays, float, float]] = deque()
+        self.postponed: deque[_Put] = deque()
         """The arguments of the calls of `_finish` that are due.
 
         `put` only copies, and leaves the rest of its work to the background thread.
         """
+        self.shortcut = Shortcut(machine.handoff, self.postponed)
         self.is_stopping = False
         self._starvation = StarvationDetector()
         self._holds_gil = False
@@ -78,8 +84,7 @@ class RankShell(Shell[Rank]):
         """It lasts from one waking to the next."""
         self._heartbeat = b""
         """The frame of the primary's latest heartbeat, if that said that all is well."""
-        self._habits = WeakKeyDictionary[Cut, tuple[Orders, float]]()
-        """How the latest step of each cut was copied, and the pause that followed."""
+        self._habits = WeakKeyDictionary[Cut, Habit]()
         self._rested_from, self._steps_a_rest = 0, 1
         """The next step when the latest rest began, and how many the simulation lately puts in one."""
         self._rest_alarm = _copy.timer()
@@ -117,6 +122,7 @@ class RankShell(Shell[Rank]):
 
     def send_after(self, delay_s: float) -> None:
         """Has the background thread send a step after the delay, unless it is about to wake anyway."""
+        self.shortcut.steps = ()  # No later step may overtake it.
         if not (self._alarm_set and delay_s):
             self._alarm_set, self._alarm_due = True, perf_counter() + delay_s
             if not self.is_stopping:  # A signal handler may have closed the bridge in the middle of a put.
@@ -125,7 +131,7 @@ class RankShell(Shell[Rank]):
     def launch(self) -> bool:
         """Gives the step that `put` has just copied to the native thread, if that needs no waking."""
         try:
-            rest, (step, time, shift, reservation, orders, lent, _, _) = self._rest, self.postponed[-1]
+            rest, (step, time, shift, reservation, orders, lent, *_) = self._rest, self.postponed[-1]
         except IndexError:  # The background thread has taken it.
             return False
         return not (rest is None or lent or self._alarm_set) and rest.launch(
@@ -196,11 +202,13 @@ class RankShell(Shell[Rank]):
             self._waiters.pop(sleep, None)
 
     def was_starved(self, now: float) -> bool:
+        self._starvation.note_put(self.shortcut.began_at)
         self._holds_gil = self._starvation.was_starved(now, self._due)
         return self._holds_gil
 
     def was_held_up(self) -> bool:
         """Whether the background thread has been kept from running since the last put."""
+        self._starvation.note_put(self.shortcut.began_at)
         return self._starvation.late_s(perf_counter(), self._due) > TICK_S
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
@@ -321,12 +329,16 @@ class RankShell(Shell[Rank]):
             self.machine.lookup.learn(addresses)
         self.flush_soon()
 
-    def _finish_postponed(self, launched: dict[int, list[tuple[TileCopy, memoryview]]] | None = None) -> None:
-        """Given the tiles of the steps that were launched, it finishes only those."""
+    def _finish_postponed(
+        self,
+        launched: dict[int, list[tuple[TileCopy, memoryview]]] | None = None,
+        checkpoints: tuple[int, ...] | None = None,
+    ) -> None:
+        """Given the tiles and the checkpoints of the steps that were launched, it finishes only those."""
         while self.postponed and (launched is None or self.postponed[0][0] in launched):
             put = self.postponed.popleft()
             try:
-                self._finish(*put, launched[put[0]] if launched else None)
+                self._finish(*put, launched[put[0]] if launched else None, checkpoints)
             except Exception:
                 with self._lock:
                     self.machine.interrupt(put[0])
@@ -339,18 +351,23 @@ class RankShell(Shell[Rank]):
         shift: Shift,
         reservation: Reservation,
         orders: Orders,
-        lent: Arrays,
+        lent: Arrays | None,
+        forms: Forms | None,
         began: float,
         copied_at: float,
         launched: list[tuple[TileCopy, memoryview]] | None,
+        checkpoints: tuple[int, ...] | None,
     ) -> None:
-        """Cuts the lent arrays too, gives the piece to the outbox, and sets the pause before it leaves."""
+        """Cuts the lent arrays too, gives the piece to the outbox, and sets the pause before it leaves.
+
+        `lent` is None for a put that took the shortcut, and so kept to its habit.
+        """
         cut, piece = reservation.cut, reservation.piece
         tiles = launched or reservation.tiles(
-            orders | cut.fill(lent, piece, False), step, self.machine.join.rank
+            orders | cut.fill(lent or {}, piece, False), step, self.machine.join.rank
         )
         with self._lock:
-            self.machine.finish(step, time, tiles, shift, is_sent=bool(launched))
+            self.machine.finish(step, time, tiles, shift, sent_with=checkpoints)
         (last_step, last_began), self._last_put = self._last_put, (step, began)
         copy_s = copied_at - began
         pause_s = max(copy_s, MIN_QUIET_S)
@@ -359,8 +376,13 @@ class RankShell(Shell[Rank]):
             alone_s = max(SUMMARY_QUIET_COPIES * copy_s, SUMMARY_QUIET_S)
             pause_s = max(pause_s, min(alone_s, SUMMARY_QUIET_SHARE * step_s))
         self._quiet_until = copied_at + (pause_s := min(pause_s, MAX_QUIET_S))
-        if not lent:
-            self._habits[cut] = (orders, pause_s)
+        if lent is None:
+            self.machine.stall_s = copy_s
+        habit = self._habits.get(cut)
+        if habit and (lent is None or (forms and forms == habit.forms)):
+            habit.pause_s = pause_s
+        elif not lent:
+            self._habits[cut] = Habit(orders, pause_s, forms)
 
     def _send_piece_alone(self) -> bool:
         """Sends the latest step without a flush, if it needs none. Returns whether it did."""
@@ -411,16 +433,25 @@ class RankShell(Shell[Rank]):
                 position,
                 position - self._rested_from or self._steps_a_rest,
             )
+            ready: list[Ready] = []
+            is_settled = not (
+                self._starvation.has_lacked_gil or self._has_long_task or session.buffers.is_compiling
+            )
             for step, reservation in session.routine_steps(position, self._steps_a_rest):
                 if habit := self._habits.get(reservation.cut):
-                    rest.prepare(step, reservation, habit[0], (MIN_QUIET_S, habit[1]))
+                    rest.prepare(step, reservation, habit.orders, (MIN_QUIET_S, habit.pause_s))
+                    if is_settled and (own := rest.ready(step, habit)):
+                        own.receipt.hurry = self.hurry
+                        ready.append(own)
         rest.begin(self._heartbeat, self._rest_alarm, self._tick_due)
-        self._rest = rest
+        self._rest, self.shortcut.steps = rest, tuple(ready)
 
     def _wake(self) -> None:
         """Takes over from the native thread. The background thread does this before anything else."""
         if (rest := self._rest) is None:
             return
+        self.shortcut.steps = ()
+        self._starvation.note_put(self.shortcut.began_at)
         self._starvation.woke(perf_counter(), self._due)
         with self._lock:
             self._tick_due, launched = rest.end()
@@ -428,7 +459,7 @@ class RankShell(Shell[Rank]):
         if launched and min(launched) <= self.machine.outbox.awaited:
             rest.hasten()
         try:
-            self._finish_postponed(launched)
+            self._finish_postponed(launched, rest.checkpoints)
         except Exception as error:
             self._log_failure(error)
 

@@ -276,15 +276,15 @@ class Rank(Machine):
         tiles: Sequence[tuple[m.ItemCopy, Payload]],
         shift: Shift = (),
         *,
-        is_sent: bool = False,
+        sent_with: tuple[int, ...] | None = None,
     ) -> None:
-        """`is_sent` says that the shell has sent the step's `copies`, as one of the `routine_steps`."""
-        marked = self._marked.pop(step, ())
+        """If the shell has sent the `copies` of one of the `routine_steps`, it gives their checkpoints."""
+        marked = self._marked.pop(step, sent_with or ())
         if not self._end_put(step):
             return
         tiles = self.copies(step, time, tiles, marked, shift)
         self.outbox.fill(step, tiles or [(m.ItemCopy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
-        if is_sent:
+        if sent_with is not None:
             self.outbox.note_sent(step)
             return
         if self.session and (tiles or step not in self.session.schedule.uncommitted):

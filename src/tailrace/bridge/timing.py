@@ -86,7 +86,7 @@ class StarvationDetector:
         self._gil_wait_s = 0.0
         """The longest that it has slept through one such delay."""
         self._woke_at = 0.0
-        self._last_put_at: float | None = None
+        self._last_put_at = -inf
         self._times_file = -1
         self._times_at_waking = ThreadTimes(0.0, 0)
 
@@ -101,6 +101,17 @@ class StarvationDetector:
 
     def late_s(self, now: float, due: float) -> float:
         return self._late_s + max(0.0, now - max(due, self._woke_at))
+
+    @property
+    def has_lacked_gil(self) -> bool:
+        """Whether the next put may find the thread starved, even if that is not overdue then."""
+        return self._late_s > TICK_S and self._gil_wait_s > LEAST_GIL_WAIT_S
+
+    def note_put(self, began: float) -> None:
+        """Only what follows the latest put counts."""
+        if began > self._last_put_at:
+            self._late_s = self._gil_wait_s = 0.0
+            self._last_put_at = self._woke_at = began
 
     def woke(self, now: float, due: float) -> None:
         asleep_s = overdue_s = max(0.0, now - max(due, self._woke_at))
@@ -117,12 +128,10 @@ class StarvationDetector:
         """Whether the GIL made the thread late for most of the step that ends now, or there was none."""
         if now - due > LEAST_GIL_WAIT_S:
             self.woke(now, due)
-        late_s, gil_wait_s, began = self._late_s, self._gil_wait_s, self._last_put_at
-        self._late_s = self._gil_wait_s = 0.0
-        self._last_put_at = self._woke_at = now
-        return began is None or (
-            late_s > TICK_S and 2 * late_s > now - began and gil_wait_s > LEAST_GIL_WAIT_S
-        )
+        began = self._last_put_at
+        was_starved = began == -inf or (self.has_lacked_gil and 2 * self._late_s > now - began)
+        self.note_put(now)
+        return was_starved
 
     def _read_times(self) -> ThreadTimes | None:
         try:

@@ -6,12 +6,13 @@ from collections.abc import Callable
 from ctypes import POINTER, c_char_p, c_double, c_int, c_int64, c_void_p, memmove
 from dataclasses import dataclass, field
 from itertools import count
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.bridge import Bridge, Receipt
+from tailrace.bridge._shortcut import Shortcut, hosts
 from tailrace.native import structs
 from tailrace.native.structs import CArray, CBlock, CNames, COptions, CReceipt, CTotals, Memory
 from tailrace.protocol.arrays.declaration import Block
@@ -50,6 +51,18 @@ Values: TypeAlias = list[NDArray[Any]]
 """An array for each of a rank's blocks of one name, in the order of their declaration."""
 
 
+class HostPut(NamedTuple):
+    """By this the shortcut knows a put that repeats an earlier one. The views may have lost their memory."""
+
+    shortcut: Shortcut
+    views: dict[str, Any]
+    given: list[tuple[bytes, bytes | None, int]]
+    """The name, the layout and the address of each `tailrace_array`."""
+    sources: list[int]
+    """For each view: the number of the array that it lies in."""
+    receipts: deque[Receipt]
+
+
 @dataclass
 class OpenBridge:
     bridge: Bridge
@@ -66,12 +79,12 @@ class OpenBridge:
     """The number that has been stated for the next put."""
     failure: str = ""
 
-    def add(self, step: dict[str, Values], array: CArray, copy: bool = False) -> None:
-        """Adds the array to a step's values, as the next block of its name, or as a stack of blocks."""
+    def add(self, step: dict[str, Values], array: CArray, copy: bool = False) -> str:
+        """Adds the array to a step's values, as its name's next block or as a stack. Returns the name."""
         name, layout = structs.text(array.name), array.layout[0] if array.layout else None
         if (memories := self.memories.get(name)) is None:
             if layout and 0 in layout.shape[: layout.ndim]:  # The rank has no block, so its stack is empty.
-                return
+                return name
             raise ValueError(f"{name!r} is not among the declared arrays, {list(self.memories)}")
         given = step.get(name, [])
         if len(given) >= len(memories):
@@ -84,6 +97,7 @@ class OpenBridge:
         is_stack = view.ndim == len(memory.shape) + 1
         given += [view[..., number] for number in range(view.shape[-1])] if is_stack else [view]
         step[name] = given
+        return name
 
     def is_given_whole(self, name: str, arrays: list[CArray]) -> bool:
         """Whether these arrays have all blocks of the name, one by one or as a stack."""
@@ -154,13 +168,13 @@ class Calls:
         return self._find(handle).bridge.wants(structs.text(name))
 
     def shift(self, handle: int, axis: bytes | None, distance: float) -> int:
-        opened = self._find(handle)
+        opened = self._alter(handle)
         opened.shift.update(opened.bridge._check_shift({structs.text(axis): distance}))
         return 0
 
     def buffer(self, handle: int, given: bytes | None, number: Pointer, out: Pointer) -> int:
         """`number` points to the block's place among those of its name, or is null for the only one."""
-        opened, name = self._find(handle), structs.text(given)
+        opened, name = self._alter(handle), structs.text(given)
         if name not in opened.lent:
             lent = opened.bridge.buffer(name)
             opened.lent[name] = lent if isinstance(lent, list) else [lent]
@@ -175,24 +189,25 @@ class Calls:
         return 0
 
     def step(self, handle: int, step: int) -> int:
-        self._find(handle).step = step
+        self._alter(handle).step = step
         return 0
 
     def put(self, handle: int, time: float, arrays: Pointer, length: int, wait: int, out: Pointer) -> int:
-        opened = self._find(handle)
+        opened = self._alter(handle)
         bridge, stated, opened.step = opened.bridge, opened.step, None
         position = bridge._machine.position
         try:
             bridge._go_to(stated)
             if bridge._machine.position > position:
                 opened.left_over.clear()
-            return _fill_receipt(out, self._put(opened, time, arrays, length, wait))
+            return _fill_receipt(out, self._put(handle, time, arrays, length, wait))
         except BaseException:  # The put may have been refused before the bridge saw it.
             bridge._note_refusal(position if stated is None else stated, bool(wait & CHECKPOINT))
             opened.left_over, opened.staged = opened.left_over | opened.staged, {}
             raise
 
-    def _put(self, opened: OpenBridge, time: float, arrays: Pointer, length: int, wait: int) -> Receipt:
+    def _put(self, handle: int, time: float, arrays: Pointer, length: int, wait: int) -> Receipt:
+        opened = self._open[handle]
         if wait & ~CHECKPOINT not in WAITS:
             raise ValueError(f"`wait` must be one of enum tailrace_wait, not {wait}")
         step, opened.staged = opened.staged, {}
@@ -200,10 +215,14 @@ class Calls:
             if name not in step and not opened.is_given_whole(name, arrays[:length] if length else []):
                 step[name] = values
         opened.left_over = {name: list(values) for name, values in step.items()}
+        is_plain, given, sources = not (step or opened.lent or opened.shift), [], dict[str, list[int]]()
         for index in range(length):
-            opened.add(step, arrays[index])
+            name = opened.add(step, array := arrays[index])
+            own = sources.setdefault(name, [])
+            own += [index] * (len(step.get(name, ())) - len(own))
+            given.append((array.name, bytes(array.layout[0]) if array.layout else None, array.data or 0))
         receipt = opened.bridge.put(
-            opened.arguments(step),
+            views := opened.arguments(step),
             time=time,
             wait=WAITS[wait & ~CHECKPOINT],
             checkpoint=bool(wait & CHECKPOINT),
@@ -213,10 +232,13 @@ class Calls:
         opened.lent_at.clear()
         opened.left_over.clear()
         opened.receipts.append(receipt)
+        if is_plain:
+            in_order = [index for name in step for index in sources[name]]
+            hosts[handle] = HostPut(opened.bridge._shortcut, views, given, in_order, opened.receipts)
         return receipt
 
     def stage(self, handle: int, array: Pointer) -> int:
-        opened = self._find(handle)
+        opened = self._alter(handle)
         staged = dict(opened.staged)
         if len(opened.memories.get(name := structs.text(array[0].name), ())) == 1:
             staged.pop(name, None)  # Staging an array's only block again replaces it.
@@ -225,7 +247,7 @@ class Calls:
         return 0
 
     def redistribute(self, handle: int, blocks: Pointer, length: int) -> int:
-        old = self._find(handle)
+        old = self._alter(handle)
         arrays, memories = _declaration(blocks, length)
         old.bridge.redistribute(arrays)
         self._open[handle] = OpenBridge(
@@ -261,7 +283,7 @@ class Calls:
         return 0
 
     def close(self, handle: int, timeout_s: float, out: Pointer) -> int:
-        opened = self._find(handle)
+        opened = self._alter(handle)
         timeout: Any = "auto" if timeout_s == AUTO_TIMEOUT else timeout_s
         undelivered = opened.bridge.close(timeout, failure=opened.failure).undelivered
         if out:
@@ -288,6 +310,11 @@ class Calls:
         if undelivered := [step for summary in summaries for step in summary.undelivered]:
             self._report(f"at exit: steps {undelivered} were not delivered")
         return len(undelivered)
+
+    def _alter(self, handle: int) -> OpenBridge:
+        """Finds a bridge whose next put will not simply repeat the last."""
+        hosts.pop(handle, None)
+        return self._find(handle)
 
     def _find(self, handle: int) -> OpenBridge:
         if handle not in self._open:

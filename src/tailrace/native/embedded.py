@@ -30,6 +30,7 @@ def install(
         )
         return
     with _without_blas_threads(), _without_ssl() if is_own_python else nullcontext():
+        from tailrace.bridge._shortcut import in_front_of
         from tailrace.native.calls import SIGNATURES, Calls
 
     calls = Calls(report)
@@ -37,7 +38,8 @@ def install(
     for slot, (name, arguments) in enumerate(SIGNATURES.items()):
         callback = CFUNCTYPE(c_int, *arguments)(_guarded(name, getattr(calls, name), report))
         _callbacks.append(callback)
-        table[slot] = cast(callback, c_void_p)
+        address = cast(callback, c_void_p).value or 0
+        table[slot] = in_front_of(address) if name == "put" else address
 
 
 def _guarded(name: str, call: Callable[..., int], report: Callable[[str], None]) -> Callable[..., int]:

@@ -19,6 +19,7 @@ def gather(
     parts: list[tuple[NDArray[Any], int, int, _Reduction | None, *tuple[bool, ...]]],
     hold_gil: bool,
     kernels: list[tuple[int, list[NDArray[Any]], bytes, object]] = ...,
+    shifts: bytes = ...,
     /,
 ) -> list[bool]:
     """Fill a piece in one pass over memory, and return for each part whether it is in Fortran order.
@@ -27,6 +28,7 @@ def gather(
     A fifth item says whether to make it in Fortran order, where it would else keep the array's own.
     The padding is cleared. `protocol/arrays/summaries.py` describes levels and summaries.
     A kernel's entry has its address, its buffers, its `Places` as in `sums.h`, and what keeps it alive.
+    Any array may be an outline, given the `Shifts` of `outlines.h`.
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
     """
 

@@ -45,6 +45,7 @@ typedef struct {
     Unpack *from_codes32, *from_codes64;
 } Loops;
 
+#include "outlines.h"
 #include "sums.h"
 #include "gather.h"
 #include "compress.h"
@@ -183,7 +184,9 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     PyObject *parts, *array, *reduction, *kernels = NULL;
     Py_buffer piece;
     int holds_gil;
-    if (!PyArg_ParseTuple(args, "w*O!p|O!", &piece, &PyList_Type, &parts, &holds_gil, &PyList_Type, &kernels))
+    Shifts shifts = {0};
+    if (!PyArg_ParseTuple(args, "w*O!p|O!y#", &piece, &PyList_Type, &parts, &holds_gil, &PyList_Type, &kernels,
+                          &shifts.bytes, &shifts.size_bytes))
         return NULL;
     Py_ssize_t count = PyList_Size(parts), held = 0, sum_count = kernels ? PyList_Size(kernels) : 0;
     Move *moves = PyMem_Malloc(count * (sizeof(Move) + sizeof(Move *)));
@@ -191,7 +194,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     if (!moves || !sums)
         PyErr_NoMemory();
     for (Py_ssize_t n = 0; n < sum_count && !PyErr_Occurred(); n++)
-        begin_sum(sums + n, PyList_GetItem(kernels, n), &piece);
+        begin_sum(sums + n, PyList_GetItem(kernels, n), &piece, shifts);
     for (Move *move = moves; held < count && !PyErr_Occurred(); move++) {
         move->is_fortran = OWN_ORDER;
         if (!PyArg_ParseTuple(PyList_GetItem(parts, held), "OnnO|p", &array, &move->gap, &move->offset, &reduction,
@@ -203,6 +206,8 @@ static PyObject *gather(PyObject *module, PyObject *args) {
             PyErr_SetString(PyExc_ValueError, "only float32 or float64 values can be narrowed or surveyed");
         else if (move->gap < 0 || move->gap > move->offset || move->offset > piece.len - part_bytes(move))
             PyErr_SetString(PyExc_ValueError, "the array does not fit in the piece");
+        else
+            find_array(&move->source.buf, shifts);
     }
     PyObject *orders = PyErr_Occurred() ? NULL : PyList_New(count);
     if (orders) {

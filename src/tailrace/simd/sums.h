@@ -36,7 +36,7 @@ static int by_start(const void *a, const void *b) {
 
 /* Begins the kernel of one entry of `gather`. The entry keeps the arrays and the kernel alive.
  * Returns 0 with an error if it cannot. */
-static int begin_sum(Sum *sum, PyObject *entry, const Py_buffer *piece) {
+static int begin_sum(Sum *sum, PyObject *entry, const Py_buffer *piece, Shifts shifts) {
     unsigned long long address;
     PyObject *buffers, *owner;
     const Places *places;
@@ -57,8 +57,10 @@ static int begin_sum(Sum *sum, PyObject *entry, const Py_buffer *piece) {
         Py_buffer view;
         PyObject *array = PyList_GetItem(buffers, place.buffer);
         if (!array || PyObject_GetBuffer(array, &view, PyBUF_STRIDES)) return 0;
-        arrays[n] = (char *)view.buf + place.offset;
+        void *start = view.buf;
         PyBuffer_Release(&view);
+        if (!find_array(&start, shifts)) return 0;
+        arrays[n] = (char *)start + place.offset;
     }
     if (!fits) return PyErr_SetString(PyExc_ValueError, "the sum does not fit in the piece"), 0;
     if (!(sum->state = PyMem_Malloc(kernel->state_bytes))) return PyErr_NoMemory(), 0;

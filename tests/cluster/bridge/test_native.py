@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import sysconfig
+import time
 
 import numpy as np
 import pytest
@@ -297,3 +298,20 @@ def test_ranks_state_their_names_and_steps_and_get_one_id(cluster, client, tmp_p
     assert seen == [{"unopened": UNKNOWN_ID, "id": run.launch}] * 2
     lost, good = job.results("u", start=0, timeout=PATIENCE_S)
     assert (lost.status, good.value.tolist()) == ("lost", [1, 1])
+
+
+def test_puts_that_repeat_have_the_values_at_their_own_addresses_and_strides(cluster, client, tmp_path):
+    with running(build(HERE / "repeats.c", tmp_path, *STRICT), cluster.address, env=BARE) as host:
+        job = watch(client, "x", "y")
+        results = zip(*(job.results(name, start=0, timeout=PATIENCE_S) for name in "xy"), strict=False)
+        for step in range(9):
+            time.sleep(0.15)  # The test holds without it, but few puts would find the rank at rest.
+            print(file=host.stdin, flush=True)
+            x, y = next(results)
+            assert x.value.tolist() == [*range(step + 1, step + 5), *range(-step, 4 - step)]
+            assert (y.time, y.value.tolist()) == (
+                step / 2,
+                [10 * step + (i if step == 5 else 2 * i) for i in range(3)],
+            )
+        host.communicate(timeout=PATIENCE_S)
+    assert host.returncode == 0

@@ -1,5 +1,6 @@
 """A rank at rest leaves its heartbeats and its prepared steps to the native thread."""
 
+from collections import OrderedDict
 from contextlib import ExitStack
 from itertools import islice
 
@@ -36,7 +37,8 @@ def test_prepared_steps_have_their_own_values_times_and_orders(bridges, client, 
         for bridge in bridges:
             assert bridge.wait_for_analysis(PATIENCE_S)
             eventually(lambda bridge=bridge, step=step: step < 2 or has_prepared(bridge, step))
-            bridge.put({"x": field[2 * bridge.rank :][:2].copy(order)}, step + 0.25, wait=False)
+            arrays = OrderedDict(x=field[2 * bridge.rank :][:2].copy(order))  # It takes no shortcut.
+            bridge.put(arrays, step + 0.25, wait=False)
     for field, result in zip(
         fields, islice(job.results("whole", timeout=PATIENCE_S), len(fields)), strict=True
     ):
@@ -63,3 +65,60 @@ def test_heartbeats_wake_no_python_and_still_move_the_ranks_clock(bridges, clien
     eventually(lambda: shell.machine.ticks >= ticks + 8 and shell.machine.outbox.sent_bytes)
     assert bridges[1]._machine.connected
     bridges[0].put({"x": np.ones(SHAPE)}, wait=False)
+
+
+def is_ready(bridge, step):
+    return any(ready.step == step for ready in bridge._shortcut.steps)
+
+
+def put_and_see_whether_in_c(bridge, *arguments, **options):
+    before = bridge._shortcut.began_at
+    bridge.put(*arguments, **options)
+    return bridge._shortcut.began_at > before
+
+
+def test_a_put_that_repeats_the_last_runs_in_c_wherever_its_arrays_lie(cluster, client):
+    """Elements, a summary and a sum, of sections that run backwards, and of a list of blocks."""
+    halves = [tailrace.Block((8, 6), (4 * half, 0), (4, 6), "complex64") for half in range(2)]
+    declared = {"x": tailrace.Block((40, 50, 64), (0, 0, 0), (40, 50, 64), "float64"), "y": halves}
+    random, fields, in_c = np.random.default_rng(0), [], []
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=declared) as bridge:
+        x, y = (client.array(name, timeout=PATIENCE_S) for name in "xy")
+        analyses = {
+            "row": x[:, 3, ::2] + 0,
+            "sum": x.sum(axis=(2, 3)),
+            "y": y + 0,
+            "peak": x.max(axis=(1, 2, 3)),
+        }
+        job = client.submit(analyses)
+        for step in range(6):
+            x = np.asfortranarray(random.random((44, 50, 64)))[-3:1:-1]
+            y = random.random((8, 6)).astype("complex64")
+            fields.append((x, y))
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            eventually(lambda step=step: step < 2 or is_ready(bridge, step))
+            arrays = {"x": x, "y": [y[:4].copy(), y[4:].copy()]}
+            in_c.append(put_and_see_whether_in_c(bridge, arrays, step / 4, wait=False, step=step))
+    assert sum(in_c) >= 2
+    results = {name: islice(job.results(name, start=0, timeout=PATIENCE_S), 6) for name in analyses}
+    for (x, y), row, total, whole, peak in zip(fields, *results.values(), strict=True):
+        assert np.array_equal(row.value, x[3, ::2]) and np.array_equal(whole.value, y)
+        assert np.allclose(total.value, x.sum(axis=(1, 2)))
+        assert (peak.value, peak.time) == (x.max(), peak.step / 4)
+
+
+@pytest.mark.parametrize(
+    ("arrays", "error"),
+    [({"x": np.ones(SHAPE, "int64")}, TypeError), ({"y": np.ones(SHAPE)}, ValueError), ({}, ValueError)],
+)
+def test_the_shortcut_hides_no_mistake(bridges, client, arrays, error):
+    client.submit({"total": client.array("x", timeout=PATIENCE_S) + 0})
+    for _ in range(2):
+        for bridge in bridges:
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            bridge.put({"x": np.ones(SHAPE)}, wait=False)
+    eventually(lambda: is_ready(bridge, 2))
+    with pytest.raises(error):
+        bridge.put(arrays, wait=False)
+    with pytest.raises(ValueError, match="step=2"):
+        bridge.put({"x": np.ones(SHAPE)}, wait=False)

@@ -147,7 +147,7 @@ def test_a_routine_step_that_the_shell_has_sent_leaves_the_rank_as_if_it_had_sen
     rank.begin()
     tiles = reservation.cut.copy({"x": VALUES}, reservation.piece, 0, 1)
     prepared = [Send(rank.session.links.link_for(tile[0]), *tile) for tile in rank.copies(0, 0.0, tiles, ())]
-    rank.finish(0, 0.0, tiles, is_sent=True)
+    rank.finish(0, 0.0, tiles, sent_with=())
     assert prepared == itself.rank.take_actions() and rank.outbox.sent_bytes == itself.rank.outbox.sent_bytes
     assert resting.sent(m.ItemCopy | m.RankStatus) == itself.sent(m.ItemCopy | m.RankStatus)
     for driven in (itself, resting):

@@ -7,7 +7,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.bridge.arrays.blocks import BlockKey, ListedBlock, all_blocks, array_name
+from tailrace.bridge.arrays.blocks import BlockKey, ListedBlock, all_blocks, array_name, first_blocks
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays
 from tailrace.bridge.arrays.devices import DeviceBlock, WithDevices
@@ -24,6 +24,7 @@ class PutArguments:
 
     def __init__(self, declared: Declaration, first_step: int) -> None:
         self._declared, self._blocks, self._first_step = declared, all_blocks(declared), first_step
+        self._first_blocks = first_blocks(declared)
         self._dtypes = {key: np.dtype(block.dtype) for key, block in self._blocks.items()}
         self._columns = {
             key: {column.name: np.dtype(column.dtype) for column in block.columns}
@@ -84,11 +85,18 @@ class PutArguments:
                 raise TypeError(f"{name!r} has dtype {array.dtype}, but its block has dtype {block.dtype}")
             checked[name] = array[self._owned_parts[name]] if name in self._owned_parts else array
         if len(checked) < len(self._blocks):
-            for name, block in self._blocks.items():
-                due = step == self._first_step if block.static else step % block.every == 0
-                if due and name not in checked and array_name(name) not in unwanted:
-                    raise ValueError(f"{array_name(name)!r} was declared, and is missing from step {step}")
+            for name in self.due(step):
+                if name not in arrays and name not in unwanted:
+                    raise ValueError(f"{name!r} was declared, and is missing from step {step}")
         return checked
+
+    def due(self, step: int) -> list[str]:
+        """The names of the arrays that the step must bring."""
+        return [
+            name
+            for name, block in self._first_blocks.items()
+            if (step == self._first_step if block.static else step % block.every == 0)
+        ]
 
     def give_up(self, step: int) -> None:
         """The step will never be put. If it was to bring the static arrays, the next one must."""

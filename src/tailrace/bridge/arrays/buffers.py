@@ -152,6 +152,11 @@ class Buffers:
         return max(1, buffer_slots(step_bytes, budget_bytes))
 
     @property
+    def is_compiling(self) -> bool:
+        """Whether some sum is about to get a quicker loop."""
+        return bool(self._summing.uncompiled)
+
+    @property
     def current_bytes(self) -> int:
         return self.pool.current_bytes + self.particles.pool.current_bytes
 

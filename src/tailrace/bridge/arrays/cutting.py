@@ -77,6 +77,8 @@ class Cut:
         """The bytes of elements and sums, with some pipelines' separate copies. Summaries do not count."""
         self.takes_slot = bool(self.bulk_bytes or self.particles)
         self.has_summaries = any(read.is_tiny for read in reads)
+        self.takes_views = not (self.particles or any(read.lists for read in reads))
+        """Whether `work` needs only the forms of the arrays, and none of their elements."""
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
         self.whole_blocks: dict[BlockKey, int] = {}
@@ -113,6 +115,15 @@ class Cut:
         This is the one step from a caller's arrays to their elements, summaries and sums. Another call will
         bring the `later` arrays, and make the sums that need no others.
         """
+        parts, calls, offsets, orders = self.work(arrays, later)
+        if parts or calls:
+            orders.update(zip(offsets, _native.gather(piece, parts, hold_gil, calls), strict=True))
+        return orders
+
+    def work(
+        self, arrays: Arrays, later: Arrays | None = None
+    ) -> tuple[list[Any], list[Any], list[int], Orders]:
+        """The parts and the kernels for `gather`, the parts' offsets, and the orders of the sums."""
         parts: list[Any] = []
         offsets: list[int] = []
         copies = self._fetch(arrays, parts, offsets) if type(arrays) is WithDevices else self._copies
@@ -130,9 +141,7 @@ class Cut:
                 call, follows_fortran = kernel.call(given)
                 calls.append(call)
                 orders |= dict.fromkeys(kernel.offsets, follows_fortran)
-        if parts or calls:
-            orders.update(zip(offsets, _native.gather(piece, parts, hold_gil, calls), strict=True))
-        return orders
+        return parts, calls, offsets, orders
 
     def _fetch(self, arrays: WithDevices, parts: list[Any], offsets: list[int]) -> list[Any]:
         """Adds the parts that come from devices, and returns the copies that are left to the host."""

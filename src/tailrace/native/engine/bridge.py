@@ -31,6 +31,7 @@ class EngineBridge(Bridge):
     def mark_step_before(self) -> None:
         """Says that the simulation can restart at the next step. The next put tells the cluster."""
         machine, step = self._machine, self.position - 1
+        self._shortcut.is_open = False
         if step not in machine.checkpoints:
             machine.checkpoints = (*machine.checkpoints[-1:], step)
 
