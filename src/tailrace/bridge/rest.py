@@ -15,7 +15,7 @@ from typing import NamedTuple, cast
 
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Orders
-from tailrace.bridge.shortcut import Forms, Ready, Rehearsal
+from tailrace.bridge.shortcut import Forms, OutlinedCopy, Ready
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import LEAST_GIL_WAIT_S
 from tailrace.net import _sender, frames
@@ -42,7 +42,7 @@ class Habit:
     pause_s: float
     """Between its copy and the sending of its elements."""
     forms: Forms | None
-    rehearsal: Rehearsal | None = None
+    rehearsal: OutlinedCopy | None = None
 
 
 class Prepared(NamedTuple):
@@ -97,7 +97,7 @@ class Rest:
         if habit.forms is None or not dict(habit.forms[1]).keys() >= set(habit.forms[0].due(step)):
             return None
         if (plan := habit.rehearsal) is None:
-            plan = habit.rehearsal = Rehearsal(reservation.cut, habit.forms, step)
+            plan = habit.rehearsal = OutlinedCopy(reservation.cut, habit.forms, step)
         session, receipt = self._machine.session, reservation.entry.receipt
         assert session and receipt
         copy = plan.outlines, plan.blocks, reservation.piece, plan.parts, plan.sums

@@ -43,7 +43,7 @@ def forms_of(arguments: PutArguments, arrays: Mapping[str, Any]) -> Forms | None
     return (arguments, forms) if forms else None
 
 
-class Rehearsal:
+class OutlinedCopy:
     """The copy that arrays of these forms need. Nothing may read an outline's elements, not even `repr`."""
 
     def __init__(self, cut: Cut, forms: Forms, step: int) -> None:
