@@ -5,7 +5,7 @@ The engine tester, a model, ran real local clusters on four busy cores, and comp
 ## Found
 
 - [6760](../bugs/6760-a-single-element-is-read-before-it-lands.md): a head start read a single element before it had landed, which gave wrong `ok` results. It is fixed.
-- [6761](../bugs/6761-compiling-executors-pass-the-planned-limit.md): many executors that compile pass the planned limit. It is open.
+- [6761](../bugs/6761-compiling-executors-pass-the-planned-limit.md): many executors that compile pass the planned limit. It has since been fixed.
 
 ## What held
 

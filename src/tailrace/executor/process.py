@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NoReturn, TypeAlias, TypeVar, cast
@@ -21,7 +22,7 @@ import psutil
 
 from tailrace.executor import children, failures, packing
 from tailrace.executor.copies import tables
-from tailrace.executor.engine import scan
+from tailrace.executor.engine import scan, translating
 from tailrace.executor.engine.landings import Landings
 from tailrace.executor.engine.seats import Seats
 from tailrace.executor.engine.timesheets import Clocks, Timesheet
@@ -35,6 +36,7 @@ from tailrace.net.system import shared_pages
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.states import Blob
+from tailrace.simd import compiler
 
 UNTOUCHED_BYTES = 104 << 20
 """The margin added to an executor's memory limit.
@@ -115,10 +117,9 @@ class MemoryLimit:
             resource.setrlimit(resource.RLIMIT_DATA, (allowed, self._hard_bytes))
 
 
-def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
-    set_up_after_fork()
+def main(store: socket.socket, translator: socket.socket, arena_fd: int, activity_fd: int) -> None:
+    set_up_after_fork(translator, activity := Activity(activity_fd))
     arena = shared_pages.map_file(arena_fd, mmap.PROT_READ).data.toreadonly()
-    activity = Activity(activity_fd)
     inbox, limit = Inbox(store, arena), MemoryLimit(activity)
     loop = _TaskLoop(StoreSender(store, inbox, arena_fd), inbox, activity, limit)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
@@ -129,10 +130,12 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
             _in_new_thread(loop.run)
 
 
-def set_up_after_fork() -> None:
+def set_up_after_fork(translator: socket.socket, activity: Activity) -> None:
     """Prepares a process that a store has started, which is an executor or a helper process."""
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     children.adopt()
+    translator.set_inheritable(False)
+    compiler.translate = partial(translating.ask, translator, activity)
     threading.stack_size(STACK_BYTES)
     os.nice(NICENESS)
     np.random.seed()  # Forked from one process, all executors would draw the same numbers.

@@ -25,9 +25,9 @@ NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first seven words, and the store the next five. An account for each seat follows.
-_BEGAN_AT, _STEP, _SEAT, _BATCHES, _THREAD, _BASE_NICENESS, _IS_APPLYING = range(7)
-_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES, _ACCOUNTS = range(7, 13)
+# The executor writes the first eight words, and the store the next five. An account for each seat follows.
+_BEGAN_AT, _STEP, _SEAT, _BATCHES, _THREAD, _BASE_NICENESS, _IS_APPLYING, _AWAITS_CODE = range(8)
+_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES, _ACCOUNTS = range(8, 14)
 _FINISHED, _TOOK_NS, _OWN_NS, _COST_NS, _STEP_NS, _CORE_WAIT_NS, _LAST_STEP_NS, _ACCOUNT_WORDS = range(8)
 _SIZE_BYTES = (_ACCOUNTS + MOST_SEATS * _ACCOUNT_WORDS) * 8
 _MOST_BYTES = 1 << 62
@@ -111,6 +111,14 @@ class Activity:
             self.applying_ns += time.monotonic_ns() - began_ns
             self._words[_IS_APPLYING] = False
 
+    @contextmanager
+    def awaiting_code(self) -> Iterator[None]:
+        self._words[_AWAITS_CODE] = True
+        try:
+            yield
+        finally:
+            self._words[_AWAITS_CODE] = False
+
     def count_from(self, spent_ticks: float) -> None:
         """Notes for how many of the stores' ticks the marked step has been worked on already."""
         self._words[_BEGAN_AT] = self._words[_TICKS] - int(spent_ticks)
@@ -172,6 +180,9 @@ class Activity:
 
     def is_applying(self) -> bool:
         return bool(self._words[_IS_APPLYING])
+
+    def awaits_code(self) -> bool:
+        return bool(self._words[_AWAITS_CODE])
 
     def thread(self) -> int:
         """The kernel's number for the thread that runs the tasks, or 0."""

@@ -1,54 +1,86 @@
-"""Turns loops into machine code for this processor. LLVM is loaded only when the first are asked for."""
+"""Turns loops into machine code for this processor.
 
+LLVM is loaded only by the process that translates. An executor leaves that to another process.
+"""
+
+import ctypes
+import mmap
+import re
+from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
+from pathlib import Path
 from threading import Lock
 from typing import Any
 
+from tailrace.simd.linker import link
 from tailrace.simd.loops import Nest, source
 
+_UNCHANGED_MAPPING = re.compile(
+    r"^(\w+)-(\w+) r-.p .*libllvmlite.*\n(?:(?!Anonymous).*\n)*Anonymous: +0 kB\n(?:(?!Swap:).*\n)*Swap: +0 ",
+    re.MULTILINE,
+)
+
 _lock = Lock()
-_addresses: dict[tuple[Nest, tuple[str, str, str]], int] = {}
+_addresses: dict[tuple[Nest, object], int] = {}
 
 
-@cache
-def processor() -> tuple[str, str, str]:
-    """LLVM's names for this machine's kind, its processor and that one's features."""
+def object_code(nest: Nest, processor: str = "") -> bytes:
+    """An ELF object with one function. `processor` is LLVM's name for another one of this machine's kind."""
     import llvmlite.binding as llvm
 
-    return llvm.get_process_triple(), llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
+    machine = _machine(processor)
+    # The context is our own and no option of LLVM is set, so Numba in the same process is not disturbed.
+    with llvm.create_context() as context, llvm.parse_assembly(source(nest, "loops"), context) as module:
+        passes = llvm.create_new_function_pass_manager()
+        passes.add_sroa_pass()
+        builder = llvm.create_pass_builder(machine, llvm.PipelineTuningOptions(1))
+        passes.run(module.get_function("loops"), builder)
+        code: bytes = machine.emit_object(module)
+    _release_library()
+    return code
+
+
+translate: Callable[[Nest], bytes] = object_code
+"""Where this process gets its object code."""
 
 
 def compiled(nest: Nest) -> int:
     """The address of the function, which stays for as long as the process."""
-    if (key := (nest, processor())) not in _addresses:  # Known code never waits for another thread's compile.
+    if (key := (nest, translate)) not in _addresses:  # Known code never waits for another thread's compile.
         with _lock:
-            _addresses[key] = _addresses.get(key) or _compile(*key)
+            _addresses[key] = _addresses.get(key) or _compile(nest)
     return _addresses[key]
 
 
-def _compile(nest: Nest, target: tuple[str, str, str]) -> int:
-    import llvmlite.binding as llvm
-
-    context, machine, engine = _tools(target)
-    module = llvm.parse_assembly(source(nest, name := f"tailrace_loops_{len(_addresses)}"), context)
-    passes = llvm.create_new_function_pass_manager()
-    passes.add_sroa_pass()
-    passes.run(module.get_function(name), llvm.create_pass_builder(machine, llvm.PipelineTuningOptions(1)))
-    engine.add_module(module)
-    engine.finalize_object()
-    address: int = engine.get_function_address(name)
-    engine.remove_module(module)
-    return address
+def _compile(nest: Nest) -> int:
+    return link(translate(nest))
 
 
 @cache
-def _tools(target: tuple[str, str, str]) -> tuple[Any, Any, Any]:
-    """They are our own, and no option of LLVM is set, so Numba in the same process is not disturbed."""
+def _machine(processor: str) -> Any:
     import llvmlite.binding as llvm
 
     llvm.initialize_native_target()
     llvm.initialize_native_asmprinter()
-    triple, name, features = target
-    context = llvm.create_context()
-    machine = llvm.Target.from_triple(triple).create_target_machine(name, features, opt=1, jit=True)
-    return context, machine, llvm.create_mcjit_compiler(llvm.parse_assembly("", context), machine)
+    features = "" if processor else llvm.get_host_cpu_features().flatten()
+    machine = llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(
+        processor or llvm.get_host_cpu_name(), features, opt=1, reloc="pic", codemodel="small"
+    )
+    _release_library()
+    return machine
+
+
+def _release_library() -> None:
+    """Unmaps the pages of LLVM's file, which would count as 66 MB or more of this process' memory."""
+    for start, end in _library_pages():
+        ctypes.CDLL(None).madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+
+
+@cache
+def _library_pages() -> list[tuple[int, int]]:
+    """Those that are read-only and equal to the file, so that the next use maps them again."""
+    with suppress(OSError):
+        found = _UNCHANGED_MAPPING.findall(Path("/proc/self/smaps").read_text(errors="replace"))
+        return [(int(start, 16), int(end, 16)) for start, end in found]
+    return []

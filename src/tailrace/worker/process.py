@@ -83,6 +83,7 @@ from tailrace.worker.execution import cpu_shares, executors, landings, memory_sh
 from tailrace.worker.execution.deposits import Deposits
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.execution.task_driver import TaskDriver
+from tailrace.worker.execution.translator import translator
 from tailrace.worker.ingest.door import FILES_NEEDED, Door
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
@@ -705,4 +706,4 @@ class _StoreShell(Shell[Store]):
     def _store_bytes(self) -> int:
         self._measure_store()
         store_bytes = max(0, self._private_bytes - self._started_bytes) + self._arena.resident_bytes
-        return memory.BASE_BYTES + store_bytes + self._unmeasured_bytes
+        return memory.BASE_BYTES + store_bytes + self._unmeasured_bytes + translator().size_bytes

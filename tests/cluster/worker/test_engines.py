@@ -1,5 +1,7 @@
 """Built-in analyses share one process on each worker."""
 
+from contextlib import suppress
+
 import numpy as np
 import psutil
 
@@ -48,6 +50,24 @@ def test_a_killed_engine_costs_no_step_and_changes_no_bit(cluster, client):
         return found
 
     np.testing.assert_equal(results(is_killed=True), results(is_killed=False))
+
+
+def test_only_a_translator_loads_llvm_and_it_leaves_when_the_kernels_are_compiled(cluster, client):
+    def holders():
+        found = []
+        for worker in cluster.workers:
+            for process in (store := psutil.Process(worker.pids[0]), *store.children(True)):
+                with suppress(psutil.Error):
+                    found += [process.name() for area in process.memory_maps() if "llvmlite" in area.path]
+        return found
+
+    with run(cluster, {"x": STEPS}, {"x": (4,)}) as ranks:
+        job = client.submit(analyses(client.array("x")))
+        ranks.put(3)
+        next(job.results("energy", start=2, timeout=60))
+        assert set(holders()) <= {"tailrace-llvm"}
+        eventually(lambda: not holders())
+        assert executors(cluster, "engine")
 
 
 def test_a_piece_that_is_scanned_as_it_lands_gives_the_same_bits(cluster, client):

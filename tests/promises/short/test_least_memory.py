@@ -8,7 +8,4 @@ from tests.promises.planned_limit import story
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", [5, 7, 104])
 def test_random_jobs_keep_to_their_planned_limit_and_use_every_accepted_step(tmp_path, seed):
-    broken = story(seed, tmp_path)
-    if seed == 5 and len(broken) == 1 and broken[0].endswith("of its limit"):
-        pytest.xfail(f"bug 6761: {broken[0]}")
-    assert broken == []
+    assert story(seed, tmp_path) == []

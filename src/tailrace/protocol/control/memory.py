@@ -9,7 +9,7 @@ BASE_BYTES = 100 << 20
 STAND_IN_BYTES = 32 << 20
 """What an idle stand-in scheduler adds. Any worker may have to keep one."""
 HELPER_BYTES = 40 << 20
-"""What a process takes that compiles a small job. At a redistribution it runs beside a full store."""
+"""What a process takes that compiles a small job, or its kernels. It may run beside a full store."""
 EXECUTOR_BASE_BYTES = 6 << 20
 """What an executor copies of that process before it has run anything."""
 EXECUTOR_COPIED_BYTES = 4 << 20

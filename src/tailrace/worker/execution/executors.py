@@ -20,6 +20,7 @@ from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import Died
 from tailrace.worker.execution import descendants, starting
+from tailrace.worker.execution.translator import translator
 
 CHECK_TICKS = 5
 """The interval at which a long task is checked for being stopped or stuck."""
@@ -44,7 +45,6 @@ MODULE = "tailrace.executor.process"
 """The executor's module. It is given by name, because importing it would load Dask into the store."""
 HELPER_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca.api"]
-PRELOADED += ["llvmlite.binding"]  # The executors share LLVM's memory, and none waits for it at a failover.
 
 _starter = ThreadPool(1, "tailrace-starter")
 """The fork server starts one process at a time, so more threads would only take the GIL from the store."""
@@ -64,10 +64,13 @@ def prepare(*modules: str) -> None:
     first.join()
     _starter.started()
     _counter.started()
+    translator()
 
 
-def _main(module: str, store: socket.socket, arena: Connection, activity: Connection) -> None:
-    import_module(module).main(store, arena.fileno(), activity.fileno())
+def _main(
+    module: str, requests: socket.socket, store: socket.socket, arena: Connection, activity: Connection
+) -> None:
+    import_module(module).main(store, requests, arena.fileno(), activity.fileno())
 
 
 def not_started(error: Exception) -> Died:
@@ -86,7 +89,9 @@ class Executor:
         self._deadline_s = deadline_s
         # Wrapped like this, plain descriptors are passed on to the child.
         self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._activity.fd)))
-        self._process = starting.context.Process(target=_main, args=(module, *self._passed))
+        self._process = starting.context.Process(
+            target=_main, args=(module, translator().requests, *self._passed)
+        )
         self._handle: psutil.Process | None = None
         self._exit = select.poll()
         """It tells whether an exit status has come, at a tenth of the cost of asking for that."""
@@ -156,7 +161,7 @@ class Executor:
     def stuck_s(self) -> float:
         """For how long its present task has had a core, slept or been stopped, to the nearest second.
 
-        Waiting for a core does not count, and nor does time in which the store itself did not run.
+        Waiting for a core or for the translator does not count, nor time in which the store did not run.
         """
         return self._stuck_s if self._activity.batches() == self._batch else 0.0
 
@@ -234,7 +239,7 @@ class Executor:
             self._handle.resume()  # A debugger's stop has another status, and is left alone.
         elif self._activity.step() == IDLE and status != psutil.STATUS_TRACING_STOP:
             self._stuck_s = 0.0
-        else:
+        elif not self._activity.awaits_code() or translator().is_asleep():
             cpu_s, period_s = self.cpu_s(), CHECK_TICKS * TICK_S
             ran_s = 0.0 if self._last_cpu_s is None else min(period_s, cpu_s - self._last_cpu_s)
             self._stuck_s += ran_s if status == psutil.STATUS_RUNNING else period_s

@@ -1,0 +1,77 @@
+"""The translator: the one process of a worker that loads LLVM, and only while executors ask it for code.
+
+A request is a packet with a nest of loops, and a socket for the answer. All executors send into one queue.
+The store starts the process when a request waits there, and the process ends when no more come.
+"""
+
+import gc
+import multiprocessing
+import os
+import pickle
+import signal
+import socket
+import zlib
+from contextlib import suppress
+from multiprocessing.connection import wait
+from pathlib import Path
+from typing import NamedTuple
+
+from tailrace.net.activity import Activity
+from tailrace.simd.compiler import object_code
+from tailrace.simd.loops import Nest
+
+IDLE_S = 0.3
+"""It waits so long for the next request, since a job's first step needs one kernel after another."""
+MOST_REQUEST_BYTES = 1 << 16
+KEPT_KERNELS = 256
+"""The code of the latest is left to the next translator, so a restart or a failover needs no LLVM."""
+
+
+class _Request(NamedTuple):
+    niceness: int
+    nest: Nest
+    answer: socket.socket
+
+
+def ask(requests: socket.socket, activity: Activity, nest: Nest) -> bytes:
+    """An executor's side. If the translator fails or cannot start, the executor does its work."""
+    ours, theirs = socket.socketpair()
+    with ours, ours.makefile("rb") as answer, activity.awaiting_code(), suppress(zlib.error):
+        with theirs:
+            packet = pickle.dumps((os.getpriority(os.PRIO_PROCESS, 0), nest))
+            socket.send_fds(requests, [packet], [theirs.fileno()])
+        return zlib.decompress(answer.read())
+    return object_code(nest)
+
+
+def main(queue: socket.socket, kept_fd: int) -> None:
+    gc.freeze()  # A collection would copy the pages that it shares with the fork server.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    with suppress(OSError):
+        Path("/proc/self/comm").write_text("tailrace-llvm")
+    known: dict[Nest, bytes] = {}
+    with suppress(EOFError, pickle.UnpicklingError):  # It is the first, or the last was killed as it wrote.
+        known = pickle.loads(os.pread(kept_fd, os.fstat(kept_fd).st_size, 0))
+    _serve(queue, known)
+    os.ftruncate(kept_fd, 0)
+    os.pwrite(kept_fd, pickle.dumps(dict([*known.items()][-KEPT_KERNELS:])), 0)
+
+
+def _serve(queue: socket.socket, known: dict[Nest, bytes]) -> None:
+    """The least nice executor comes first, so a job waits for at most one kernel of a lower priority."""
+    store = multiprocessing.parent_process()
+    assert store
+    waiting: list[_Request] = []
+    while waiting or wait([queue, store.sentinel], IDLE_S) == [queue]:
+        while wait([queue], 0):
+            packet, descriptors, *_ = socket.recv_fds(queue, MOST_REQUEST_BYTES, 1)
+            if not packet:
+                return
+            niceness, nest = pickle.loads(packet)
+            waiting += [_Request(niceness, nest, socket.socket(fileno=number)) for number in descriptors]
+        waiting.sort(key=lambda request: request.niceness)
+        _, nest, answer = waiting.pop(0)
+        known[nest] = known.pop(nest, b"") or zlib.compress(object_code(nest), 1)
+        with answer, suppress(OSError):  # An executor that is paused or gone holds up no other.
+            answer.sendall(known[nest], socket.MSG_DONTWAIT)
