@@ -1,6 +1,6 @@
 # 6022: After a whole cluster has lost power, its replacement waits for a person
 
-State: open. Harm: stops. Found by a model that tested 0.7.0.
+State: fixed. Harm: stops. Found by a model that tested 0.7.0.
 
 ## How it showed
 
@@ -10,6 +10,10 @@ A new cluster in the same folder still waited after 90 s, and every step was ski
 
 The old workers are only silent, so the new scheduler takes them for possible holders of last copies.
 
+## Fix
+
+A new cluster that a whole simulation has come to goes on from the disk after 16 s, and the log fences the old workers. See [cluster-replacement.md](../cluster-replacement.md).
+
 ## Test
 
-`test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_power` in `tests/simulated/recovery/test_takeover.py` is an expected failure. It passes if an operator gives the old workers up.
+`test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_power` and the three tests after it in `tests/simulated/recovery/test_takeover.py`, the model in `tests/model/leadership.py`, and `tests/cluster/test_replacement.py`.

@@ -5,6 +5,9 @@ or never. That covers pauses, a scheduler's death, a stalled file system and cut
 arrives and its report does not. A scheduler may read any old entry of the log, as from a stale cache. A
 worker may crash and return empty. The model shares no code with the product.
 
+With `replaces`, a scheduler that has only empty workers may at any time begin a new cluster, which builds on
+nothing. The old one may still publish in its own run, but no result of one may pass into the other.
+
 `python -m tests.model.leadership MACHINES SCHEDULERS ENTRIES` checks a larger model than the tests do.
 """
 
@@ -19,6 +22,8 @@ class Roster(NamedTuple):
     epoch: int
     members: frozenset
     """Each member is a machine and the count of its restarts."""
+    fence: int = 0
+    """The first epoch of its cluster."""
 
 
 class Entry(NamedTuple):
@@ -74,6 +79,7 @@ class Model:
     entries: int = 4
     results: int = 2
     crashes: int = 1
+    replaces: bool = False
     error: str = ""
     """A mistake to plant."""
 
@@ -140,6 +146,8 @@ class Model:
                 workers = with_item(state.workers, machine, worker._replace(sealed=scheduler.place + 1))
                 yield state._replace(workers=workers)
                 report = Report(worker.installed, worker.results, self._member(state, machine))
+                if 0 <= worker.installed < scheduler.entry.roster.fence and self.error != "no fence":
+                    continue
                 informed = scheduler._replace(reports=scheduler.reports | {report})
                 yield state._replace(
                     workers=workers, schedulers=with_item(state.schedulers, number, informed)
@@ -154,12 +162,18 @@ class Model:
         in_force = entry.base if witnesses else entry.roster
         reporters = {report.member for report in reports}
         is_excused = witnesses and self.error == "the base is not kept"
-        if reporters.isdisjoint(in_force.members) and not is_excused:
+        fence = entry.roster.fence
+        if not reports:
             return
+        if in_force.members and reporters.isdisjoint(in_force.members) and not is_excused:
+            is_empty = max(reports).installed < 0 or self.error == "a new cluster takes a stale worker"
+            if not (self.replaces and is_empty):
+                return
+            in_force, fence = Roster(0, frozenset()), scheduler.place + 1
         newest = max(reports)
         for size in (1, 2):
             for members in combinations(sorted(reporters), size):
-                roster = Roster(scheduler.place + 1, frozenset(members))
+                roster = Roster(scheduler.place + 1, frozenset(members), fence)
                 plan = Entry(entry.leader, roster, in_force), newest.results
                 planning = scheduler._replace(reports=frozenset(), plan=plan)
                 early = {(roster, newest.results)} if self.error == "install before the append" else set()
@@ -193,15 +207,18 @@ class Model:
     def _publish(self, state, machines):
         if len(state.published) == self.results:
             return
-        for roster in {state.log[0].roster, *(roster for roster, _ in state.installs)}:
+        rosters = {state.log[0].roster, *(roster for roster, _ in state.installs)}
+        for roster in rosters:
+            own_epochs = {other.epoch for other in rosters if other.fence == roster.fence}
+            own = tuple(epoch for epoch in state.published if epoch in own_epochs)
             holders = {machine: state.workers[machine] for machine, _ in roster.members}
             if roster.members <= {self._member(state, machine) for machine in machines} and all(
                 worker.sealed == worker.installed == roster.epoch for worker in holders.values()
             ):
                 workers, published = state.workers, (*state.published, roster.epoch)
                 for machine, worker in holders.items():
-                    workers = with_item(workers, machine, worker._replace(results=published))
-                is_broken = any(worker.results != state.published for worker in holders.values())
+                    workers = with_item(workers, machine, worker._replace(results=(*own, roster.epoch)))
+                is_broken = any(worker.results != own for worker in holders.values())
                 yield state._replace(workers=workers, published=published, is_broken=is_broken)
 
     def _member(self, state, machine):

@@ -37,6 +37,18 @@ def test_a_planted_error_is_caught(error, entries, crashes):
     assert any(state.is_broken for state in Model(entries=entries, crashes=crashes, error=error).reachable())
 
 
+@pytest.mark.parametrize("entries", [3, pytest.param(4, marks=pytest.mark.slow)])
+def test_nothing_passes_from_a_fenced_cluster_into_the_one_that_has_replaced_it(entries):
+    states = list(Model(entries=entries, replaces=True).reachable())
+    assert not any(state.is_broken for state in states)
+    assert any(state.published == (0, state.log[-1].roster.fence) != (0, 0) for state in states)
+
+
+@pytest.mark.parametrize(("error", "entries"), [("no fence", 3), ("a new cluster takes a stale worker", 4)])
+def test_a_planted_error_in_a_replacement_is_caught(error, entries):
+    assert any(state.is_broken for state in Model(entries=entries, replaces=True, error=error).reachable())
+
+
 def can_publish(model, state, side):
     return any(later.published != state.published for later in model.reachable(state, side))
 

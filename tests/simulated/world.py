@@ -40,7 +40,16 @@ from tailrace.protocol.state_machine import (
 )
 from tailrace.protocol.timeouts import PULSES_PER_TICK, TIMEOUTS
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.messages import Assignment, Beat, Died, Probe, Stuck, TileCopy, Unanswered
+from tailrace.protocol.wire.messages import (
+    Assignment,
+    Beat,
+    Died,
+    Dismissed,
+    Probe,
+    Stuck,
+    TileCopy,
+    Unanswered,
+)
 from tailrace.scheduler.leadership.stand_in import StandIn, WorkersStandIn
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
@@ -634,6 +643,8 @@ class World:
                 node.machine.deliver(end.link, *item)
                 if isinstance(item[0], Probe) and node.machine.is_summoned_by(item[0]):
                     self.leave_old_schedulers(node)
+                elif isinstance(item[0], Dismissed):
+                    self.after(0, self.kill, node)
             self.flush_soon(node)
         end.inbox.clear()
         end.waking = False

@@ -57,7 +57,7 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
     name, state = wanted.name, _state(client, wanted.name)
     if wanted.file is None:
         raise ValueError(f"job {name!r} has stopped, and its file does not load")
-    if state in ("waiting", "starting", "running") and not wanted.replace:
+    if state in ("waiting", "starting", "running") and not (wanted.replace or _is_restored(client, name)):
         raise ValueError(
             f"a job named {name!r} is running: pass --replace or another --name, or use `tailrace cancel`"
         )
@@ -121,7 +121,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         if active and _goes_on_with(active, wanted, before, digest):
             job, over = active, _ended_runs(client, active)
             marks = before.recipe_marks if active.id == before.job_id else marks
-        elif active and was_killed and not wanted.replace:
+        elif active and was_killed and not (wanted.replace or _is_restored(client, active.name)):
             # The file may have been edited for the next batch job, and this one's results must not be lost.
             logger.warning(
                 "The command is not the one that submitted job %r, whose recorder was killed. "
@@ -275,6 +275,8 @@ def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest
             digest,
             wanted.priority,
         ) and not has_new_inputs
+    if job.present_listing().restored_in:
+        return False
     logger.warning(
         "Job %r was submitted by another command, and goes on as it is. To submit %s, pass --replace.",
         job.name,
@@ -305,6 +307,11 @@ def forget_in_directory(directory: Path, run: str) -> None:
     if not files.has_history(states):
         raise FileNotFoundError(f"{directory} has no saved runs: name a directory that was given to --keep")
     forgetting.in_directory(states, run)
+
+
+def _is_restored(client: Client, name: str) -> bool:
+    recipes = listings.recipes(loops.call(client.directory.present_placement()))
+    return any(recipe.name == name and recipe.is_active and recipe.restored_in for recipe in recipes)
 
 
 def _state(client: Client, name: str) -> str:

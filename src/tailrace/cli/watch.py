@@ -165,6 +165,8 @@ class _Watch:
                 self._output.note(f"Job {self._name!r} is refused for run {run}: {reason}")
             case events.Replaced(_, successor):
                 self._reading[successor] = set()
+            case events.Restored():
+                self._output.note(endings.of_replaced_cluster(self._name))
             case events.JobEnded(is_forgotten=True):
                 raise ClusterError(f"the cluster no longer retains job {self._name!r}")
             case events.JobEnded(job, reason):

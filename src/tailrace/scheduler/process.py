@@ -21,6 +21,7 @@ from tailrace.protocol.state_machine import TICK_S
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.leadership.folder import LogFolder
+from tailrace.scheduler.leadership.recipes import RecipeFiles
 from tailrace.scheduler.leadership.stand_in import ReplacedScheduler, WorkersStandIn
 from tailrace.scheduler.shell import SchedulerShell, StandInShell
 from tailrace.scheduler.state_machine import Scheduler
@@ -117,9 +118,11 @@ async def _lead(
     loopback = hosts.own_loopback() if ipaddress.ip_address(listener.getsockname()[0]).is_loopback else ""
     own = Contact(host, port, token, cluster=claim.cluster, loopback=loopback, path=paths.text_of(path))
     own = replace(own.at(claim.leader.address), epoch=claim.epoch)
+    recipes, kept = RecipeFiles(path, claim), None
     if is_first:  # Any other only updates the file, and does so without waiting for the file system.
+        kept = recipes.read()
         contact.write(path, own)
-    await SchedulerShell(scheduler := Scheduler(claim), own, ended).lead(listener)
+    await SchedulerShell(scheduler := Scheduler(claim, kept), own, recipes, ended).lead(listener)
     if scheduler.is_deposed:
         logger.info("the scheduler at %s leads now", scheduler.log.latest.leader.address)
     return scheduler.log.latest

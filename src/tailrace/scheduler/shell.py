@@ -36,6 +36,7 @@ from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.leadership.folder import LogFolder
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
 from tailrace.scheduler.leadership.log import LogOperation
+from tailrace.scheduler.leadership.recipes import RecipeFiles
 from tailrace.scheduler.leadership.stand_in import StandIn
 from tailrace.scheduler.state_machine import Scheduler
 
@@ -125,10 +126,12 @@ class StandInShell(_LogShell[StandIn]):
 
 
 class SchedulerShell(_LogShell[Scheduler]):
-    def __init__(self, machine: Scheduler, own: Contact, ended: asyncio.Event) -> None:
+    def __init__(self, machine: Scheduler, own: Contact, recipes: RecipeFiles, ended: asyncio.Event) -> None:
         super().__init__(machine, paths.path_of(own.path), own.token)
         loops.raise_file_limit()
-        self._own, self._ended = own, ended
+        self._own, self._recipes, self._ended = own, recipes, ended
+        self._kept_revision: int | None = 0
+        """That of the jobs whose recipes are on disk, or None once those of a stopped cluster are gone."""
         self._traffic = Traffic()
         self._gateway = Gateway(
             lambda: [worker.member.address for worker in machine.membership.workers.values()]
@@ -152,6 +155,7 @@ class SchedulerShell(_LogShell[Scheduler]):
         self.start()
         self.spawn(self._keep_contact_file())
         self.spawn(self._publish_workers())
+        self.spawn(self._keep_recipes())
         server = await self._loop.create_server(self.accept, sock=listener, backlog=loops.BACKLOG)
         logger.info("listening at %s", self._own.address)
         while not (self._ended.is_set() or machine.is_deposed or machine.is_stopping):
@@ -183,6 +187,23 @@ class SchedulerShell(_LogShell[Scheduler]):
                     published = addresses
                 except ClusterError:
                     await asyncio.sleep(WATCH_S)
+
+    async def _keep_recipes(self) -> None:
+        """It also looks now and then while nothing changes, since the folder may have been removed."""
+        machine, kept_at, trouble = self.machine, 0.0, ""
+        while self._timer:
+            await self._next_flush()
+            revision = None if machine.is_stopping else machine.registry.table.revision
+            is_due = revision != self._kept_revision or time.monotonic() - kept_at >= WATCH_S
+            if is_due and (machine.epochs or machine.is_stopping) and not machine.is_deposed:
+                try:
+                    await loops.in_daemon_thread(partial(self._recipes.keep, machine.recipes_to_keep()))
+                    self._kept_revision, kept_at, trouble = revision, time.monotonic(), ""
+                except OSError as error:
+                    if trouble != (trouble := str(error.strerror)):
+                        logger.warning("the recipes cannot be kept for a later cluster: %s", trouble)
+                    await asyncio.sleep(WATCH_S)
+                await asyncio.sleep(TICK_S)
 
     def run_deferred(self, task: DeferredTask) -> None:
         """Slow work runs in a thread, so that the workers are still answered."""
@@ -218,7 +239,9 @@ class SchedulerShell(_LogShell[Scheduler]):
                 self.machine.send(link, Stop())
             self.flush()
             await asyncio.sleep(TICK_S)
-            if not (self.machine.membership.workers or self.machine.log.pending):
+            if not (
+                self.machine.membership.workers or self.machine.log.pending or self._kept_revision is not None
+            ):
                 break
         self._ended.set()
 

@@ -32,6 +32,7 @@ from tailrace.scheduler.jobs.requests import RequestHandler
 from tailrace.scheduler.jobs.supervisor import Supervisor
 from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.leadership.log import Log
+from tailrace.scheduler.leadership.recipes import KeptRecipes
 from tailrace.scheduler.leadership.sides import may_be_cut_off
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
@@ -52,8 +53,8 @@ NEXT_PLACEMENT = "the workers to take up their work"
 
 
 class Scheduler(Machine):
-    def __init__(self, claim: Entry) -> None:
-        """`claim` is the entry of the log from which this scheduler leads."""
+    def __init__(self, claim: Entry, kept: KeptRecipes | None = None) -> None:
+        """It leads from the log's entry `claim`. It takes on the `kept` recipes if no worker brings a job."""
         super().__init__()
         self.leader, self.log = claim.leader, Log(self, claim)
         self.placement = Placement()
@@ -69,7 +70,7 @@ class Scheduler(Machine):
         """The workers at which ranks are to join."""
         self.unheard_workers = frozenset[str]()
         """The stand-ins' workers that get no heartbeats, since they may be unable to reach this scheduler."""
-        self._epoch = claim.epoch
+        self._epoch, self._kept = claim.epoch, kept
         self._workers_epoch = 0
         """The least epoch that all workers can be sealed with, as they said when they came."""
         self._run_state = RunState()
@@ -119,6 +120,15 @@ class Scheduler(Machine):
         if run is None or self.registry.ended or self._rendezvous.is_redistributing(run):
             return self._rendezvous.state.awaited
         return "" if self.placement.fed() else "a job"
+
+    def recipes_to_keep(self) -> KeptRecipes:
+        """There are none once an operator has stopped the cluster."""
+        records = (
+            [] if self.is_stopping else [n.for_next_cluster() for n in self.registry.table.records.values()]
+        )
+        names = [version.document for record in records for version in record.versions]
+        known = self.registry.documents
+        return KeptRecipes([record for record in records if record.versions], {n: known[n] for n in names})
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         if link in self.applicants.probes:
@@ -258,6 +268,8 @@ class Scheduler(Machine):
             case m.Register(leaving=leaving), _:
                 worker.leaving = leaving
                 self.seal()
+            case m.Report() as report, _ if 0 < report.placement.epoch < self.log.latest.fence:
+                self.send(self.membership.remove(worker.link).link, m.Dismissed())
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
                 sealing.hear(worker, report)
             case m.Downloading(), Sealing() as sealing if worker.report is None:
@@ -528,11 +540,29 @@ class Scheduler(Machine):
             return
         has_ranks = bool(self.placement.run) and not self._run_state.vacated
         phase.look_for_the_missing(self.placement, self._rendezvous.machines(), has_ranks)
+        is_replacing = phase.has_outwaited_old_cluster(self.placement) and self._rendezvous.has_rival(None)
+        if is_replacing and (silent := self.absences.absent):
+            self.membership.news.append(f"a new cluster goes on without {name_workers(silent)}")
+            for member in silent:
+                self.absences.give_up(member.id)
         if phase.may_end(self.placement):
+            is_replacing |= self._restore_recipes(entry.epoch)
             before = self.balance.apply(self.placement, reports.values(), self.ticks)
             takeover.conclude(before, reports, phase)
             self.phase = self._regrouping.prepare(before, reports, self.log)
-            self.log.append(entry.installing(self.phase.install.placement, installed_epochs(reports)))
+            entry = entry.installing(self.phase.install.placement, installed_epochs(reports))
+            self.log.append(entry.fencing() if is_replacing else entry)
+
+    def _restore_recipes(self, epoch: int) -> bool:
+        """Returns whether this cluster begins with the recipes of the one before it."""
+        kept, self._kept = self._kept, None
+        if not (kept and kept.records) or self.placement.revision:
+            return False
+        self.registry.documents.update(kept.documents)
+        for record in kept.records:
+            self._supervisor.restore(record, epoch)
+            self.membership.news.append(f"job {record.name!r} goes on from the cluster before")
+        return True
 
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""

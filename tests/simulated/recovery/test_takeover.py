@@ -202,13 +202,7 @@ def test_ranks_whose_workers_all_lose_power_form_a_run_on_the_next_cluster():
     assert world.run(10, lambda: cluster.scheduler.machine.placement.run)
 
 
-@pytest.mark.parametrize(
-    "is_given_up",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6022")),
-    ],
-)
+@pytest.mark.parametrize("is_given_up", [True, False])
 def test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_power(is_given_up):
     story = Story()
     world, cluster = story.world, story.cluster
@@ -222,6 +216,53 @@ def test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_p
     world.run(15)
     give_up(story, old if is_given_up else [])
     world.run(LONG_S)
+    results = story.submit(200, "total").reading.results
+    assert world.run(LONG_S, lambda: any(got.status == "ok" for got in results))
+
+
+def beside_a_paused_cluster(story):
+    """Starts a scheduler and two workers. Returns the old workers."""
+    old = list(story.cluster.workers)
+    for node in story.cluster.scheduler, *old:
+        node.paused = True
+    story.cluster.restart_scheduler()
+    for _ in old:
+        story.cluster.add_worker()
+    return old
+
+
+def test_a_new_cluster_that_no_simulation_has_come_to_gives_up_nothing():
+    story = Story()
+    story.simulation.pause()
+    old = beside_a_paused_cluster(story)
+    story.world.run(LONG_S)
+    assert not story.cluster.scheduler.machine.epochs
+    for node in old:
+        story.world.resume(node)
+        story.world.leave_old_schedulers(node)
+    story.simulation.go_on()
+    assert story.finish() == []
+
+
+def test_nor_does_one_whose_calls_an_old_worker_answers():
+    story = Story()
+    world, old = story.world, beside_a_paused_cluster(story)
+    world.cuts |= both_ways(old, story.simulation.nodes)
+    with mock.patch.object(old[0].machine._scheduler_link, "dial_if_due"):
+        world.resume(old[0])
+        world.run(LONG_S)
+    assert not story.cluster.scheduler.machine.log.latest.fence
+
+
+def test_the_workers_of_a_fenced_cluster_are_dismissed_and_bring_no_job_back():
+    story = Story()
+    world, cluster, old = story.world, story.cluster, beside_a_paused_cluster(story)
+    assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)
+    for node in old:
+        world.resume(node)
+        world.leave_old_schedulers(node)
+    assert world.run(LONG_S, lambda: not any(node.alive for node in old))
+    assert not cluster.scheduler.machine.placement.jobs
     results = story.submit(200, "total").reading.results
     assert world.run(LONG_S, lambda: any(got.status == "ok" for got in results))
 
@@ -417,8 +458,9 @@ def test_a_backlog_is_analysed_without_a_growing_state(loss, hears_coordinator):
         assert story.finish() == []
 
 
-def test_new_workers_start_empty_only_once_the_silent_ones_are_given_up():
+def test_without_ranks_new_workers_start_empty_only_once_the_silent_ones_are_given_up():
     story = Story()
+    story.simulation.pause()
     world, cluster = story.world, story.cluster
     for node in [cluster.scheduler, *cluster.workers]:
         world.lose_power(node)
@@ -427,4 +469,6 @@ def test_new_workers_start_empty_only_once_the_silent_ones_are_given_up():
     world.run(2 * LONG_S)
     assert "may hold the only copies" in cluster.scheduler.machine.waiting_for
     give_up(story, cluster.workers[:2])
+    assert world.run(10, lambda: cluster.scheduler.machine.epochs)
+    story.simulation.go_on()
     assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)

@@ -72,6 +72,13 @@ class Replaced:
 
 
 @dataclass(frozen=True, slots=True)
+class Restored:
+    """A new cluster has taken the job on. The old one's unread results are gone, and a new run follows."""
+
+    job: int
+
+
+@dataclass(frozen=True, slots=True)
 class JobEnded:
     """The job has given all that it ever will."""
 
@@ -82,4 +89,6 @@ class JobEnded:
     """The cluster dropped the job before it was read to its end, or another cluster has taken its place."""
 
 
-FeedEvent: TypeAlias = Began | Refused | Published | Missed | Overtaken | Superseded | Replaced | JobEnded
+FeedEvent: TypeAlias = (
+    Began | Refused | Published | Missed | Overtaken | Superseded | Replaced | Restored | JobEnded
+)

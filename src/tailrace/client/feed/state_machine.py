@@ -27,6 +27,8 @@ from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
 
+_NOTHING_TOLD = (-1, 0, "")
+
 
 @dataclass
 class _Followed:
@@ -38,7 +40,7 @@ class _Followed:
     """None until the feed has seen a placement, and once the cluster no longer lists the job."""
     latest: dict[str, Section] = field(default_factory=dict)
     """By analysis: the last section that has been made."""
-    told: tuple[int, int, str] = (-1, 0, "")
+    told: tuple[int, int, str] = _NOTHING_TOLD
     """The number, program and refusal of the last span whose `Began` or `Refused` has been made."""
     was_sought: bool = False
     """Whether it has been looked up in any placement."""
@@ -123,6 +125,8 @@ class JobFeed:
             if listing is None and not job.is_forgotten:
                 is_fetched = all(section.is_complete for section in self.sections if section.job == job_id)
                 job.is_forgotten = not (is_fetched and self.has_given_all(job_id))
+            if listing and job.listing and listing.restored_in != job.listing.restored_in:
+                self._leave_cluster(job_id, job)
             job.listing, job.was_sought = listing, True
         if self._follows_name:
             self._follow_successors(placement)
@@ -199,7 +203,7 @@ class JobFeed:
                 break
             if section.is_done:
                 self.sections.remove(section)
-                if section.pipeline and section is self._jobs[section.job].latest[section.analysis]:
+                if section.pipeline and section is self._jobs[section.job].latest.get(section.analysis):
                     self.wants_placement = True
                 if section.refusal:
                     return events.Refused(section.job, section.run, section.refusal.reason)
@@ -275,6 +279,14 @@ class JobFeed:
             if not (job.has_ended or self.wants_placement or job_id in unread) and self.has_given_all(job_id):
                 job.has_ended = True
                 self._events.append(events.JobEnded(job_id, _end_reason(job), job.is_forgotten))
+
+    def _leave_cluster(self, job_id: int, job: _Followed) -> None:
+        """Ends the job's sections, since the cluster that has taken it on counts its spans anew."""
+        job.listing, job.latest, job.told = None, {}, _NOTHING_TOLD
+        for section in self.sections:
+            if section.job == job_id and section.pipeline and not section.is_complete:
+                self._update(section)
+        self._events.append(events.Restored(job_id))
 
     def _follow_successors(self, placement: Placement) -> None:
         names = {listing.name for listing in self.listings}

@@ -11,8 +11,9 @@ from tailrace.client.recipes.runs import SubmittedJob
 from tailrace.client.result import Result
 from tailrace.client.run_job import RunJob, RunResults
 from tailrace.errors import ClusterError, ResultsMissed
-from tailrace.net.waiting import Waiting
+from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control import endings
 from tailrace.protocol.state import legs, shown
 
 
@@ -125,7 +126,9 @@ class JobResults(Results):
         job, feed = self._job, self._feed
         if asks:
             job.refresh()
-        listing = job.listing()
+        listing, before = job.listing(), feed.listing(job.id)
+        if before and before.restored_in != listing.restored_in:
+            logger.warning("%s", endings.of_replaced_cluster(job.name))
         feed.see(job.directory.placement)
         if feed.is_forgotten(job.id):
             raise ClusterError(f"the cluster no longer retains job {job.name!r}")

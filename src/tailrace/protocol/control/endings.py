@@ -68,3 +68,7 @@ def warn_of_results(job_name: str, reason: str) -> str:
     """The error of a command that has followed a job to the end of such a run."""
     verb = "stop" if ending_of(reason) == "aborted" else "may stop"
     return f"the results of job {job_name!r} {verb} short, because its run {describe(reason)}"
+
+
+def of_replaced_cluster(job_name: str) -> str:
+    return f"Job {job_name!r} goes on in a new cluster. Any unread results of the old one are gone."

@@ -147,6 +147,8 @@ class JobVersion(Struct, frozen=True):
     """The newest run in the directory that it resumes from, as that was when it was submitted."""
     saved_states: list[tuple[int, int]] = []
     """The ids of the states in its history that are in that directory too, or that it has thinned out."""
+    restored_in: int = 0
+    """The first epoch of the present cluster, if it was submitted to an earlier one."""
 
     @property
     def document(self) -> str:
@@ -233,6 +235,28 @@ class JobRecord(Struct, frozen=True):
     def reserved(self) -> Reserved:
         """What the job keeps while it has no program. A proposal begins with the same."""
         return serving.reserved if (serving := self.serving) else Reserved()
+
+    @property
+    def is_restored(self) -> bool:
+        """Whether it has come back from an earlier cluster. It then gives way to any job of its name."""
+        return (latest := self.latest) is not None and bool(latest.restored_in)
+
+    def for_next_cluster(self) -> "JobRecord":
+        """What holds of its recipes without this cluster's workers. A directory has its own list of runs."""
+        recipes = [version for version in self.living if not version.is_dict]
+        versions = [
+            JobVersion(
+                *(own.id, own.name, own.priority, own.deadline_s, own.saved, own.adopt),
+                line=own.line,
+                is_kept=own.is_kept,
+                recorded=[other.id for other in recipes if other.id in own.recorded],
+                recorder=own.recorder,
+                resumed_run=max(own.resumed_run, own.saved_run),
+            )
+            for own in recipes
+        ]
+        runs = {own.line: History(self.history(own).segments) for own in recipes if not own.saved}
+        return JobRecord(self.name, versions, runs)
 
     def history(self, version: JobVersion) -> History:
         return self.histories.get(version.line) or History()

@@ -60,7 +60,7 @@ def _why_not_beside_others(registry: JobRegistry, request: Submit, spec: JobSpec
     pipelines = (pipeline for job in registry.jobs.values() for pipeline in job.pipelines)
     if str(request.job) in registry.documents or any(pipeline.id in ids for pipeline in pipelines):
         return NUMBER_TAKEN
-    if registry.is_taken(spec.name) and not request.replace:
+    if registry.is_taken(spec.name) and not (request.replace or registry.table.record(spec.name).is_restored):
         return NAME_TAKEN
     steers = [analysis.steers for analysis in spec.analyses]
     return registry.why_not_steer(steers) or validation.why_too_many_listed([*registry.specs.values(), spec])

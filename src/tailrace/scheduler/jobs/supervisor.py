@@ -111,7 +111,7 @@ class Supervisor:
         registry, record = self._registry, self._table.record(request.name)
         if request.campaign in registry.jobs:
             return NUMBER_TAKEN
-        if registry.is_taken(request.name) and not request.replace:
+        if registry.is_taken(request.name) and not (request.replace or record.is_restored):
             return NAME_TAKEN
         others = filter(None, (other.latest for other in self._table.records.values() if other is not record))
         kept_bytes = sum(len(registry.documents[other.document]) for other in others if other.document)
@@ -136,6 +136,12 @@ class Supervisor:
         self._table.add_version(new)
         registry.documents[new.document] = recipe
         return ""
+
+    def restore(self, record: JobRecord, epoch: int) -> None:
+        """Takes on the recipes of an earlier cluster. They keep their ids, so that their readers go on."""
+        for version in record.versions:
+            self._table.add_version(replace(version, restored_in=epoch))
+            self._table.put_history(version, record.history(version))
 
     def cancel(self, job_id: int) -> int:
         """Cancels a version or one program. Returns the program whose end the analyst should wait for.

@@ -107,6 +107,8 @@ class Entry(Struct, frozen=True):
     """How many schedulers have ended since one last had the cluster running."""
     first_epoch: int | None = None
     """An epoch of this cluster that no earlier cluster has reached, and that every later one has passed."""
+    fence: int = 0
+    """The latest epoch that has gone on from the disk. A worker of an earlier one may only join empty."""
 
     @property
     def is_idle(self) -> bool:
@@ -142,6 +144,10 @@ class Entry(Struct, frozen=True):
             placement.epoch, placement.members, placement.benched, placement.standbys, placement.run
         )
         return replace(self.next(), roster=roster, base=self.in_force(installed))
+
+    def fencing(self) -> "Entry":
+        """This entry's epoch builds on no earlier one, so none may ever build on those again."""
+        return replace(self, base=Roster(), fence=self.roster.epoch)
 
     def stopping(self) -> "Entry":
         """An operator has stopped the workers, so no later scheduler is to wait for them."""

@@ -5,6 +5,9 @@ failure groups leaves out a silent worker within a second. Any other may itself 
 and if it went on, the simulation would stall with the other side. So it waits for `Timeouts.rejoin`, in which
 the others can return or take the log first, unless its workers miss them too and it reaches a rank.
 A minority waits for `Timeouts.minority`, and until a rank or a new worker shows that it is not cut off.
+
+A scheduler that somebody has started with only empty workers is a new cluster. It waits as a minority does,
+and until a whole simulation has come to it. It then goes on from the disk, and the log fences the others.
 """
 
 from collections.abc import Set
@@ -134,6 +137,12 @@ class Sealing:
         if (self.awaits_rank or self._is_out_of_touch(placement)) and self._waited_ticks < TIMEOUTS.rejoin:
             return False
         return bool(self._membership.reports()) and not self.awaited(placement)
+
+    def has_outwaited_old_cluster(self, placement: Placement) -> bool:
+        """Whether only empty workers have answered, for so long that any others would have taken the log."""
+        waited_ticks = min(self._waited_ticks, self._machine.ticks - self._absences.heard_at)
+        is_new = not (placement.epoch or self._log.latest.leader.is_stand_in) and self._membership.reports()
+        return bool(is_new) and not self._log.is_stalled and waited_ticks >= TIMEOUTS.minority
 
     def awaited(self, placement: Placement) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""

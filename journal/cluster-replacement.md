@@ -1,0 +1,52 @@
+# A cluster is replaced under a running simulation
+
+## The problem
+
+A model that stressed 0.7.0 replaced a whole cluster in three ways. The simulation always survived, but somebody had to be there.
+
+| The old cluster | What happened |
+|---|---|
+| Was killed | The jobs were gone, readers raised `ClusterError`, and 27 steps stayed `pending`. |
+| Had 15 s of warning | The same. |
+| Lost power | The new cluster still waited after 90 s (bug 6022). |
+
+Much was there already. Ranks form a new run on the next cluster, a recipe with a directory goes on from its last saved state and names the gap, and a recorder saves until the open steps are done once all workers have had SIGTERM.
+
+## Recipes
+
+The scheduler keeps its living recipes in one file beside the log. One that somebody starts reads that file, and takes the recipes on if no worker brings a job.
+
+| Choice | Why |
+|---|---|
+| A recipe keeps its id. | Every reader finds its job by id, so the dashboard and the recorder needed no change. The feed only has to notice that spans are counted anew. Following the name would have made the change a replacement, at which `job.results` ends. |
+| The recipes are in the new cluster's first placement. | A reader that saw a placement without its job would take it for forgotten. Restoring them only once ranks had come would also have let a batch script's `submit` get in first, under a new id. |
+| A file for each scheduler, and not an entry of the log. | A submit must not wait for the file system, and a recipe can be large. A deposed scheduler writes only its own file. The price is that a kill within about 0.1 s of a submit or a cancel can undo it. |
+| A restored recipe gives way to any submit of its name. | Batch scripts for 0.7.0 repeat their `tailrace submit`, perhaps of an edited file, and would otherwise fail with "a job of that name is running". |
+| `tailrace stop` forgets the recipes. | In 0.7.0 it ends the jobs, and `watch` and recorders with them. SIGTERM is the orderly end that expects a successor. |
+| A list of runs is kept only for a recipe without a directory. | Without any, tables and the dashboard would hide all earlier rows. With a directory, a second list would undo a user's restoring of a backup. |
+| Readers get a warning, and no `ResultsMissed`. | That error would end a plain loop, which is the reader that has nobody beside it. |
+
+A file of another release is left out with a warning, so its format needs no number.
+
+## The fence
+
+Silence alone gives up no confirmed data. So the new scheduler goes on without silent workers only if all of this holds:
+
+1. Somebody has started it, and no worker that has reported has ever had a placement.
+2. For 16 s the log has answered, and no old worker has answered a call. An old side that is alive and can write the log takes it back within that time.
+3. A whole simulation waits in its lobbies.
+
+Its first entry then has no base, and names its own epoch as the fence. A worker that reports a placement from before the fence is dismissed, and starts again empty.
+
+The first idea was to check the fence when a worker registers. But a worker that the new scheduler has sealed registers with the new epoch, and one that registers while the entry is still being appended would be dismissed by a scheduler that may yet lose the log.
+A report has neither race, since a seal follows its entry.
+
+A new cluster id would have fenced the old workers with no new code. But the scheduler would have had to start over with a new contact file, and the id is what tells a replacement from a user's wish for an empty cluster.
+
+It first seemed that no fence was needed, since the newer placement wins anyway. That fails if the new cluster has had no job, or has died too. The old workers would then bring back a run that the same ranks still match.
+The model finds this with the planted error "no fence". With the fence it finds no state in which a result passes from one cluster into the other, with two machines, two schedulers and four entries.
+
+## Test
+
+`tests/cluster/test_replacement.py` runs one simulation through four clusters: the first has SIGTERM, the second is killed, and the third is frozen and later woken. Each rank's block is 1 at the step's number, so a sum over time shows exactly which steps it has.
+Every value that a plain reader gets, and every recorded row, is compared with what its `since`, its `reason` and the skipped results say. Frozen processes stand in for a loss of power, so their kernel still accepts connections. The simulator has the truly silent case.

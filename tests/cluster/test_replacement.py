@@ -1,0 +1,238 @@
+"""A whole cluster is replaced under a running simulation, and nobody submits or reads anew."""
+
+import re
+import signal
+import threading
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.campaign import files
+from tailrace.dashboard.monitor import Monitor
+from tailrace.net import contact
+from tests.cluster.commands import Command, run
+from tests.promises.harness.processes import send
+from tests.system import PATIENCE_S, eventually
+
+RANKS, MOST_STEPS, CHECKPOINT_EVERY = 2, 4096, 10
+RECIPE = """
+import tailrace
+
+def analyses(arrays):
+    u = arrays["u"]
+    counts = tailrace.scan(lambda n, step: (n + step, n + step), lambda step: step * 0, u)
+    return {"counts": counts, "at": u.sum(axis=1)}
+"""
+
+
+class Allocation(ExitStack):
+    """A scheduler and its workers."""
+
+    def __init__(self, path, workers=2):
+        super().__init__()
+        self.scheduler = self.enter_context(Command("scheduler", "--contact-file", path))
+        self.scheduler.line("listening")
+        self.workers = self.enter_context(Command("worker", path, "--count", workers))
+
+    def send(self, number):
+        send(number, [process.pid for own in (self.scheduler, self.workers) for process in own.family()])
+
+    def kill(self):
+        self.send(signal.SIGSTOP)  # No stand-in is to see the others die.
+        self.send(signal.SIGKILL)
+
+
+class Simulation(threading.Thread):
+    """Each rank's block is 1 at the step's number. So a sum over time shows which steps it has, how often."""
+
+    def __init__(self, path):
+        super().__init__()
+        self.receipts, self._has_ended = [], threading.Event()
+        blocks = (tailrace.Block((RANKS, MOST_STEPS), (n, 0), (1, MOST_STEPS), "int32") for n in range(RANKS))
+        self.bridges = [
+            tailrace.Bridge(path, rank=rank, size=RANKS, arrays={"u": block})
+            for rank, block in enumerate(blocks)
+        ]
+
+    def run(self):
+        while not self._has_ended.wait(0.1):
+            step = len(self.receipts)
+            block, is_marked = (
+                np.int32(np.arange(MOST_STEPS) == step)[None],
+                (step + 1) % CHECKPOINT_EVERY == 0,
+            )
+            self.receipts.append(
+                [
+                    own.put({"u": block}, time=float(step), checkpoint=is_marked, wait=False)
+                    for own in self.bridges
+                ]
+            )
+
+    def steps(self, status):
+        return [step for step, own in enumerate(self.receipts) if any(n.status == status for n in own)]
+
+    def __enter__(self):
+        assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in self.bridges)
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        self._has_ended.set()
+        self.join()
+        for bridge in self.bridges:
+            bridge.close()
+
+
+class Reader(threading.Thread):
+    """A plain loop over a job's results."""
+
+    def __init__(self, job, analysis):
+        super().__init__(daemon=True)
+        self.results, self.error, self._source = [], None, job.results(analysis)
+        self.start()
+
+    def run(self):
+        try:
+            self.results.extend(self._source)
+        except Exception as error:
+            self.error = error
+
+    def values_by_run(self):
+        assert self.error is None
+        found = {}
+        for result in (result for result in self.results[:] if result.status == "ok"):
+            found.setdefault(result.run, []).append(result)
+        return list(found.values())
+
+    def await_values(self, runs, count=5):
+        eventually(lambda: len(found := self.values_by_run()) >= runs and len(found[runs - 1]) >= count)
+        return self.values_by_run()[runs - 1]
+
+
+def check_coverage(step, value, since, reason, skipped):
+    """Returns the steps that the value has. Each other one is in a gap that it names, or has no result."""
+    gaps = re.findall(r"steps? (?:from )?(\d+)(?: to (\d+))?", reason.partition("the value lacks")[2])
+    lacking = {n for first, last in gaps for n in range(int(first), int(last or first) + 1)}
+    covered = set(range(since, step + 1)) - lacking - set(skipped)
+    np.testing.assert_array_equal(value, [np.isin(np.arange(MOST_STEPS), list(covered))] * RANKS)
+    return covered
+
+
+def check_reader(reader):
+    skipped = [result.step for result in reader.results if result.status == "skipped"]
+    assert {result.status for result in reader.results} <= {"ok", "skipped"}
+    for result in (result for own in reader.values_by_run() for result in own):
+        covered = check_coverage(result.step, result.value, result.since, result.reason, skipped)
+    return covered
+
+
+def has_recipes(path):
+    return any(contact.log_folder(path).glob("recipes-*"))
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def path(tmp_path):
+    (tmp_path / "edge.py").write_text(RECIPE)
+    return tmp_path / "contact.json"
+
+
+def last_save(directory):
+    return max(
+        (state.state_version for state in files.read_history(directory / "states").snapshots), default=-1
+    )
+
+
+@pytest.mark.slow
+def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster(stack, path, tmp_path):
+    kept, cluster = tmp_path / "kept", stack.enter_context(Allocation(path))
+    recorder = stack.enter_context(Command("submit", path, tmp_path / "edge.py", "--keep", kept))
+    recorder.line("Recording job")
+    watch = stack.enter_context(Command("watch", path, "edge", "--analysis", "at"))
+    client = stack.enter_context(tailrace.Client(path))
+    monitor = stack.enter_context(Monitor(stack.enter_context(tailrace.Client(path))))
+    with Simulation(path) as simulation:
+        reader = Reader(client.job("edge"), "counts")
+        reader.await_values(runs=1)
+
+        cluster.send(signal.SIGTERM)
+        ended_at = len(simulation.receipts)
+        eventually(lambda: max(simulation.steps("skipped"), default=0) > ended_at + 10)
+        eventually(
+            lambda: not simulation.steps("pending") and last_save(kept) == simulation.steps("accepted")[-1]
+        )
+        accepted = simulation.steps("accepted")
+        cluster.kill()
+        cluster = stack.enter_context(Allocation(path))
+        first = reader.await_values(runs=2)[0]
+        assert check_reader(reader) >= set(accepted)
+
+        for runs, end in enumerate([Allocation.kill, lambda own: own.send(signal.SIGSTOP)], 3):
+            eventually(lambda first=first: last_save(kept) > first.step)
+            end(powerless := cluster)
+            cluster = stack.enter_context(Allocation(path))
+            saved, first = last_save(kept), reader.await_values(runs)[0]
+            assert (first.since, first.value[0, saved]) == (0, 1)
+            assert f"steps from {saved + 1} to " in first.reason
+
+        powerless.send(signal.SIGCONT)
+        powerless.workers.line("starts again, empty")
+        eventually(lambda: len(client.status().workers) == 4)
+        last = reader.await_values(runs=4, count=len(reader.values_by_run()[-1]) + 5)[-1]
+        assert watch.line(f"step {last.step} ")
+        eventually(lambda: min(panel.step or 0 for panel in monitor.snapshot().panels) >= last.step)
+    assert recorder.wait() == 0
+    assert len(reader.values_by_run()) == 4
+    check_reader(reader)
+    rows = tailrace.open_results(kept)["counts"]
+    assert rows.step.values.tolist() == list(range(int(rows.step[-1]) + 1))
+    assert rows.step[rows.status == "ok"][-1] == simulation.steps("accepted")[-1]
+    skipped = rows.step.values[rows.status == "skipped"]
+    for row in (rows.sel(step=step) for step in rows.step.values[rows.status == "ok"]):
+        check_coverage(int(row.step), row.value.values, int(row.since), row.reason.item(), skipped)
+
+
+def test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_submit(stack, path, tmp_path):
+    cluster, client = stack.enter_context(Allocation(path)), stack.enter_context(tailrace.Client(path))
+    assert run("submit", path, tmp_path / "edge.py", "--priority", 3)[0] == 0
+    with Simulation(path):
+        reader = Reader(client.job("edge"), "counts")
+        before = reader.await_values(runs=1)
+        eventually(lambda: has_recipes(path))
+        cluster.kill()
+        stack.enter_context(Allocation(path))
+        first = reader.await_values(runs=2)[0]
+        assert first.since == first.step > before[-1].step
+        assert "starts afresh" in first.reason
+        assert [(own.name, own.priority) for own in client.status().jobs] == [("edge", 3)]
+        assert run("submit", path, tmp_path / "edge.py")[0] == 0
+        assert "is running: pass --replace" in run("submit", path, tmp_path / "edge.py")[2]
+    check_reader(reader)
+
+
+@pytest.mark.parametrize("ending", ["cancelled", "stopped", "without its contact file"])
+def test_no_recipe_comes_back_that_somebody_has_ended(stack, path, ending):
+    cluster = stack.enter_context(Allocation(path, workers=1))
+    with tailrace.Client(path) as client:
+        job = client.submit(lambda arrays: {"all": arrays["u"]}, name="edge")
+        eventually(lambda: has_recipes(path))
+        if ending == "cancelled":
+            job.cancel()
+            eventually(lambda: not has_recipes(path))
+        elif ending == "stopped":
+            client.stop_cluster()
+            assert cluster.scheduler.wait() == 0
+    cluster.kill()
+    if ending == "without its contact file":
+        path.unlink()
+    stack.enter_context(Allocation(path, workers=1))
+    with tailrace.Client(path) as client:
+        assert client.jobs() == []
+    eventually(lambda: not has_recipes(path))

@@ -1,0 +1,58 @@
+"""The file in which a scheduler keeps its recipes for the next cluster."""
+
+from unittest import mock
+
+import pytest
+
+from tailrace.net import contact
+from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
+from tailrace.scheduler.leadership.entries import Entry, Leader
+from tailrace.scheduler.leadership.recipes import KeptRecipes, RecipeFiles
+
+
+def kept(name):
+    return KeptRecipes([JobRecord(name, [JobVersion(1, name)])], {"1-recipe": name.encode()})
+
+
+@pytest.fixture
+def files(tmp_path):
+    contact.log_folder(path := tmp_path / "contact.json").mkdir()
+    return lambda epoch: RecipeFiles(path, Entry(1, "cluster", Leader("", "", None, 0), epoch))
+
+
+def test_a_scheduler_that_wakes_does_not_overwrite_its_successors_recipes(files):
+    old, new = files(9), files(10)
+    old.keep(kept("first"))
+    new.keep(kept("second"))
+    old.keep(kept("late"))
+    assert files(11).read() == kept("second")
+
+
+def test_a_removed_file_is_written_again_and_only_its_owner_can_read_it(files, tmp_path):
+    (own := files(1)).keep(kept("first"))
+    (path,) = tmp_path.glob("*/*")
+    path.unlink()
+    own.keep(kept("first"))
+    assert (files(2).read(), path.stat().st_mode & 0o077) == (kept("first"), 0)
+
+
+def test_a_file_that_is_cut_short_or_of_another_release_is_left_out_with_a_warning(files, tmp_path, caplog):
+    files(1).keep(kept("first"))
+    (path,) = tmp_path.glob("*/*")
+    whole = path.read_bytes()
+    with mock.patch("tailrace.scheduler.leadership.recipes.__version__", "9.9"):
+        assert files(2).read() == KeptRecipes()
+    for size in range(len(whole)):
+        path.write_bytes(whole[:size])
+        assert files(2).read() == KeptRecipes()
+    assert caplog.text.count("submit them again") == 1 + len(whole)
+
+
+def test_only_living_recipes_are_kept_and_nothing_of_their_programs():
+    versions = [
+        JobVersion(1, "edge", ending="replaced"),
+        JobVersion(2, "edge", 5, saved="/kept", spans=[Span(0, "run", 0, job=7)], recorded=[1, 2], line=1),
+        JobVersion(3, "edge", is_dict=True),
+    ]
+    left = JobVersion(2, "edge", 5, saved="/kept", recorded=[2], line=1)
+    assert JobRecord("edge", versions).for_next_cluster() == JobRecord("edge", [left])
