@@ -1,7 +1,7 @@
 """TLS 1.3 between two ends that share the cluster's token. This module does no I/O.
 
-Both ends derive the same key and certificate from the token and the name of the end that was dialled. Each
-presents that certificate, and trusts no other. The records travel inside checked segments, so damage on the
+Both ends derive the same key from the token and the name of the end that was dialled. Each presents a
+certificate of that key, and trusts no other key. The records travel inside checked segments, so damage on the
 way is mended before TLS could take it for tampering.
 
 Large data does not go through the `ssl` module, which takes four times as long as the cipher itself. It is
@@ -128,7 +128,7 @@ class Tls(Reader):
         except ssl.SSLError as error:
             raise HandshakeError(
                 f"{HANDSHAKE_FAILED} ({error.reason}). Both machines' OpenSSL must allow TLS 1.3 with "
-                "Ed25519, which FIPS mode may not"
+                "ECDSA on P-256"
             ) from None
         finally:
             if self._outgoing.pending:  # After a failure, this is the alert that tells the peer why.
@@ -144,19 +144,19 @@ def _buffer_for(batch_bytes: int) -> memoryview:
 def context_for(token: str, name: str, dialled: bool) -> ssl.SSLContext:
     from tailrace.net.stream import certificates  # Ranks never come here, and do not pay for this import.
 
-    key, certificate = certificates.derive(token, name)
+    own, authority = certificates.derive(token, name)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT if dialled else ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.set_ecdh_curve("prime256v1")  # With a choice of curves, OpenSSL 3.0 takes five times as long.
     context.check_hostname = False  # The name is part of the key.
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(cadata=certificate.decode())
+    context.load_verify_locations(cadata=authority.decode())
     if not dialled:
         context.num_tickets = 0
     try:
         # The `ssl` module takes a key only from a path. This one leads to memory, and not to a disk.
         with open(memfd("tailrace-key"), "wb", buffering=0) as file:
-            file.write(key + certificate)
+            file.write(own)
             context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     except OSError as error:
         raise ClusterError(f"this process cannot start TLS: {error}") from None
