@@ -35,6 +35,7 @@ from tailrace.protocol.arrays.boxes import dense
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.legs import Leg
 
 SHAPES = {"tiny": (20, 24, 18), "small": (130, 170, 90), "large": (280, 360, 200)}
 CUTS = ((0.3, 0.68), (0.45,), (0.52,))
@@ -219,13 +220,15 @@ def compile_seconds(feature, piece=(28, 28, 28)):
     boxes = {rank: dense(np.multiply(place, piece).tolist(), piece) for rank, place in enumerate(places)}
     labels = Labels(DIMS, {dim: tuple(grid(n).tolist()) for dim, n in zip(DIMS, shape, strict=True)})
     arrays = [
-        source("run", Layout(name, tuple(shape), "float32", Decomposition.of(boxes.items()), labels=labels))
+        source(
+            Leg("run"), Layout(name, tuple(shape), "float32", Decomposition.of(boxes.items()), labels=labels)
+        )
         for name in "xy"
     ]
     if feature.needs_r:
         arrays.append(
             source(
-                "run",
+                Leg("run"),
                 Layout(
                     "r",
                     (shape[0],),

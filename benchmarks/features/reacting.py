@@ -26,6 +26,7 @@ from tailrace.graph.compile.borrowing import borrow
 from tailrace.protocol.arrays.boxes import dense
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.state.legs import Leg
 
 PIECE = (28, 28, 28)
 STEPS = 12
@@ -148,7 +149,7 @@ def match():
     shape, places = [side * ranks for side, ranks in zip(PIECE, RANKS, strict=True)], np.ndindex(RANKS)
     boxes = {rank: dense(np.multiply(place, PIECE).tolist(), PIECE) for rank, place in enumerate(places)}
     mean = tailrace.time_average(
-        source("run", Layout("x", tuple(shape), "float32", Decomposition.of(boxes.items())))
+        source(Leg("run"), Layout("x", tuple(shape), "float32", Decomposition.of(boxes.items())))
     )
     (lender,) = compile_job("", {"it": mean.max(axis=SPACE)}, None).analyses
     job, compile_s = timed(lambda: compile_job("", {"it": reactions.one_look(mean)}, None))

@@ -31,7 +31,7 @@ def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Sc
     declarations = [dict.fromkeys(names, block) for block in workload.blocks(ranks, options.layout)]
     cluster.form_run(declarations)
     note("forming")
-    run = documents.unpack(cluster.document(cluster.placement.run), documents.Run)
+    run = documents.unpack(cluster.document(str(cluster.placement.run)), documents.Run)
     idle_bytes, specs = cluster.worker.held_bytes(), []
     for number in range(options.jobs):
         began = time.process_time()
@@ -43,7 +43,9 @@ def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Sc
         note(f"submit {number}", compile_s=round(compile_s, 3))
         if number == 0:
             figures["submit 0"]["kept_bytes"] = cluster.worker.held_bytes() - idle_bytes
-    script = Script(cluster.placement, cluster.worker.machine.view.run_state, bytes(cluster.document(run.id)))
+    script = Script(
+        cluster.placement, cluster.worker.machine.view.run_state, bytes(cluster.document(str(run.id)))
+    )
     cluster.tick()
     note("idle tick")
     cluster.lose_workers(1)

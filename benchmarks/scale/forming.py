@@ -29,6 +29,7 @@ from benchmarks.scale.bridges import watching_scheduler
 from tailrace.net import contact, loops
 from tailrace.net.shell import Shell
 from tailrace.protocol.arrays.assembly import pack
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload, Use
 from tailrace.protocol.wire import messages as m
 
@@ -75,7 +76,7 @@ def joins_of(ranks: list[int], options: argparse.Namespace) -> list[m.Join]:
         ]
         declared = pack({f"x{number}": kinds[number % len(kinds)] for number in range(options.arrays)})
         joins.append(
-            m.Join(secrets.token_hex(8), "", rank, options.ranks, declared, None, 0.2, f"sim{rank // 64}")
+            m.Join(secrets.token_hex(8), NO_LEG, rank, options.ranks, declared, None, 0.2, f"sim{rank // 64}")
         )
     return joins
 

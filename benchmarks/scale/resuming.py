@@ -17,6 +17,7 @@ from tailrace.campaign.file_formats import StateParts
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.protocol.wire import campaign_messages, documents, fragments
 
@@ -25,7 +26,7 @@ NO_VALUES = "never-written.npz"
 
 def compiled(ranks: int, layout: str) -> JobSpec:
     layouts = assemble([{"x": block} for block in workload.blocks(ranks, layout)])
-    run = documents.Run("run", layouts, [""] * ranks, [None] * ranks, 0.2)
+    run = documents.Run(Leg("run"), layouts, [""] * ranks, [None] * ranks, 0.2)
     recipe = recipes.pack(
         lambda arrays: {"x": tailrace.time_average(tailrace.derivative(arrays["x"])).max(axis=(1, 2, 3, 4))}
     )
@@ -44,7 +45,9 @@ def measure(ranks: int, layout: str) -> dict[str, float]:
         began = time.process_time()
         files.write_parts(Path(folder), StateParts(old.states, dict.fromkeys(old.state_bytes, NO_VALUES)))
         writing_s = time.process_time() - began
-        origin = Snapshot("x", old.states.signature, 1, "run", 1, 1, 0, 1, True, held=False, folder=folder)
+        origin = Snapshot(
+            "x", old.states.signature, 1, Leg("run"), 1, 1, 0, 1, True, held=False, folder=folder
+        )
         own = list(range(ranks // 3, ranks // 3 + workload.RANKS_PER_WORKER))
         helper, began, before_bytes = (
             HelperTask(),

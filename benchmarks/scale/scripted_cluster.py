@@ -23,6 +23,7 @@ from tailrace.protocol.control.progress_report import (
     Votes,
 )
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import (
     SCHEDULER,
     DeferredTask,
@@ -99,7 +100,7 @@ class ScriptedCluster:
         waiting: dict[Link, dict[Link, m.Join]] = {lobby: {} for lobby in lobbies}
         for rank, arrays in enumerate(declarations):
             join = m.Join(
-                secrets.token_hex(8), "", rank, size, pack(arrays), None, 0.2, f"sim{rank // 64:05}"
+                secrets.token_hex(8), NO_LEG, rank, size, pack(arrays), None, 0.2, f"sim{rank // 64:05}"
             )
             waiting[lobbies[rank * len(lobbies) // size]][rank] = join
         self._exchange([(lobby, m.LobbyReport(m.by_outline(joins)), b"") for lobby, joins in waiting.items()])

@@ -6,6 +6,7 @@ from statistics import median
 from benchmarks.scale import workload
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import assembly
+from tailrace.protocol.state.legs import Leg
 
 JOBS = ("alert", "stencil", "profile")
 LAYOUTS = ("uneven", "staggered")
@@ -23,7 +24,7 @@ def measure(ranks: int) -> dict[str, dict[str, float]]:
 
     def compile_s(job: str, layout: str) -> float:
         began = time.process_time()
-        compile_job(job, workload.JOBS[job](source("run", arrays[layout])), None)
+        compile_job(job, workload.JOBS[job](source(Leg("run"), arrays[layout])), None)
         return round(time.process_time() - began, 4)
 
     figures = {}

@@ -8,6 +8,7 @@ from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.placement import assignment, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
@@ -20,13 +21,13 @@ def target(ranks, heavy, names):
     """Recipes of `benchmarks/target.py`, which keep one checkpoint. Heavy ranks have ten times the median."""
     blocks = list(map(Field(ranks, (150, 125, 64), 0, heavy=heavy).block, range(ranks)))
     boxes = Decomposition.of((rank, block.box) for rank, block in enumerate(blocks))
-    x = source("", layout := Layout("x", blocks[0].global_shape, "float32", boxes))
+    x = source(NO_LEG, layout := Layout("x", blocks[0].global_shape, "float32", boxes))
     specs = {name: compile_job("", {name: ten_jobs()[name](x)}, None).analyses[0] for name in set(names)}
     claims = [
         Claim(job, int(name == "alert"), replace(specs[name], snapshots=1), job, str(job))
         for job, name in enumerate(names)
     ]
-    return Demand(Run("run", {"x": layout}, [""] * ranks, [None] * ranks, 0.2), claims)
+    return Demand(Run(Leg("run"), {"x": layout}, [""] * ranks, [None] * ranks, 0.2), claims)
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ from tailrace.campaign import files, recipes
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.client import saving
 from tailrace.protocol.arrays import assembly
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Machine
 from tailrace.protocol.wire import campaign_messages, documents, fragments
 from tailrace.protocol.wire import messages as m
@@ -239,7 +240,7 @@ class Run:
             # A bridge keeps only the beginning of its instance from run to run, so that has to differ.
             request = m.Join(
                 f"{rank}-{name}",
-                "",
+                NO_LEG,
                 rank,
                 size,
                 assembly.pack(blocks),

@@ -12,7 +12,6 @@ import tailrace
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.campaign.legs import noting, transcripts
 from tailrace.protocol.arrays import assembly
-from tailrace.protocol.state import legs
 from tests.simulated.campaign import (
     LENGTH,
     NAMES,
@@ -83,7 +82,7 @@ class Redistributions(Campaign):
         accepted = [step for step, verdict in verdicts.items() if verdict == {"accepted"}]
         assert self.waited_for <= set(accepted)
         (campaign,) = self.placement.job_versions()
-        assert len({legs.whole_run(span.run) for span in campaign.spans}) == 1
+        assert len({span.run.whole_run for span in campaign.spans}) == 1
         assert not any(span.refusal for span in campaign.spans), campaign.spans
         listed = {job.id: job for job in self.placement.jobs}
         for name in NAMES:

@@ -16,6 +16,7 @@ from tailrace.bridge.state_machine import Rank
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents, fragments
@@ -132,7 +133,7 @@ def _accumulate(state, x):
 @cache
 def job_spec(size, names):
     layouts = assemble(declarations(size, "even" in names))
-    x, mesh = source("", layouts["x"]), source("", layouts["mesh"])
+    x, mesh = source(NO_LEG, layouts["x"]), source(NO_LEG, layouts["mesh"])
     analyses = {
         "total": tailrace.scan(_accumulate, np.int64(0), _sum_of_step(x)),
         "chunked": tailrace.scan(_accumulate, lambda step: 0 * step, x),
@@ -150,7 +151,7 @@ def job_spec(size, names):
         "peaks": tailrace.scan(_accumulate, np.int64(0), peak),
     }
     if HAS_PARTICLES:
-        e = source("", layouts["e"])
+        e = source(NO_LEG, layouts["e"])
         charge = e["w"].sum()
         analyses |= {
             "total": tailrace.scan(_accumulate, np.int64(0), charge),
@@ -164,7 +165,7 @@ def job_spec(size, names):
     if "tail" in names:  # It needs a second rank.
         analyses["tail"] = x[:, length(0) :].sum(axis=1)
     if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.
-        analyses["even"] = source("", layouts["sparse"]).sum(axis=1)
+        analyses["even"] = source(NO_LEG, layouts["sparse"]).sum(axis=1)
         analyses["slope"] = tailrace.derivative(x[:, -1:]).sum(axis=1)
     return compile_job("", {name: analyses[name] for name in names}, None)
 
@@ -246,7 +247,9 @@ class Simulation:
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
             blocks, machine = declarations(size, with_sparse)[rank], f"sim{rank // 3}"
-            join = m.Join(f"{name}{rank}", "", rank, size, assembly.pack(blocks), buffer_bytes, 0.2, machine)
+            join = m.Join(
+                f"{name}{rank}", NO_LEG, rank, size, assembly.pack(blocks), buffer_bytes, 0.2, machine
+            )
             self.nodes.append(world.start(f"{name}{rank}", Rank(join, blocks)))
 
     @property

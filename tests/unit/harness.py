@@ -26,6 +26,7 @@ from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.particles import passing
 from tailrace.protocol.arrays.summaries import PACKED, elements_bytes, native_reduction
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import pushdown, tasks
 from tailrace.simd import _native
 
@@ -110,7 +111,7 @@ class Simulation:
         self.length = min(len(values) for name, values in arrays.items() if name not in static)
 
     def __getitem__(self, name):
-        return source("run", self.layouts[name])
+        return source(Leg("run"), self.layouts[name])
 
     def compile(self, analysis):
         """These ranks send plain elements, so the runners make every reduction themselves."""

@@ -12,6 +12,7 @@ from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, P
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
 from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, DeferredTask, Dial, Hangup, Machine, Send
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import differences, documents
@@ -23,7 +24,7 @@ from tailrace.worker.state_machine import Store
 
 RANK_TIMEOUT_TICKS = 5
 BLOCKS = [{"x": Block((8,), (4 * rank,), (4,), "float32")} for rank in range(2)]
-RUN = Run("run", assemble(BLOCKS), ["first", "second"], [None, None], 0.2, ["sim", "sim"])
+RUN = Run(Leg("run"), assemble(BLOCKS), ["first", "second"], [None, None], 0.2, ["sim", "sim"])
 PUTTING = RankSummary(putting=True, active=True)
 
 
@@ -169,7 +170,7 @@ class DrivenStore(Driver):
             revision=1,
         )
         self.flush()
-        self.hear(SCHEDULER, m.Fetched(RUN.id), payload=documents.pack(RUN))
+        self.hear(SCHEDULER, m.Fetched(str(RUN.id)), payload=documents.pack(RUN))
         document = job_document("job1", stateful=stateful, state_at=state_at, depth=depth)
         self.hear(SCHEDULER, m.Fetched("1"), payload=document)
         self.install(self.placement, RunState())
@@ -309,7 +310,7 @@ class DrivenScheduler(Driver):
     def join(self, worker, *ranks):
         """The worker reports these ranks, each on the link of its own number."""
         joins = {
-            rank: m.Join(RUN.instances[rank], "", rank, 2, pack(BLOCKS[rank]), None, 0.2, "sim")
+            rank: m.Join(RUN.instances[rank], NO_LEG, rank, 2, pack(BLOCKS[rank]), None, 0.2, "sim")
             for rank in ranks
         }
         self.hear(f"worker {worker}", m.LobbyReport(m.by_outline(joins)))

@@ -37,6 +37,7 @@ from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.steering import SteeringValue
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 from tailrace.protocol.wire.messages import ID_CHARACTERS, MAX_RANKS, MAX_STEP, Join
 
@@ -148,7 +149,7 @@ class Bridge:
         self._machine = Rank(
             Join(
                 secrets.token_hex(ID_CHARACTERS // 2),
-                "",
+                NO_LEG,
                 *declaration,
                 index(first_step),
                 simulation=names.simulation,

@@ -26,7 +26,6 @@ from tailrace.protocol.arrays.declaration import Declaration, as_list
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.run_state import Schedule
-from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -509,7 +508,7 @@ class Rank(Machine):
         self.id = directions.launch
         if self.session is None or self.session.run != directions.run:
             self._leave_run(may_return=True)
-            if self.join.earlier_cohort is None and not legs.is_same_run(self.join.cohort, directions.run):
+            if self.join.earlier_cohort is None and not self.join.cohort.is_same_run(directions.run):
                 self.join = replace(self.join, earlier_cohort=self.join.cohort)
             self.join = replace(self.join, cohort=directions.run, leg_end=None)
             if self.parked and self.parked.run == directions.run:
@@ -522,7 +521,7 @@ class Rank(Machine):
                 self.session = RunSession(
                     self, self.join.rank, directions.run, buffers, self.outbox, self.statics
                 )
-                if self.parked and legs.is_same_run(self.parked.run, directions.run):
+                if self.parked and self.parked.run.is_same_run(directions.run):
                     self.session.schedule = Schedule(steering=self.parked.schedule.steering)
                 if directions.redistributions < self.join.redistributions:  # The leg is outdated already.
                     self.session.end_leg(self.blocks_since[directions.redistributions + 1])

@@ -21,6 +21,7 @@ from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.coverage import Coverage, Gap
 from tailrace.protocol.state.fresh_copies import Copies, Watched
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import (
     Clock,
     History,
@@ -192,6 +193,8 @@ def encode_history(history: History) -> bytes:
         _stored(
             _Run,
             run,
+            run=str(run.run),
+            follows=str(run.follows),
             is_dismissed=UNSET,
             checkpoints=run.clock.checkpoints,
             times=run.clock.times,
@@ -205,6 +208,7 @@ def encode_history(history: History) -> bytes:
         _stored(
             _StoredState,
             state,
+            run=str(state.run),
             signature=_stored(_Identity, state.signature, coverage=""),
             folder=Path(state.folder).name,
             gaps=state.coverage.gaps,
@@ -223,6 +227,8 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
         Segment(
             **_fields_of(
                 run,
+                "run",
+                "follows",
                 "has_ended",
                 "is_dismissed",
                 "checkpoints",
@@ -231,6 +237,8 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
                 "extras",
                 "watched",
             ),
+            run=Leg.named(run.run),
+            follows=Leg.named(run.follows),
             clock=_clock(run),
             watched=tuple(map(_watched, run.watched)),
             has_ended=run.has_ended or (run.is_dismissed is True and run.end == run.first_step),
@@ -240,7 +248,8 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
     listed = [state for state in manifest.history.snapshots if state.stray != state.state_version]
     states = [
         Snapshot(
-            **_fields_of(state, "signature", "times", "folder", "remark", "stray", *Coverage._fields),
+            **_fields_of(state, "run", "signature", "times", "folder", "remark", "stray", *Coverage._fields),
+            run=Leg.named(state.run),
             signature=_signature(state.signature),
             times=Times(*state.times),
             remark=_remark(state),
@@ -317,7 +326,7 @@ def _first_step(state: Snapshot, history: History) -> int:
     taken for the first of their chain of runs. If by several, the answer is the first step that is certain.
     """
 
-    def started_in(line: int) -> set[str]:
+    def started_in(line: int) -> set[Leg]:
         return {other.run for other in history.snapshots if 0 <= line - other.job < _MOST_PIPELINES}
 
     unknown = [state.line for state in history.snapshots if not started_in(state.line)]

@@ -8,12 +8,13 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from tailrace.protocol.state import lineage, parents, side_states, snapshots
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 DEFAULT_CHECKPOINTS = 100
 DEFAULT_BYTES = 50 * 10**9
 
-_Place: TypeAlias = tuple[int, str]
+_Place: TypeAlias = tuple[int, Leg]
 """A step and a run. The states of all analyses in one place stay or go together."""
 
 
@@ -41,7 +42,7 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     if any(latest.awaits_time for latest in history.segments[-1:]):
         return history.snapshots  # It is not yet known which states it supersedes.
     at_work = next((run for run in reversed(history.segments) if lineage.has_added_steps(history, run)), None)
-    before = snapshots.surviving_in(history.segments, at_work.run if at_work else "")
+    before = snapshots.surviving_in(history.segments, at_work.run if at_work else NO_LEG)
     protected.update(
         s for s in states if s.run in stops and stops[s.run] <= s.state_version < before.get(s.run, 0)
     )
@@ -112,7 +113,7 @@ def _with_shared_checkpoints(states: list[Snapshot]) -> list[Snapshot]:
 
 def _without_passed_ends(states: list[Snapshot]) -> list[Snapshot]:
     """A state that is at no checkpoint is of use only until its line has gone on from there."""
-    furthest: dict[tuple[int, str], int] = {}
+    furthest: dict[tuple[int, Leg], int] = {}
     for state in states:
         furthest[state.line, state.run] = max(state.step, furthest.get((state.line, state.run), 0))
     last_runs = {state.line: state.run for state in states}

@@ -24,6 +24,7 @@ from tailrace.protocol import paths
 from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.formats import DamagedError
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.recording import Until as Until
 from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents, with_lost_rollbacks
@@ -116,7 +117,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
                 f"{keep.directory} records the running job {active.name!r}: pass that as --name, "
                 "end it with `tailrace cancel`, or use another directory"
             )
-        over: list[str] = []
+        over: list[Leg] = []
         marks = wanted.file.marks if wanted.file else ()
         if active and _goes_on_with(active, wanted, before, digest):
             job, over = active, _ended_runs(client, active)
@@ -211,7 +212,7 @@ def note_run(client: Client, directory: Path, timeout_s: float) -> None:
         files.write_history(lock, History(segments, history.snapshots))
 
 
-def _ended_runs(client: Client, job: RecipeJob) -> list[str]:
+def _ended_runs(client: Client, job: RecipeJob) -> list[Leg]:
     """The job's runs that have ended.
 
     The status calls a run `running` while no worker answers, and a new scheduler calls none open at first.
@@ -219,7 +220,7 @@ def _ended_runs(client: Client, job: RecipeJob) -> list[str]:
     run, open_run = client.status().run, loops.call(job.directory.describe()).open_run
     listing = job.present_listing()
     unfinished = {program.run for program in listing.programs.values() if program.state == "running"}
-    running = {open_run} | ({run.id} & unfinished if run and run.state == "running" else set())
+    running = {open_run} | ({Leg.named(run.id)} & unfinished if run and run.state == "running" else set())
     return [compiled for compiled in listing.compiled_runs if compiled not in running]
 
 

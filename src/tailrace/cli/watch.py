@@ -24,6 +24,7 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.status import JobStatus
 from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 
 Form: TypeAlias = Literal["text", "json"] | None
 """How results are printed, if they are."""
@@ -137,7 +138,7 @@ class _Watch:
 
     def __init__(self, job: Job, analyses: list[str], output: Printer) -> None:
         self._name, self._analyses, self._output = job.name, analyses, output
-        self.earlier_runs = {run.run for run in job.runs()[:-1]}
+        self.earlier_runs = {Leg.named(program.run) for program in job.runs()[:-1]}
         """Of these it prints only the analyses that the job still has."""
         self._reading = {job.id: set(analyses or job.analyses)}
         """By job, from the first to its latest replacement: the analyses that have been announced."""

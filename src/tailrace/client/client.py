@@ -30,7 +30,7 @@ from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, STREAM_PRIORITY, Placement
 from tailrace.protocol.control.status import SchedulerStatistics, Status
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
@@ -70,7 +70,7 @@ class Client:
         from tailrace.campaign.legs.noting import noted_arrays  # Watching a cluster needs no Dask.
 
         run = wait_for_run(self, timeout)
-        return noted_arrays(run, self._fixed_axes.setdefault(legs.whole_run(run.id), set()))
+        return noted_arrays(run, self._fixed_axes.setdefault(run.id.whole_run, set()))
 
     def submit(
         self,
@@ -219,7 +219,7 @@ class Client:
             self._subscriptions.add(subscription)
             return subscription
 
-        def subscribe_after(leg: str) -> Subscription | None:
+        def subscribe_after(leg: Leg) -> Subscription | None:
             rebuilt = self._on_present_blocks({job_name: written}, leg)
             return subscribe(rebuilt[job_name]) if rebuilt else None
 
@@ -275,13 +275,13 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _on_present_blocks(self, analyses: Mapping[str, "Analysis"], leg: str) -> dict[str, Any] | None:
+    def _on_present_blocks(self, analyses: Mapping[str, "Analysis"], leg: Leg) -> dict[str, Any] | None:
         """The same analyses built anew, if the ranks have redistributed since their leg. Otherwise None."""
         from tailrace.campaign.legs import transcripts
 
         with suppress(ClusterError):  # The caller's own error says more.
             loops.call(self._directory.describe_once())
-        if not legs.is_other_leg(present := self._directory.placement.run, leg):
+        if not (present := self._directory.placement.run).is_other_leg(leg):
             return None
         run = loops.call(self._directory.run(present))
         try:

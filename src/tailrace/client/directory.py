@@ -12,6 +12,7 @@ from tailrace.errors import ClusterError
 from tailrace.net.calls import PATIENCE_S, Caller, HungUpError
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Message, Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
@@ -95,7 +96,7 @@ class Directory:
         if overview.open_run and overview.open_run == self.placement.run:
             with suppress(ClusterError):
                 if (await self.probe_root()).ending_run == overview.open_run:
-                    return replace(overview, open_run="", waiting_for="the next run")
+                    return replace(overview, open_run=NO_LEG, waiting_for="the next run")
         return overview
 
     async def stop_cluster(self, if_version: tuple[int, int] | None = None) -> bool:
@@ -133,13 +134,13 @@ class Directory:
             raise ClusterError("the cluster no longer retains this job or its run")
         return documents.unpack(packed, kind)
 
-    async def run(self, run_id: str) -> Run:
+    async def run(self, run_id: Leg) -> Run:
         """Returns a run's document.
 
         The latest is cached, because it is large: it has a block for every rank.
         """
         if self._run is None or self._run.id != run_id:
-            self._run = await self.fetch(run_id, Run)
+            self._run = await self.fetch(str(run_id), Run)
         return self._run
 
     async def _raise_if_cluster_waits(self) -> None:

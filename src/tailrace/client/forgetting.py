@@ -8,7 +8,7 @@ from tailrace.client.directory import Directory
 from tailrace.client.feed.listings import Listing
 from tailrace.net import loops
 from tailrace.protocol import paths
-from tailrace.protocol.state import legs, lineage, parents
+from tailrace.protocol.state import lineage, parents
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.protocol.wire.campaign_messages import Forget, Forgotten
 
@@ -43,5 +43,5 @@ def _note(states: Path, run: str) -> list[Segment]:
 
 
 def _unknown(owner: str, run: str, segments: list[Segment]) -> KeyError:
-    latest = list(dict.fromkeys(legs.whole_run(segment.run) for segment in segments))[-MOST_LISTED:]
+    latest = list(dict.fromkeys(segment.run.whole_run for segment in segments))[-MOST_LISTED:]
     return KeyError(f"{owner} has no run {run!r}; its latest are {latest}")

@@ -18,6 +18,7 @@ from tailrace.net import loops
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.protocol.wire import messages as m
 
@@ -116,7 +117,7 @@ class Job(ABC):
         spec = self.spec.by_name()[self._known(analysis)]
         names, grids = {form.array for form in spec.reads.forms}, set()
         with suppress(ClusterError):  # A job's results can outlast the description of its run.
-            layouts = loops.call(self._directory.run(self.run)).layouts
+            layouts = loops.call(self._directory.run(Leg.named(self.run))).layouts
             grids = {layouts[name].shape for name in names}
         return ResultSchema(spec.labels, spec.origin, frozenset(grids), spec.shards is not None)
 

@@ -20,7 +20,7 @@ from tailrace.net import loops
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import Pipeline, Placement
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
@@ -47,10 +47,10 @@ class Patience:
         return self.timeout_s and max(0.0, self._began + self.timeout_s - time.monotonic())
 
 
-def is_lender_coming(placement: Placement, leg: str, name: str | None) -> bool:
+def is_lender_coming(placement: Placement, leg: Leg, name: str | None) -> bool:
     """Whether a job of that name, or any job, goes on in this leg and has yet to get its program for it."""
     named = (job for job in listings.recipes(placement) if name in (None, job.name))
-    return legs.is_later_leg(leg) and any(job.compiling_for == leg for job in named)
+    return leg.is_later and any(job.compiling_for == leg for job in named)
 
 
 class CompiledPeek:
@@ -67,11 +67,11 @@ class CompiledPeek:
         """A job that began in an earlier leg has traced its functions on that leg's blocks."""
         is_dict = version is None or version.is_dict
         kind = (not is_dict, is_dict) if has_history else (False, False)
-        first_leg = version.transcript.leg if version and version.transcript else ""
-        earlier = [first_leg] if legs.is_other_leg(first_leg, self._x.timeline.run) else []
-        return [spec for leg in ["", *earlier] if (spec := self._compiled(leg, *kind))]
+        first_leg = version.transcript.leg if version and version.transcript else NO_LEG
+        earlier = [first_leg] if first_leg.is_other_leg(self._x.timeline.run) else []
+        return [spec for leg in [NO_LEG, *earlier] if (spec := self._compiled(leg, *kind))]
 
-    def _compile(self, traced_in: str, is_recipe: bool, is_dict: bool) -> JobSpec | None:
+    def _compile(self, traced_in: Leg, is_recipe: bool, is_dict: bool) -> JobSpec | None:
         from tailrace.campaign.legs.transcripts import as_traced_in
         from tailrace.graph import compile_job
         from tailrace.graph.api.reactions import one_look
@@ -183,7 +183,7 @@ def holding(directory: Directory, job_id: int) -> Iterator[None]:
 def was_dropped(placement: Placement, peek: Job) -> bool:
     """Whether the scheduler has cancelled the peek's job, as it does if the client is cut off for a while."""
     is_listed = any(job.id == peek.id and job.state in ("running", "finished") for job in placement.jobs)
-    return placement.run == peek.run and not is_listed
+    return str(placement.run) == peek.run and not is_listed
 
 
 def read_out(peek: Job, value: Any, timeout_s: float | None) -> Any:

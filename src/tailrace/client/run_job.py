@@ -39,7 +39,7 @@ class RunJob(Job):
 
     @property
     def run(self) -> str:
-        return self._entry.run
+        return str(self._entry.run)
 
     @property
     def analyses(self) -> list[str]:
@@ -70,7 +70,7 @@ class RunJob(Job):
         for job in fed if any(job.id == self.id for job in fed) else ():
             spec = self.spec if job.id == self.id else loops.call(self._directory.fetch(job.outline, JobSpec))
             running += readers_of(spec.analyses, job.id, job.priority)
-        return Contract(self.spec, loops.call(self._directory.run(self.run)).layouts, self.id, running)
+        return Contract(self.spec, loops.call(self._directory.run(self._entry.run)).layouts, self.id, running)
 
     @cached_property
     def spec(self) -> JobSpec:

@@ -22,6 +22,7 @@ from tailrace.net.waiting import logger
 from tailrace.protocol import paths
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state import lineage
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Write, Written
@@ -94,7 +95,7 @@ async def save(
         while True:
             try:
                 saved, settled = await _try_to_save(directory, campaign, keep_bytes, lock, misses, trusted)
-                run = saved.segments[-1].run if saved.segments else ""
+                run = saved.segments[-1].run if saved.segments else NO_LEG
                 done = Pin(campaign, paths.text_of(path), keeps, run, settled)
                 await directory.ask(done, Pinned, patience_s=directory.timeout_s)
                 return saved

@@ -16,7 +16,7 @@ from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.errors import CaptureLost, ClusterError
 from tailrace.protocol.control.jobs import Steps
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 
 POLL_S = 0.25
 RETRY_S = 1.0
@@ -39,7 +39,7 @@ class PanelReader:
         self._job_ids: list[int] = []
         self._programs: list[tuple[int, Job]] = []
         """Those whose results the panel shows, each with the id of its job."""
-        self._hidden_runs: set[tuple[int, str]] = set()
+        self._hidden_runs: set[tuple[int, Leg]] = set()
         """By job: the earlier runs of jobs that have only the name in common with the latest."""
         self._reading: Section | None = None
         self._backlog: list[Section] = []
@@ -57,7 +57,7 @@ class PanelReader:
             while self._is_wanted():
                 try:
                     if panel.job_ids != self._job_ids:
-                        self._follow_jobs(panel.job_ids, panel.latest_run)
+                        self._follow_jobs(panel.job_ids, Leg.named(panel.latest_run))
                     # An event stays until it is handled, since opening its program needs the scheduler.
                     event = event or self._next_event()
                     self._handle(event)
@@ -78,7 +78,7 @@ class PanelReader:
             self._closed.wait(POLL_S)
             return None
 
-    def _follow_jobs(self, job_ids: list[int], run: str) -> None:
+    def _follow_jobs(self, job_ids: list[int], run: Leg) -> None:
         """The panel shows this run, and the earlier ones of the latest job's line."""
         feed = self._feed
         for job_id in job_ids:
@@ -87,7 +87,7 @@ class PanelReader:
         is_start, self._job_ids, latest = not self._job_ids, job_ids, feed.listing(job_ids[-1])
         others = {listing.id for listing in feed.listings if latest and listing.line != latest.line}
         for section in [section for section in feed.sections if section.job in others]:
-            if not legs.is_same_run(section.run, run):
+            if not section.run.is_same_run(run):
                 feed.finish(section)
         if is_start:
             self._backlog, self._panel.has_backlog = list(feed.sections), True
@@ -95,7 +95,7 @@ class PanelReader:
             (listing.id, program.run)
             for listing in feed.listings
             for program in listing.programs.values()
-            if listing.id in others and not legs.is_same_run(program.run, run)
+            if listing.id in others and not program.run.is_same_run(run)
         }
 
     def _handle(self, event: events.FeedEvent | None) -> None:
@@ -110,15 +110,15 @@ class PanelReader:
                 self._record(result)
             case events.Missed(section, steps) if not section.is_late:
                 with self._lock:
-                    self._board.miss(panel, section.run, steps)
+                    self._board.miss(panel, str(section.run), steps)
             case events.Overtaken(section, before) if section.pipeline:
                 with self._lock:
-                    first = panel.first_unread(section.run)
+                    first = panel.first_unread(str(section.run))
                     if first and (unread := section.steps.between(first, before)):
-                        panel.miss(section.run, unread)
+                        panel.miss(str(section.run), unread)
             case events.Superseded(section, stops):
                 with self._lock:
-                    self._board.expect_history(panel, section.run, stops)
+                    self._board.expect_history(panel, str(section.run), stops)
             case events.Began():
                 panel.finished_run = None  # A job that was refused for one leg goes on in the next.
                 self._open_programs()
@@ -153,7 +153,7 @@ class PanelReader:
             start(self._poll_captures)
         old_id, old_definition, old_steps = self._last_read
         self._reading, self._last_read = section, (section.job, spec.definition, spec.steps)
-        if old_id == section.job or not (unread := panel.first_unread(first.run)):
+        if old_id == section.job or not (unread := panel.first_unread(str(first.run))):
             return
         with self._lock:
             if old_steps.between(unread, first.step) and (between := spec.steps.between(unread, first.step)):
@@ -176,7 +176,9 @@ class PanelReader:
         run, job_ids = panel.latest_run, panel.job_ids
         self._shell.look()  # The placement is at least as new as the status that has named that run.
         is_unread = any(section.analysis and not section.is_late for section in feed.sections)
-        goes_on = any(job.is_between_legs and job.program_with(panel.analysis, run) for job in feed.listings)
+        goes_on = any(
+            job.is_between_legs and job.program_with(panel.analysis, Leg.named(run)) for job in feed.listings
+        )
         if panel.ended or is_unread or goes_on or feed.wants_placement or job_ids != self._job_ids:
             return
         if self._lists_captures:  # The panel must be complete once it has ended.

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from tailrace.campaign import files
 from tailrace.client.feed.progress import Headway
 from tailrace.protocol.control.placement import Pipeline
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Snapshot, surviving_in, usable, without_state_for
 
 logger = logging.getLogger("tailrace")
@@ -24,7 +24,7 @@ MOST_AWAITED = 16
 class RecordedSoFar(NamedTuple):
     """How far one analysis of one job is recorded."""
 
-    run: str
+    run: Leg
     job: int
     pipeline: Pipeline
     headway: Headway
@@ -41,7 +41,7 @@ class Announcer:
         self._announced: dict[str, int] = {}
         """By whole run: that step of the latest one that is saved."""
 
-    def note_save(self, saved: History, run: str, checkpoint: int | None) -> None:
+    def note_save(self, saved: History, run: Leg, checkpoint: int | None) -> None:
         """Takes what the directory lists after a save, which began once the run had passed `checkpoint`."""
         # A state that an analysis has resumed, and not changed since, lies only in a folder that may be gone.
         latest = (
@@ -51,7 +51,7 @@ class Announcer:
         saved = History(saved.segments, [state for state in saved.snapshots if state.folder not in gone])
         new = _checkpoints(saved) - _checkpoints(self._saved if self._saved.segments else saved)
         if checkpoint is not None:
-            new.add((legs.whole_run(run), checkpoint + 1))
+            new.add((run.whole_run, checkpoint + 1))
         with self._mutex:
             self._saved = saved
             self._await({*self._awaited, *new})
@@ -73,7 +73,7 @@ class Announcer:
         return warnings
 
     def _await(self, checkpoints: Iterable[tuple[str, int]]) -> None:
-        order = {legs.whole_run(segment.run): place for place, segment in enumerate(self._saved.segments)}
+        order = {segment.run.whole_run: place for place, segment in enumerate(self._saved.segments)}
         later = (
             (run, step) for run, step in checkpoints if run in order and step > self._announced.get(run, 0)
         )
@@ -82,7 +82,7 @@ class Announcer:
 
 
 def _checkpoints(saved: History) -> set[tuple[str, int]]:
-    return {(legs.whole_run(state.run), state.step) for state in saved.snapshots if state.is_checkpoint}
+    return {(state.run.whole_run, state.step) for state in saved.snapshots if state.is_checkpoint}
 
 
 def _why_not_saved(saved: History, run: str, step: int, analyses: Sequence[RecordedSoFar]) -> str | None:
@@ -101,7 +101,7 @@ def _why_not_saved(saved: History, run: str, step: int, analyses: Sequence[Recor
         """Whether the scheduler has given up waiting for it, and all that it has published is on disk."""
         return analysis.headway.is_suspended and not owes_rows(analysis, analysis.headway.watermark.step)
 
-    own_legs = [segment.run for segment in saved.segments if legs.is_same_run(segment.run, run)]
+    own_legs = [segment.run for segment in saved.segments if segment.run.whole_run == run]
     if not (begun := [analysis for analysis in analyses if analysis.run in own_legs and has_begun(analysis)]):
         return None
     stops, job = surviving_in(saved.segments, own_legs[-1]), begun[-1].job

@@ -31,7 +31,7 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.restarts import orphans
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
@@ -82,7 +82,11 @@ class _Follower:
 
     @property
     def run(self) -> str:
-        return (self.gap or self.job).run
+        return str((self.gap or self.job).run)
+
+    @property
+    def leg_of_job(self) -> Leg:
+        return Leg.named(self.job.run)
 
     @property
     def is_done(self) -> bool:
@@ -97,7 +101,7 @@ class _Occasion(NamedTuple):
     """The states are saved whenever this changes."""
 
     campaign: int
-    run: str
+    run: Leg
     is_served: bool
     has_ended_unserved: bool
     """No pipeline finishes with such a run, yet a later restart has to know how far it came."""
@@ -105,7 +109,7 @@ class _Occasion(NamedTuple):
     first_steps: int
     """How many of its first two steps are accepted. Their times may show that it began at a wrong step."""
     checkpoint: int | None
-    ahead: frozenset[tuple[str, int]]
+    ahead: frozenset[tuple[Leg, int]]
     """The runs and steps of other checkpoints: those of an analysis that is far ahead, or left behind."""
     finished: frozenset[int]
     """The pipelines that have reached the end of that run, or of their job."""
@@ -118,7 +122,7 @@ class Keeper:
         self,
         recorder: Recorder,
         recipes: Sequence[RecipeJob],
-        over: Sequence[str],
+        over: Sequence[Leg],
         until: Until,
         states_bytes: int | None,
         captures_bytes: int,
@@ -127,7 +131,8 @@ class Keeper:
 
         The runs that were `over` before the command began are recorded, but do not end it.
         """
-        self._recorder, self._over, self._until, self._states_bytes = recorder, set(over), until, states_bytes
+        self._recorder, self._until, self._states_bytes = recorder, until, states_bytes
+        self._over = set(over)
         self._directory, self._states = recipes[-1].directory, (recorder.directory / STATES).resolve()
         self._feed, self._progress = JobFeed(), RunProgress()
         self._opened = OpenedPrograms(self._directory)
@@ -368,7 +373,7 @@ class Keeper:
                 return
             self._recorder.note_definitions(job)
             with suppress(ClusterError):  # The results must not wait for a scheduler that is away.
-                self._recorder.note_arrays(loops.call(self._directory.run(job.run)))
+                self._recorder.note_arrays(loops.call(self._directory.run(follower.leg_of_job)))
             self._recorder.record(job, analysis, asked, follower.reading)
 
         follower.task = _Background(lambda: self._persist(job, record))
@@ -406,7 +411,7 @@ class Keeper:
 
     def _occasion(self) -> _Occasion:
         campaign, progress, present = self._campaign, self._progress, self._progress.run
-        latest = campaign.history.segments[-1] if campaign.history.segments else Segment("", 0, 0)
+        latest = campaign.history.segments[-1] if campaign.history.segments else Segment(NO_LEG, 0, 0)
         passed = -1 if progress.checkpoint is None else progress.checkpoint
         ahead, finished = set(), set()
         for job in self._programs.values():
@@ -466,7 +471,7 @@ class Keeper:
         pipelines = {job: own for recipe in self._recipes for job, own in recipe.pipelines.items()}
         analyses = [
             RecordedSoFar(
-                follower.job.run,
+                follower.leg_of_job,
                 follower.job.id,
                 pipeline := pipelines[follower.job.id][follower.pipeline.name],
                 self._progress.of(pipeline),
@@ -482,7 +487,7 @@ class Keeper:
         """Whether the command has nothing more to record, and the error that it ends with."""
         campaign, until = self._campaign, self._until
         latest_legs = {  # Of a run's legs, only the latest can end the command.
-            legs.whole_run(run): (run, refused)
+            run.whole_run: (run, refused)
             for recipe in self._recipes
             if recipe.id not in self._earlier
             for run, refused in recipe.compiled_runs.items()
@@ -518,30 +523,30 @@ class Keeper:
         In a run that redistributes, no refusal is final before its end, since the next blocks may fit.
         """
         has_ended = self._progress.has_ended(refused.run)
-        if legs.is_later_leg(refused.run) and self._campaign.is_active:
+        if refused.run.is_later and self._campaign.is_active:
             return has_ended
         waited_s = time.monotonic() - self._refused_at.setdefault(refused, time.monotonic())
         may_change = refused.workers_bytes and self._campaign.is_active and not has_ended
         return not may_change or (not refused.is_retried and waited_s >= self._directory.timeout_s)
 
-    def _is_recorded(self, last_run: str | None) -> bool:
+    def _is_recorded(self, last_run: Leg | None) -> bool:
         """Whether all results and captures are on disk, up to the end of that run."""
         runs = [run for recipe in self._recipes for run in recipe.compiled_runs]
         later = set(runs[runs.index(last_run) :]) - {last_run} if last_run else set()
-        own = [follower for follower in self._followers if follower.job.run not in later]
-        for run in {follower.job.run for follower in own}:
+        own = [follower for follower in self._followers if follower.leg_of_job not in later]
+        for run in {follower.leg_of_job for follower in own}:
             self._name_stalled(run)
         has_open_gap = any(
-            legs.is_same_run(recipe.unserved_run, last_run) and recipe.programs_in(last_run)
+            recipe.unserved_run.is_same_run(last_run) and recipe.programs_in(last_run)
             for recipe in self._recipes
             if last_run
         )
         return all(map(self._is_written, own)) and not has_open_gap
 
-    def _name_stalled(self, run: str) -> None:
+    def _name_stalled(self, run: Leg) -> None:
         if self._progress.has_ended(run):
             for follower in self._followers:
-                if follower.job.run == run and follower.is_stalled and not follower.is_done:
+                if follower.leg_of_job == run and follower.is_stalled and not follower.is_done:
                     self._say(
                         f"Run {run} has ended, but {follower.pipeline.name!r} has not. The command waits "
                         "for its results, until the job is cancelled."

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from tailrace import storage
 from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.state import formats, lineage, shown, snapshots
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Segment
 
 FORMAT = 5
@@ -101,7 +102,8 @@ def histories(runs: Sequence[RecordedRun], simulation: str | None = None) -> dic
     """As `shown.histories`. Given a name, it has only that one's, even if another has taken it over."""
     segments = _as_segments(runs)
     others = {run.run for run in segments if simulation not in (None, run.simulation)}
-    return shown.histories(segments, others | {run.id for run in runs if run.is_idle})
+    found = shown.histories(segments, others | {Leg.named(run.id) for run in runs if run.is_idle})
+    return {name: _by_id(stops) for name, stops in found.items()}
 
 
 def places_of(stops: Iterable[Mapping[str, int]], ids: NDArray[Any], steps: NDArray[Any]) -> NDArray[np.intp]:
@@ -113,13 +115,18 @@ def places_of(stops: Iterable[Mapping[str, int]], ids: NDArray[Any], steps: NDAr
 
 
 def with_idle_runs(runs: Sequence[RecordedRun], result_ends: Mapping[str, int]) -> list[RecordedRun]:
-    idle = shown.idle_runs(_as_segments(runs), result_ends)
+    idle = set(map(str, shown.idle_runs(_as_segments(runs), result_ends)))
     return [replace(run, is_idle=run.id in idle) for run in runs]
 
 
 def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
     """For the latest run and then each that it follows: the step from which a later run supersedes it."""
-    return snapshots.surviving(_as_segments(runs))
+    return _by_id(snapshots.surviving(_as_segments(runs)))
+
+
+def _by_id(stops: Mapping[Leg, int]) -> dict[str, int]:
+    """Rows and the manifest name their legs by texts."""
+    return {str(leg): stop for leg, stop in stops.items()}
 
 
 def _as_segments(runs: Sequence[RecordedRun]) -> list[Segment]:
@@ -130,22 +137,22 @@ def _as_segments(runs: Sequence[RecordedRun]) -> list[Segment]:
     segments, latest = [], dict[str, str]()
     for run in runs:
         name = names[run.id]
-        follows = run.follows if run.follows in names else latest.get(name, "")
-        segments.append(Segment(run.id, run.first_step, run.first_step, follows, simulation=name))
+        follows = Leg.named(run.follows if run.follows in names else latest.get(name, ""))
+        segments.append(Segment(Leg.named(run.id), run.first_step, run.first_step, follows, simulation=name))
         latest[name] = run.id
     return segments
 
 
 def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> list[RecordedRun]:
     """The runs, with what a campaign's history says of them and of others."""
-    ends = {segment.run: segment.end for segment in segments}
+    ends = {str(segment.run): segment.end for segment in segments}
     lacking = [run for run in runs if run.id not in ends]
     followed = {run.follows for run in lacking}
     by_id, segments = {run.id: run for run in runs}, lineage.without_strangers(segments)
-    order = lineage.interleaved(list(by_id), [segment.run for segment in segments])
+    order = lineage.interleaved([*map(Leg.named, by_id)], [segment.run for segment in segments])
     for segment in segments:
-        noted = by_id.get(segment.run)
-        follows = segment.follows or (noted.follows if noted else "")
+        noted = by_id.get(run_id := str(segment.run))
+        follows = str(segment.follows) or (noted.follows if noted else "")
         # States that were put back from a backup lack the later runs, whose rows must not be hidden for that.
         earlier = (
             [run for run in lacking if run.first_step < segment.first_step] if follows in followed else []
@@ -156,12 +163,12 @@ def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> l
         elif follows in ends and ends[follows] < segment.first_step:
             follows = line[-1]
         if segment.is_orphan and not segment.follows:
-            follows = segment.run
+            follows = run_id
         # Of an earlier format's runs only the last gets its name, so that what they have superseded stays so.
         is_older = noted is not None and noted.simulation is None and noted is not runs[-1]
         name, is_idle = None if is_older else segment.simulation, noted is not None and noted.is_idle
-        by_id[segment.run] = RecordedRun(segment.run, segment.first_step, follows, name, is_idle)
-    return [by_id[run] for run in order]
+        by_id[run_id] = RecordedRun(run_id, segment.first_step, follows, name, is_idle)
+    return [by_id[str(run)] for run in order]
 
 
 def with_lost_rollbacks(
@@ -172,17 +179,17 @@ def with_lost_rollbacks(
     A list that was restored from a backup lacks them, and would lead a restart to the run that was abandoned.
     `ends` has the step after each run's last row, where that is known.
     """
-    listed, stops = {segment.run for segment in segments}, snapshots.surviving(segments)
+    listed, stops = {str(segment.run) for segment in segments}, snapshots.surviving(segments)
     count = max((place + 1 for place, run in enumerate(runs) if run.id in listed), default=len(runs))
-    now = surviving(runs)
+    now = snapshots.surviving(_as_segments(runs))
     if all(now.get(s.run, s.first_step) >= min(s.end, stops.get(s.run, 0)) for s in segments):
         return list(segments)
     later = [
         Segment(
-            run.id,
+            as_segment.run,
             run.first_step,
             ends.get(run.id, run.first_step),
-            "" if run.follows == run.id else run.follows,
+            Leg.named("" if run.follows == run.id else run.follows),
             simulation=as_segment.simulation,
             is_orphan=run.follows == run.id,
         )

@@ -24,6 +24,7 @@ from tailrace.errors import ResultsMissed
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.formats import DamagedError
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import Named, Segment
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording import declarations, manifest, schemas, stores
@@ -87,7 +88,7 @@ class Recorder:
         """By analysis. None until the stores are opened, and again after a write has failed."""
         self._followed: set[tuple[str, str]] = set()
         """The analyses and runs that it has begun to record, whether or not a result has come."""
-        self._declared_in = ""
+        self._declared_in = NO_LEG
         """The run whose arrays it has last written down."""
         self.manifest = Contents(manifest.FORMAT)
         self._has_written = False
@@ -132,8 +133,8 @@ class Recorder:
         runs = self.manifest.runs
         return manifest.with_segments(runs, segments) == runs
 
-    def has_runs(self, runs: Iterable[str]) -> bool:
-        return {run.id for run in self.manifest.runs}.issuperset(runs)
+    def has_runs(self, runs: Iterable[Leg]) -> bool:
+        return {run.id for run in self.manifest.runs}.issuperset(map(str, runs))
 
     def run_ends(self) -> dict[str, int]:
         """By run: the step after its last row, if it has any."""
@@ -170,7 +171,7 @@ class Recorder:
         """Keeps what the ranks have declared, if this is the latest run."""
 
         def write(lock: storage.WriterLock) -> None:
-            if run.id != self._declared_in and run.id in [latest.id for latest in self.manifest.runs[-1:]]:
+            if run.id != self._declared_in and str(run.id) in [last.id for last in self.manifest.runs[-1:]]:
                 declarations.write(lock, run)
                 self._declared_in = run.id
 
@@ -185,7 +186,7 @@ class Recorder:
         missed, as far as that job asks for them. This fills those rows in, and adds the others.
         Given the `gap` of a leg that had no program, it adds that leg's steps as skipped instead.
         """
-        run, labels, definition = (gap or job).run, job.labels(analysis), job.definition(analysis)
+        run, labels, definition = str((gap or job).run), job.labels(analysis), job.definition(analysis)
         schema = job.schema(analysis)
 
         def add(lock: storage.WriterLock, batch: list[Result]) -> None:
@@ -269,7 +270,7 @@ class Recorder:
         step = reading.last_result
         if has_lost := step is not None and not self._archive(lock, analysis).steps.has_result(run, step):
             logger.warning("%s has lost rows of %r, which are read again.", self.directory, analysis)
-            self._declared_in = ""
+            self._declared_in = NO_LEG
         return has_lost
 
     def close(self) -> None:

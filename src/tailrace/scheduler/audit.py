@@ -8,6 +8,7 @@ import numpy as np
 
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Link, Message, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Propose
@@ -27,7 +28,7 @@ class AuditLog:
         self._scheduler = scheduler
         self._unanswered: dict[Link, tuple[_Command, Payload]] = {}
         self._seen = Placement()
-        self._refused: set[tuple[int, str]] = set()
+        self._refused: set[tuple[int, Leg]] = set()
         """Each recipe and run whose refusal is in the log."""
         self._steering: dict[str, Numbers] = {}
 

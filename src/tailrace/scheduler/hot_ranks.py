@@ -15,6 +15,7 @@ import numpy as np
 from tailrace.protocol.control import particle_rooms
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.step_timings import TimingSummary
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.jobs.registry import JobRegistry
 
@@ -33,7 +34,7 @@ class HotRanks:
         """The same by priority, for their rooms for particles."""
         self.is_step_waiting = False
         """Whether a step's particles lack room, and should find it once the ranks have moved."""
-        self._moved_for = ("", -1)
+        self._moved_for = (NO_LEG, -1)
         """The run and the latest step for which they have."""
         self._untried_steps = 1
 

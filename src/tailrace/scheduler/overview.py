@@ -4,6 +4,7 @@
 """
 
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state.legs import Leg
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.membership.rendezvous import Rendezvous
 
@@ -20,7 +21,7 @@ def supersedes(placement: Placement, known: tuple[int, int] | None, *, is_own: b
     return placement.version > known and not is_learning(placement, known, is_own=is_own)
 
 
-def is_open(run: str, registry: JobRegistry, rendezvous: Rendezvous) -> bool:
+def is_open(run: Leg, registry: JobRegistry, rendezvous: Rendezvous) -> bool:
     """Whether the run takes new jobs.
 
     A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tailrace.protocol.arrays import coordinates
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.arrays.labels import Coordinates, Labels
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import EarlierLegs, Run
 from tailrace.protocol.wire.messages import Join, Wait
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -47,7 +47,7 @@ def next_leg(
     earlier = run.earlier_legs or EarlierLegs(run.first_step, 0, 0)
     return replace(
         verdict,
-        id=legs.leg_id(run.id, verdict.redistributions),
+        id=Leg(run.id.whole_run, verdict.redistributions),
         first_step=step,
         started=run.started,
         is_sequel=False,

@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import Machine
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -74,9 +73,7 @@ class Regrouping:
             cluster=entry.cluster,
             schedulers=[entry.leader.address, *(host.stand_in for host in stand_in_hosts(placement.members))],
         )
-        of_run = (
-            report for report in reports.values() if legs.is_same_run(report.placement.run, placement.run)
-        )
+        of_run = (report for report in reports.values() if report.placement.run.is_same_run(placement.run))
         closed = frozenset[int]().union(*(report.closed for report in of_run))
         workers = {}
         for worker in (*serving, *benched):

@@ -19,6 +19,7 @@ from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import SchedulerStatistics
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import campaign_messages
@@ -191,7 +192,7 @@ class Scheduler(Machine):
         self._rendezvous.watch()
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
         if run := self._rendezvous.form_run(
-            f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
+            Leg(f"{int(self.unix_time):x}{self._epoch:x}"), obstacle, self._next_leg
         ):
             self._silent_ranks.begin_run(run)
             self._supervisor.open(run if run.earlier_legs else replace(run, started=self.unix_time))
@@ -596,7 +597,7 @@ class Scheduler(Machine):
             self.placement if overview.supersedes(self.placement, known, is_own=is_own) else None,
             self.placement.run
             if is_own and overview.is_open(self.placement.run, self.registry, self._rendezvous)
-            else "",
+            else NO_LEG,
             self.waiting_for,
             state.reason if state.fatal else "",
             self.absences.silences(),

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import AnalysisSpec
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire import executor_stats
 from tailrace.protocol.wire.documents import bytes_by_form
@@ -49,7 +50,7 @@ class Meter:
         """By executor, with those that have ended."""
         self._totals = deque([self._read_totals()], SAMPLES)
         self._steps: deque[_Reached] = deque(maxlen=SAMPLES)
-        self._run, self._reached = "", 0
+        self._run, self._reached = NO_LEG, 0
         self._shares: dict[int, tuple[int, int]] = {}
         """By pipeline: what `_share_of` has found under the placement `_shares_version`."""
         self._shares_version = store.view.placement.version

@@ -34,7 +34,6 @@ from tailrace.protocol.control.jobs import COORDINATOR, Timestamp
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState, Schedule
-from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import (
     ENGINE,
     EXECUTOR,
@@ -396,9 +395,7 @@ class _StoreShell(Shell[Store]):
     def _is_running(self, join: Join) -> bool:
         """Whether the rank belongs to the present run, even if it has yet to hear of that."""
         run = self.machine.view.run
-        return run is not None and (
-            legs.is_same_run(join.cohort, run.id) or run.has_rank(join.rank, join.instance)
-        )
+        return run is not None and (join.cohort.is_same_run(run.id) or run.has_rank(join.rank, join.instance))
 
     def _send_away(self, link: Link) -> None:
         connection = self.connections[link]

@@ -13,6 +13,7 @@ from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import TimingSummary
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload, Pulse
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import campaign_messages, differences, documents, states, tasks
@@ -526,7 +527,7 @@ class Store(Machine):
             checkpoint=self._timestamps.latest_checkpoint,
             heard_leader=self.stand_in.heard_leader,
             hears_ranks=self._reachability.hears_ranks,
-            ending_run=self.view.placement.run if self._ranks.has_any_left else "",
+            ending_run=self.view.placement.run if self._ranks.has_any_left else NO_LEG,
             is_leaving=self.leaving,
             schedulers=self.view.placement.schedulers,
             doubted=[*self._reachability.pulses.doubted()],
@@ -564,8 +565,8 @@ class Store(Machine):
         placement, before = install.placement, self.view
         self._open_documents(placement)
         runs = {
-            name: before.runs.get(name) or documents.unpack(self._documents[name], Run)
-            for name in {placement.run, *(job.run for job in placement.running())} - {""}
+            leg: before.runs.get(leg) or documents.unpack(self._documents[str(leg)], Run)
+            for leg in {placement.run, *(job.run for job in placement.running())} - {NO_LEG}
         }
         view = self.view = View(placement, install.run_state, self.member.id, runs, self._specs)
         self.timings = TimingSummary()

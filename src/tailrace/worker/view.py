@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
 from tailrace.protocol.wire.messages import Key, Kind
 
@@ -35,7 +36,7 @@ class View:
         placement: Placement,
         run_state: RunState,
         member: str,
-        runs: Mapping[str, Run],
+        runs: Mapping[Leg, Run],
         specs: Mapping[int, JobSpec],
     ) -> None:
         """`runs` has the present run, and those of any draining jobs."""

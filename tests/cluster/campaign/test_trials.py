@@ -79,7 +79,7 @@ def test_a_forgotten_run_is_no_candidate_and_loses_no_file(cluster, client, tmp_
         assert run("forget", cluster.address, "edge", abandoned)[0] == 0
     assert files.read_history(tmp_path).segments[0].is_forgotten
     held = job.present_listing().history.snapshots
-    assert all(state.state_version < 4 for state in held if state.run == abandoned)
+    assert all(state.state_version < 4 for state in held if str(state.run) == abandoned)
     assert last_of(cluster, job, [6]) == (221, 0, [])
     job.save(tmp_path)
     assert folders <= {*tmp_path.glob("step-*")}

@@ -201,7 +201,7 @@ class Analysts:
             save = saving.save(job.directory, job.id, job.name, self.directory, None, keeps=True)
             saved = self.programs.call(save)
         checkpoints = (state for state in saved.snapshots if state.is_checkpoint)
-        new = {(legs.whole_run(state.run), state.step, state.analysis) for state in checkpoints} - self.saved
+        new = {(state.run.whole_run, state.step, state.analysis) for state in checkpoints} - self.saved
         self.saved |= new
         self.day.note(f"the recorder has saved {sorted(new)}")
 
@@ -226,7 +226,7 @@ class Analysts:
         while run is self.record.runs[-1] and any(node.alive for node in self.day.solver.nodes):
             with suppress(TimeoutError):
                 arrays = self.client.arrays(timeout=0.5)
-                if legs.whole_run(arrays["x"].timeline.run) in run.ids:
+                if arrays["x"].timeline.run.whole_run in run.ids:
                     return arrays
             self.programs.sleep(0.1)
         return None

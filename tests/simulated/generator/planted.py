@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tailrace.bridge.run.links import Links
 from tailrace.campaign import retention
 from tailrace.campaign.rechunk import Rechunk
-from tailrace.protocol.state import legs, lineage, parents, snapshots
+from tailrace.protocol.state import lineage, parents, snapshots
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.histories import Histories
@@ -22,7 +22,7 @@ def _with_states_of_unstarted_jobs(histories, campaign, reached, original=Histor
 
 def _deaf_to_later_legs_times(before, new, original=lineage._linked):
     linked = original(before, new)
-    return replace(linked, awaits_time=False) if legs.is_later_leg(new.run) else linked
+    return replace(linked, awaits_time=False) if new.run.is_later else linked
 
 
 def _latest_candidate(earlier, new, original=parents.candidates):

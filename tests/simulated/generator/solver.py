@@ -8,7 +8,6 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.arrays import assembly
-from tailrace.protocol.state import legs
 from tailrace.protocol.wire import messages as m
 from tests.simulated import particles
 from tests.simulated.generator.analyses import LENGTH, MOST_STEPS, PLACES, TOKENS
@@ -259,7 +258,7 @@ class Solver:
             put.verdicts = [receipt.status for receipt in self.receipts[step]]
 
     def _note_ids(self):
-        self.run.ids |= {legs.whole_run(rank.session.run) for rank in self.ranks.machines if rank.session}
+        self.run.ids |= {rank.session.run.whole_run for rank in self.ranks.machines if rank.session}
 
     def _await(self, holds, what):
         self._require(self.programs.wait_until(holds, PATIENCE_S), what)

@@ -278,7 +278,7 @@ def test_a_partial_state_goes_on_in_a_replacement_that_was_compiled_before_its_f
     assert story.world.run(30, lambda: story.placement.run)
     put(story, 2, waits=False)
     story.run.redistribute([0, 0, LENGTH])
-    assert story.world.run(30, lambda: "+" in story.placement.run)
+    assert story.world.run(30, lambda: story.placement.run.is_later)
     story.submit(sliced, compile_s=1.5)
     put(story, 40)
     story.run.end(killed=False)

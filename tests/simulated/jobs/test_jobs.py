@@ -10,6 +10,7 @@ import pytest
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents, tasks
@@ -168,7 +169,7 @@ def test_no_process_keeps_the_programs_of_a_job_that_is_over():
         return max(sum(map(len, holding.values())) for holding in held)
 
     story, table = Story(), np.random.default_rng(0).random(100_000)
-    x = source("", assemble(users.declarations(SIZE))["x"])
+    x = source(NO_LEG, assemble(users.declarations(SIZE))["x"])
     looked_up = x.sum(axis=1).apply(lambda total: table[total % len(table)], shape=(), dtype=float)
     submitter = users.Submitter(story.world, 200, compile_job("", {"entry": looked_up}, None))
     story.world.start("submitter200", submitter)

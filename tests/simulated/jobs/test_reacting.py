@@ -15,6 +15,7 @@ from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory, steering
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import PEEK_PRIORITY
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.jobs.holds import HOLD_TICKS
@@ -25,7 +26,7 @@ from tests.simulated.world import World
 
 SIZE = 5
 JOB = 100
-X = source("", assemble(users.declarations(SIZE))["x"])
+X = source(NO_LEG, assemble(users.declarations(SIZE))["x"])
 
 
 class Asker(Submitter):

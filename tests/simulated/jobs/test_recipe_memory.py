@@ -6,6 +6,7 @@ import pytest
 
 from tailrace.campaign import recipes
 from tailrace.graph import compile_job, source
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.scheduler.jobs.supervisor import Supervisor
@@ -72,7 +73,7 @@ def test_no_job_takes_its_room_while_it_is_compiled_for_the_next_run(story, monk
         second = story.open_run("second")
         assert story.world.run(30, lambda: compiled)
         run = story.cluster.scheduler.machine.registry.run
-        spec = compile_job("", {"sum": source("", run.layouts["x"]).sum(axis=1)}, None)
+        spec = compile_job("", {"sum": source(NO_LEG, run.layouts["x"]).sum(axis=1)}, None)
         rival = story.world.start("rival", Submitter(story.world, 200, spec, 1)).machine
         assert story.world.run(5, lambda: rival.done)
     assert rival.refusal.endswith("Or cancel 'kept'.")

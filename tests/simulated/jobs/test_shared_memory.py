@@ -7,6 +7,7 @@ import pytest
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory
+from tailrace.protocol.state.legs import NO_LEG
 from tests.simulated import users
 from tests.simulated.jobs.test_jobs import used
 from tests.simulated.scenario import MACHINE_BYTES
@@ -20,7 +21,7 @@ def little_memory_and_more_analyses():
     usual = users.job_spec
 
     def job_spec(size, names):
-        x = source("", assemble(users.declarations(size))["x"])
+        x = source(NO_LEG, assemble(users.declarations(size))["x"])
         more = {"sliver": x[:, 1:2].sum(axis=1), "long lag": (x * x.lag(9)).sum(axis=1)}
         return compile_job("", {names[0]: more[names[0]]}, None) if names[0] in more else usual(size, names)
 

@@ -12,6 +12,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import frames
 from tailrace.protocol.arrays.assembly import PackedDeclaration, pack
 from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
@@ -67,7 +68,7 @@ class Fuzzer(Machine):
             case inspect.BoolType():
                 return rng.random() < 0.5
             case inspect.StrType():
-                return rng.choice(["", "x", "mesh", "worker0", "sim0", placement.run, placement.run])
+                return rng.choice(["", "x", "mesh", "worker0", "sim0", *[placement.run.whole_run] * 2])
             case inspect.BytesType():
                 return rng.randbytes(3)
             case inspect.EnumType():
@@ -89,6 +90,8 @@ class Fuzzer(Machine):
                 length = rng.choice([1, 5, 2**40])
                 block = Block((length,), (0,), (rng.choice([0, length]),), "f4", static=rng.random() < 0.2)
                 return rng.choice([packed := pack({"x": block}), packed, self.mutate(packed)])
+            case inspect.StructType(cls=cls) if cls is Leg:
+                return Leg.named(self.draw(inspect.StrType()))
             case inspect.StructType():
                 return kind.cls(**{field.name: self.draw(field.type) for field in kind.fields})
         return None

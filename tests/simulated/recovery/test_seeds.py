@@ -16,6 +16,7 @@ from tailrace.executor import packing
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire.messages import StateCopies
 from tailrace.protocol.wire.states import Blob
 from tailrace.scheduler.jobs import resumption
@@ -208,7 +209,7 @@ def _nothing(step):
 @cache
 def _job_spec(size, names):
     """Every analysis is the running sum."""
-    x = source("", assemble(users.declarations(size))["x"])
+    x = source(NO_LEG, assemble(users.declarations(size))["x"])
     return compile_job("", {name: tailrace.scan(_accumulate, _nothing, x) for name in names}, None)
 
 

@@ -13,6 +13,7 @@ from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.legs import Leg
 from tailrace.simd import _native
 from tests.unit.analyses.test_analyses_pca import as_rows, field, weighted_batch
 from tests.unit.harness import Simulation, grid
@@ -272,7 +273,7 @@ def test_a_part_of_the_components_keeps_its_coordinates(method, shape):
 
 
 def unread(shape, splits):
-    return source("run", Layout("phi", shape, "float32", Decomposition.of(grid(shape, splits).items())))
+    return source(Leg("run"), Layout("phi", shape, "float32", Decomposition.of(grid(shape, splits).items())))
 
 
 def state_bytes(analyses):

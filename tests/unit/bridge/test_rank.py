@@ -25,6 +25,7 @@ from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.control.run_state import Offer, Schedule
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import TICK_S, DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -55,11 +56,11 @@ class Driven:
     """Rank 1 of 2, with the primary "old", the standby "standby", and yes votes on the offers."""
 
     def __init__(self, clauses=(WHOLE,), offers=(0,), buffer_bytes=None):
-        self.rank = Rank(m.Join("one", "", 1, 2, assembly.pack(BLOCKS), buffer_bytes, 0.2), BLOCKS)
+        self.rank = Rank(m.Join("one", NO_LEG, 1, 2, assembly.pack(BLOCKS), buffer_bytes, 0.2), BLOCKS)
         self.rank.lookup.learn(["lobby"])
         self.links, self.actions, self.epoch, self.serial = {}, [], 1, 0
         self.flush()
-        self.hear("lobby", m.Directions("run", 1, ["old", "standby"]))
+        self.hear("lobby", m.Directions(Leg("run"), 1, ["old", "standby"]))
         self.flush()
         self.hear("old", m.Assignment(1, 1, list(clauses)), Schedule(offers=list(offers)))
         self.flush()

@@ -13,6 +13,7 @@ from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.executor import packing
 from tailrace.protocol.control.job_records import recipe_document
 from tailrace.protocol.control.jobs import JobSpec, Steps
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
@@ -46,9 +47,16 @@ class Chain:
         """Returns the results of the next steps, and saves the state after them."""
         first, self.step = self.step, self.step + steps
         sim = harness.Simulation({"u": self._data}, split, times=self._times)
-        run = Run(f"from {first}", sim.layouts, [""] * sim.ranks, [None] * sim.ranks, 0.2, first_step=first)
+        run = Run(
+            Leg.named(f"from {first}"),
+            sim.layouts,
+            [""] * sim.ranks,
+            [None] * sim.ranks,
+            0.2,
+            first_step=first,
+        )
         before = self._history.segments
-        segments = [*before, Segment(run.id, first, self.step, before[-1].run if before else "")]
+        segments = [*before, Segment(run.id, first, self.step, before[-1].run if before else NO_LEG)]
         job, saved = self._compiled(analysis, run)
         spec = job.analyses[0]
         past = restore_sources.restore_source_of(first, spec, History(segments, saved.snapshots), None, first)
@@ -100,7 +108,7 @@ class Chain:
         order = campaign_messages.Compile(1, "job", run.id, None, str(self.directory), 1 << 30, 1)
         written = {"x": analysis} | self.others
         recipe = recipes.pack(lambda arrays: {name: build(arrays["u"]) for name, build in written.items()})
-        *_, (compiled, job) = answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
+        *_, (compiled, job) = answered(order, {recipe_document(1): recipe, str(run.id): documents.pack(run)})
         assert not compiled.error, compiled.error
         return documents.unpack(job, JobSpec), compiled.saved
 

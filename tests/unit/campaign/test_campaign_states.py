@@ -22,6 +22,7 @@ from tailrace.protocol.control.job_records import recipe_document
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts.changes import why_unfit
 from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
@@ -39,7 +40,7 @@ def compiled(analysis, split=(2, 2), shape=SHAPE, room_bytes=1 << 30, cluster=1)
         {"phi": tailrace.Block(shape, [a for a, _, _ in box], [b - a for a, b, _ in box], "float64")}
         for box in grid(shape, split).values()
     ]
-    run = Run("run", assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
+    run = Run(Leg("run"), assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
     order = campaign_messages.Compile(1, "job", run.id, None, "", room_bytes, cluster)
     return recipes.compile_recipe(recipes.pack(lambda arrays: {"x": analysis(arrays["phi"])}), run, order).job
 
@@ -190,14 +191,16 @@ def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
 
 
 def saved(run, step, line=1, is_checkpoint=True):
-    return Snapshot("x", None, line, run, 1, ord(run), step - 1, step, is_checkpoint, size_bytes=1000)
+    return Snapshot("x", None, line, Leg(run), 1, ord(run), step - 1, step, is_checkpoint, size_bytes=1000)
 
 
 @pytest.mark.parametrize(("room_bytes", "most"), [(None, 100), (10_000, 10), (1, 2)])
 def test_saved_states_are_thinned_evenly_and_the_latest_two_stay(room_bytes, most):
     kept = []
     for step in range(10, 4001, 10):
-        kept = retention.to_keep(History([Segment("a", 0, step)], [*kept, saved("a", step)]), {1}, room_bytes)
+        kept = retention.to_keep(
+            History([Segment(Leg("a"), 0, step)], [*kept, saved("a", step)]), {1}, room_bytes
+        )
     steps = [state.step for state in kept]
     assert (len(steps), steps[-2:]) == (most, [3990, 4000])
     assert most == 2 or max(np.diff([0, *steps])) <= 2.5 * 4000 / most
@@ -206,13 +209,19 @@ def test_saved_states_are_thinned_evenly_and_the_latest_two_stay(room_bytes, mos
 def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
     old = [saved("a", step) for step in (10, 20, 30)]
     new = [saved("b", step, line=2) for step in (10, 20, 30, 40, 50)]
-    kept = retention.to_keep(History([Segment("a", 0, 30), Segment("b", 0, 50)], old + new), {2}, 3000)
+    kept = retention.to_keep(
+        History([Segment(Leg("a"), 0, 30), Segment(Leg("b"), 0, 50)], old + new), {2}, 3000
+    )
     assert kept == [*old, new[0], *new[-2:]]
-    held_too = retention.to_keep(History([Segment("a", 0, 30), Segment("b", 0, 50)], old + new), {1, 2}, 3000)
+    held_too = retention.to_keep(
+        History([Segment(Leg("a"), 0, 30), Segment(Leg("b"), 0, 50)], old + new), {1, 2}, 3000
+    )
     assert held_too == kept  # A standing cluster still has the old line's states, and saves those as well.
-    again = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 0, 5)], kept)
+    again = History([Segment(Leg("a"), 0, 30), Segment(Leg("b"), 0, 50), Segment(Leg("c"), 0, 5)], kept)
     assert retention.to_keep(again, {3}, 3000) == kept
-    undone = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 30, 35, "a")], kept)
+    undone = History(
+        [Segment(Leg("a"), 0, 30), Segment(Leg("b"), 0, 50), Segment(Leg("c"), 30, 35, Leg("a"))], kept
+    )
     assert retention.to_keep(undone, {1}, 3000) == [*old, *new[-2:]]  # It may be another simulation.
 
 
@@ -222,7 +231,7 @@ def test_beside_a_slow_analysis_whole_checkpoints_stay_and_are_spread_evenly(beh
     for step in range(10, 1001, 10):
         slow = [replace(saved("a", step - 10 * behind, line=2), analysis="y", pipeline=1)]
         states = [*kept, saved("a", step), *(slow if slow[0].step > 0 else ())]
-        kept = retention.to_keep(History([Segment("a", 0, step)], states), {1, 2}, 24_000)
+        kept = retention.to_keep(History([Segment(Leg("a"), 0, step)], states), {1, 2}, 24_000)
     whole = sorted({s.step for s in kept if s.line == 1} & {s.step for s in kept if s.line == 2})
     assert len(kept) <= 24 and whole[-1] == slow[0].step
     assert max(np.diff([0, *whole])) <= 2.5 * 1000 / 10
@@ -230,26 +239,31 @@ def test_beside_a_slow_analysis_whole_checkpoints_stay_and_are_spread_evenly(beh
 
 def test_a_state_that_serves_another_analysis_checkpoint_stays_once_its_line_has_gone_on():
     skipping = replace(saved("a", 12, line=2, is_checkpoint=False), state_version=7)
-    kept = retention.to_keep(History([Segment("a", 0, 12)], [skipping, saved("a", 10)]), {1, 2}, None)
-    kept = retention.to_keep(History([Segment("a", 0, 30)], [*kept, saved("a", 30, line=2)]), {1, 2}, None)
+    kept = retention.to_keep(History([Segment(Leg("a"), 0, 12)], [skipping, saved("a", 10)]), {1, 2}, None)
+    kept = retention.to_keep(
+        History([Segment(Leg("a"), 0, 30)], [*kept, saved("a", 30, line=2)]), {1, 2}, None
+    )
     assert {state.line for state in kept if state.is_exact_for(10)} == {1, 2}
 
 
 def test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows():
     segments = [
-        Segment("a", 0, 30),
-        Segment("b", 20, 30, "a"),
-        Segment("c", 30, 30, "a", awaits_time=True),
+        Segment(Leg("a"), 0, 30),
+        Segment(Leg("b"), 20, 30, Leg("a")),
+        Segment(Leg("c"), 30, 30, Leg("a"), awaits_time=True),
     ]
     states = [saved("a", 20), saved("a", 30), saved("b", 30)]
     assert retention.to_keep(History(segments, states), {1}, 1) == states
 
 
 def test_an_orphans_candidates_stay_until_the_analyst_has_chosen():
-    runs = [Segment("a", 0, 40), Segment("b", 0, 40), Segment("c", 10, 15, is_orphan=True)]
-    states, after = [saved(run, step) for run in "ab" for step in (10, 20, 30, 40)], Segment("d", 40, 45, "a")
+    runs = [Segment(Leg("a"), 0, 40), Segment(Leg("b"), 0, 40), Segment(Leg("c"), 10, 15, is_orphan=True)]
+    states, after = (
+        [saved(run, step) for run in "ab" for step in (10, 20, 30, 40)],
+        Segment(Leg("d"), 40, 45, Leg("a")),
+    )
     assert {saved("a", 10), saved("b", 10)} <= set(retention.to_keep(History([*runs, after], states), {1}, 1))
-    runs[-1] = replace(runs[-1], follows="a")
+    runs[-1] = replace(runs[-1], follows=Leg("a"))
     kept = retention.to_keep(History([*runs, after], states), {1}, 1)
     assert {state.step for state in kept} == {30, 40}
 
@@ -259,7 +273,7 @@ def test_the_checkpoints_stay_even_where_one_analysis_has_none():
     for step in range(10, 1001, 10):
         other = [] if 100 < step < 700 else [replace(saved("a", step, line=2), analysis="y", pipeline=1)]
         states = [*kept, saved("a", step), *other]
-        kept = retention.to_keep(History([Segment("a", 0, step)], states), {1, 2}, 20_000)
+        kept = retention.to_keep(History([Segment(Leg("a"), 0, step)], states), {1, 2}, 20_000)
     assert max(np.diff([0, *(state.step for state in kept if state.line == 1)])) <= 2.5 * 1000 / 10
 
 
@@ -276,7 +290,7 @@ def test_a_wrong_first_step_does_not_thin_out_the_true_state(
     first_step, first_time, is_leftoverd, is_followed
 ):
     kept = timed_states("a", (20, 30))
-    true, segments = kept[-1], [Segment("a", 0, 30), Segment("b", first_step, first_step, "a")]
+    true, segments = kept[-1], [Segment(Leg("a"), 0, 30), Segment(Leg("b"), first_step, first_step, Leg("a"))]
     kept = retention.to_keep(History(segments, kept), {1}, 1)
     assert true in kept
     shift, steps = first_time - first_step, [first_step + 5, first_step + 10, first_step + 15]
@@ -284,13 +298,19 @@ def test_a_wrong_first_step_does_not_thin_out_the_true_state(
         (), tuple(snapshots.Moment(step, step + shift) for step in (first_step, steps[-1]))
     )
     segments[-1] = replace(segments[-1], clock=clock, end=steps[-1])
-    segments += [Segment("c", steps[-1], steps[-1], "b", snapshots.Clock((), clock.times[1:]))] * is_followed
+    segments += [
+        Segment(Leg("c"), steps[-1], steps[-1], Leg("b"), snapshots.Clock((), clock.times[1:]))
+    ] * is_followed
     kept = retention.to_keep(History(segments, kept + timed_states("b", steps, shift)), {1}, 1)
-    assert [state for state in kept if state.run == "a"] == [true] * is_leftoverd
+    assert [state for state in kept if state.run == Leg("a")] == [true] * is_leftoverd
 
 
 def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one_more_run():
-    segments = [Segment("a", 0, 45), Segment("b", 20, 45, "a"), Segment("c", 40, 55, "b")]
+    segments = [
+        Segment(Leg("a"), 0, 45),
+        Segment(Leg("b"), 20, 45, Leg("a")),
+        Segment(Leg("c"), 40, 55, Leg("b")),
+    ]
     ends = [
         saved(run, step, is_checkpoint=False) for run, step in (("a", 45), ("b", 45), ("c", 52), ("c", 55))
     ]
@@ -319,7 +339,7 @@ def test_the_last_states_of_edited_analyses_take_no_room_from_the_others(room_by
     kept = []
     for step in range(10, 1801, 10):
         edited = replace(saved("a", step, line=2 + (step - 10) // 30), analysis="y", pipeline=1)
-        history = History([Segment("a", 0, step)], [*kept, saved("a", step), edited])
+        history = History([Segment(Leg("a"), 0, step)], [*kept, saved("a", step), edited])
         kept = retention.to_keep(history, {1, edited.line}, room_bytes)
     assert sum(state.line == 1 for state in kept) >= least
     assert {state.step for state in kept if state.line == 2} >= {20, 30}
@@ -335,14 +355,16 @@ def test_a_restart_is_compiled_for_the_method_of_its_own_simulation(tmp_path):
     history = History([], [])
     for number, (name, method) in enumerate([("production", "auto"), ("trial", "full")]):
         made = compiled(pod(method), (1, 1), shape).analyses[0].states.signature
-        history.segments.append(Segment(name, 0, 1, simulation=name))
-        history.snapshots.append(Snapshot("x", made, number, name, number, number, 0, 1, True, folder=name))
+        history.segments.append(Segment(Leg(name), 0, 1, simulation=name))
+        history.snapshots.append(
+            Snapshot("x", made, number, Leg(name), number, number, 0, 1, True, folder=name)
+        )
     (tmp_path / files.MANIFEST).write_bytes(encode_history(history))
     layouts = assemble([{"phi": tailrace.Block(shape, (0, 0), shape, "float64")}])
-    run = Run("restart", layouts, [""], [None], 0.2, first_step=1, simulation="production")
+    run = Run(Leg("restart"), layouts, [""], [None], 0.2, first_step=1, simulation="production")
     order = campaign_messages.Compile(1, "job", run.id, None, str(tmp_path), 1 << 30, 1)
     recipe = recipes.pack(lambda arrays: {"x": pod("auto")(arrays["phi"])})
-    *_, (_, job) = answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
+    *_, (_, job) = answered(order, {recipe_document(1): recipe, str(run.id): documents.pack(run)})
     sketch, full = (state.signature.shapes for state in history.snapshots)
     assert documents.unpack(job, JobSpec).analyses[0].states.signature.shapes == sketch != full
 
@@ -379,7 +401,13 @@ def test_a_sample_has_its_coverage(number, failed):
 def test_an_earlier_checkpoint_of_format_1_has_the_same_first_step_as_the_later_one():
     (analysis,) = compiled(lambda x: average(x[5::3])).analyses
     new = analysis.states.signature
-    old = Snapshot("x", snapshots.Signature("", new.grid, new.shapes), 1, "a", 1, 1, 8, 10, True, since=0)
-    resumed = Snapshot("x", new, 1, "b", 2, 2, 23, 25, False, since=5)
-    runs = [Segment("a", 0, 20), Segment("b", 20, 25, "a"), Segment("c", 10, 10, "a")]
+    old = Snapshot(
+        "x", snapshots.Signature("", new.grid, new.shapes), 1, Leg("a"), 1, 1, 8, 10, True, since=0
+    )
+    resumed = Snapshot("x", new, 1, Leg("b"), 2, 2, 23, 25, False, since=5)
+    runs = [
+        Segment(Leg("a"), 0, 20),
+        Segment(Leg("b"), 20, 25, Leg("a")),
+        Segment(Leg("c"), 10, 10, Leg("a")),
+    ]
     assert restore_source_of(3, analysis, History(runs, [old, resumed]), None, 10).origin.since == 5

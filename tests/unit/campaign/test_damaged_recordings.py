@@ -16,6 +16,7 @@ import tailrace
 from tailrace import storage
 from tailrace.dashboard.replay import RecordedResults
 from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import datasets
 from tailrace.recording.reading import read_datasets
@@ -208,7 +209,7 @@ def record_with(directory, change_before):
     job = Job("a", {"x": ok(map(value_at, range(8)))}, {"profile": RADIUS}, batch=1)
     reading = Reading(on_progress=lambda: change_before.pop(reading.next_step, lambda: None)())
     with Recorder(directory) as recorder:
-        recorder.note_runs([Segment("a", 0, 0)])
+        recorder.note_runs([Segment(Leg("a"), 0, 0)])
         recorder.record(job, "x", Steps(), reading)
 
 

@@ -16,6 +16,7 @@ from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.cli import submit
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording.captures import CaptureSaver
@@ -61,7 +62,7 @@ def test_a_state_is_given_up_only_if_it_stays_unreadable(fail, ending, at_open, 
 def test_a_recipe_waits_for_the_list_of_states_however_long_that_fails(fail):
     fail(files.MANIFEST, 1000)
     blocks = [{"phi": Block((6, 4), (0, 0), (6, 4), "float64")}]
-    run, helper = documents.Run("run", assemble(blocks), [""], [None], 0.2), HelperTask()
+    run, helper = documents.Run(Leg("run"), assemble(blocks), [""], [None], 0.2), HelperTask()
     (ask,) = helper.receive(campaign_messages.Compile(1, "job", run.id, None, str(SAMPLE), 1 << 30, 1), b"")
     (ask,) = helper.receive(ask[0], recipes.pack(lambda arrays: {"x": arrays["phi"]}))
     ((answer, _),) = helper.receive(ask[0], documents.pack(run))
@@ -113,7 +114,7 @@ def test_a_state_that_a_save_has_just_dropped_hides_no_other_from_the_compiler(t
     chain = Chain(tmp_path)
     chain.run(one_element, (4,))
     sim, history = Simulation({"u": np.zeros((1, 36, 6))}, (2,)), files.read_history(tmp_path)
-    run = Run("next", sim.layouts, [""] * sim.ranks, [None] * sim.ranks, 0.2, first_step=3)
+    run = Run(Leg("next"), sim.layouts, [""] * sim.ranks, [None] * sim.ranks, 0.2, first_step=3)
     (state,) = history.snapshots
     chain._write(replace(history, snapshots=[replace(state, folder=str(tmp_path / f"step-1-{0:012}"))]))
     running = replace(state, state_version=0)  # The cluster knows a running analysis by its first step.

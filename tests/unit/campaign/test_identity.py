@@ -25,6 +25,7 @@ from tailrace.executor.copies.taking import Copy
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
 from tailrace.protocol.restarts import adoption, changes, reads
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
@@ -42,15 +43,15 @@ def analyses(arrays):
 
 def analysis_of(packed, cluster=1, **labels):
     blocks = [{"phi": tailrace.Block((4,), (0,), (4,), "float64", **labels)}]
-    run = Run("run", assemble(blocks), [""], [None], 0.2)
+    run = Run(Leg("run"), assemble(blocks), [""], [None], 0.2)
     order = campaign_messages.Compile(cluster, "job", run.id, None, "", 1 << 30, cluster)
     return recipes.compile_recipe(packed, run, order).job.analyses[0]
 
 
 def history_of(signature):
     return History(
-        [Segment("a", 0, 5), Segment("b", 5, 5, "a")],
-        [Snapshot("x", signature, 1, "a", 1, 1, 4, 5, True, since=0)],
+        [Segment(Leg("a"), 0, 5), Segment(Leg("b"), 5, 5, Leg("a"))],
+        [Snapshot("x", signature, 1, Leg("a"), 1, 1, 4, 5, True, since=0)],
     )
 
 
@@ -328,7 +329,7 @@ def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
     history = history_of(replace(sine.states.signature, scans="", labels="", whole=""))
     first = restore_sources.restore_source_of(2, sine, history, None, 5)
     assert first.origin and "format 1" in first.remark
-    history.snapshots.append(Snapshot("x", first.signature, first.line, "b", 2, 2, 9, 10, True))
+    history.snapshots.append(Snapshot("x", first.signature, first.line, Leg("b"), 2, 2, 9, 10, True))
     assert restore_sources.restore_source_of(3, sine, history, None, 5).origin
     assert not restore_sources.restore_source_of(3, cosine, history, None, 5).origin
 
@@ -479,7 +480,7 @@ def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks(other_b
     def after(f, cut, earlier=None):
         spans = (0, cut), (cut, 8 - cut)
         blocks = [{"phi": tailrace.Block((8,), (start,), (n,), "float64")} for start, n in spans]
-        run = Run("run", assemble(blocks), ["", ""], [None, None], 0.2)
+        run = Run(Leg("run"), assemble(blocks), ["", ""], [None, None], 0.2)
         states = history_of(earlier.states.signature).snapshots if earlier else []
         order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=states)
         recipe = recipes.pack(
@@ -512,7 +513,7 @@ def test_a_state_of_particles_serves_any_number_of_ranks():
     recipe = recipes.pack(lambda arrays: {"x": tailrace.time_average(arrays["e"]["w"].sum())})
 
     def on(ranks, earlier):
-        run = Run("run", simulation(ranks=ranks).layouts, [""] * ranks, [None] * ranks, 0.2)
+        run = Run(Leg("run"), simulation(ranks=ranks).layouts, [""] * ranks, [None] * ranks, 0.2)
         order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=earlier)
         return recipes.compile_recipe(recipe, run, order).job.analyses[0]
 
@@ -708,11 +709,20 @@ def test_a_changed_file_does_not_bring_back_an_older_releases_state_of_the_same_
     analysis, gain = compiled(tailrace.time_average).analyses[0], reads.Subject("file", "gain.txt")
     signature = analysis.states.signature
     history = History(
-        [Segment("a", 0, 5), Segment("b", 5, 10, "a"), Segment("c", 10, 10, "b")],
+        [Segment(Leg("a"), 0, 5), Segment(Leg("b"), 5, 10, Leg("a")), Segment(Leg("c"), 10, 10, Leg("b"))],
         [
-            Snapshot("x", replace(signature, marks=()), 1, "a", 1, 1, 4, 5, True, since=0),
+            Snapshot("x", replace(signature, marks=()), 1, Leg("a"), 1, 1, 4, 5, True, since=0),
             Snapshot(
-                "x", replace(signature, reads=reads.pack({gain: "1"})), 1, "b", 2, 2, 9, 10, True, since=0
+                "x",
+                replace(signature, reads=reads.pack({gain: "1"})),
+                1,
+                Leg("b"),
+                2,
+                2,
+                9,
+                10,
+                True,
+                since=0,
             ),
         ],
     )
@@ -722,7 +732,7 @@ def test_a_changed_file_does_not_bring_back_an_older_releases_state_of_the_same_
 
 
 def test_an_analysis_whose_first_step_has_yet_to_come_does_not_say_that_it_lacks_a_state():
-    history = History([Segment("a", 0, 5), Segment("b", 5, 5, "a")], [])
+    history = History([Segment(Leg("a"), 0, 5), Segment(Leg("b"), 5, 5, Leg("a"))], [])
     for first, is_whole in (4, False), (5, True):
         late = compiled(lambda x, first=first: tailrace.time_average(x[first:])).analyses[0]
         assert restore_sources.restore_source_of(2, late, history, None, 5).is_whole == is_whole

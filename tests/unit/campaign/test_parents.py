@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.restarts import orphans
 from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Moment, Segment
 from tests.unit.campaign.test_lineage import checkpoint, restarted, timed
 
@@ -25,7 +26,7 @@ def after_first_time(runs, first_step, time=None, **facts):
 
 def parent(runs, first_step, time=None, **facts):
     """It is empty for an orphan."""
-    return after_first_time(runs, first_step, time, **facts)[-1].parent
+    return str(after_first_time(runs, first_step, time, **facts)[-1].parent)
 
 
 PRODUCTION = ran("a", 0, 40, (30, 40))
@@ -180,7 +181,7 @@ def test_a_name_is_a_history(runs, name, first_step, follows):
 
 
 def test_a_run_of_another_name_is_no_restart_of_ranks_that_were_given_up():
-    sequel = replace(SCAN[0], run="c", first_step=20)
+    sequel = replace(SCAN[0], run=Leg("c"), first_step=20)
     assert not lineage.was_restarted(History(SCAN), sequel, 0)
     assert lineage.was_restarted(History([SCAN[0], replace(SCAN[1], simulation="A")]), sequel, 0)
 
@@ -191,19 +192,19 @@ def test_a_run_of_another_name_is_no_restart_of_ranks_that_were_given_up():
 @pytest.mark.parametrize("restart", [40, 60])
 def test_a_run_that_has_put_no_step_displaces_nothing(first_step, unserved, legs, restart):
     first = ran("e", first_step, first_step, (), "a", unserved=unserved, has_ended=legs == 1)
-    empty = [first, replace(first, run="e+1", follows="e", has_ended=True)][:legs]
+    empty = [first, replace(first, run=Leg("e", 1), follows=Leg("e"), has_ended=True)][:legs]
     assert parent([PRODUCTION, *empty], restart, restart) == "a"
 
 
 @pytest.mark.parametrize(("arrays", "follows"), [("own", ""), ("other", "a")])
 def test_a_rollback_without_a_job_may_have_written_the_checkpoint_unless_it_is_a_stranger(arrays, follows):
-    refused = Segment("b", 10, 45, "a", arrays=arrays, unserved=True, has_ended=True)
+    refused = Segment(Leg("b"), 10, 45, Leg("a"), arrays=arrays, unserved=True, has_ended=True)
     assert parent([PRODUCTION, refused], 40, 40, arrays="own") == follows
 
 
 def test_a_run_that_was_noted_without_the_directory_in_view_is_linked_to_its_runs():
-    noted = Segment("c", 40, 40, unserved=True, stated_parent="id-b")
-    assert lineage.merged_segments(History(BLOW_UP), [noted])[-1].follows == "b"
+    noted = Segment(Leg("c"), 40, 40, unserved=True, stated_parent="id-b")
+    assert lineage.merged_segments(History(BLOW_UP), [noted])[-1].follows == Leg("b")
 
 
 @pytest.mark.parametrize(("first_step", "follows"), [(40, "b"), (20, "a"), (10, "a"), (90, "b")])
@@ -250,8 +251,8 @@ def test_an_orphan_is_told_why_and_how_to_go_on(runs, facts, time, words):
 
 @pytest.mark.parametrize(("runs", "time"), [(BLOW_UP, 40), ([PRODUCTION], 0), (SCAN, 40)])
 def test_an_orphan_goes_on_from_the_run_whose_state_it_adopts(runs, time):
-    history = History(lineage.adopting(restarted(History(runs), 40).segments, {"a"}))
-    assert lineage.decided(history, Moment(40, time)).segments[-1].follows == "a"
+    history = History(lineage.adopting(restarted(History(runs), 40).segments, {Leg("a")}))
+    assert lineage.decided(history, Moment(40, time)).segments[-1].follows == Leg("a")
 
 
 @pytest.mark.parametrize(
@@ -266,8 +267,10 @@ def test_a_sole_candidate_goes_on_unless_the_times_contradict_it(time, follows):
 @pytest.mark.parametrize("leg_step", [40, 41])
 def test_the_first_time_has_its_say_in_whichever_leg_it_comes(time, ancestry, leg_step):
     history = History(after_first_time([PRODUCTION], 40, launch="id-c"))
-    history = lineage.with_run(history, Segment("c+1", leg_step, leg_step, unserved=True, launch="id-c"))
-    assert list(snapshots.surviving(lineage.decided(history, Moment(41, time)).segments)) == ancestry
+    history = lineage.with_run(
+        history, Segment(Leg("c", 1), leg_step, leg_step, unserved=True, launch="id-c")
+    )
+    assert [*map(str, snapshots.surviving(lineage.decided(history, Moment(41, time)).segments))] == ancestry
 
 
 @pytest.mark.parametrize(("time", "follows"), [(29, ""), (29.5, ""), (38, "b"), (39, "b"), (39.5, "b")])
@@ -279,8 +282,8 @@ def test_the_leap_of_a_run_with_a_stale_first_step_is_no_time_step(time, follows
 @pytest.mark.parametrize(("time", "follows"), [(11, "a"), (0, "")])
 def test_the_states_have_the_times_that_older_releases_did_not_note_for_the_runs(time, follows):
     state = replace(checkpoint("a", 11), since=0, times=snapshots.Times(0, 10))
-    history = restarted(History([Segment("a", 0, 25)], [state]), 11)
-    assert lineage.decided(history, Moment(11, time)).segments[-1].parent == follows
+    history = restarted(History([Segment(Leg("a"), 0, 25)], [state]), 11)
+    assert lineage.decided(history, Moment(11, time)).segments[-1].parent == Leg(follows)
 
 
 @pytest.mark.parametrize("checkpoints", [(), (100,), (10, 100)])
@@ -309,5 +312,9 @@ def test_a_clock_that_runs_backwards_contradicts_nothing():
 
 def test_a_run_without_times_keeps_its_parent():
     """Its times were all NaN."""
-    runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("d", 10, 15, "a")]
+    runs = [
+        timed("a", 0, range(10), (10,)),
+        timed("b", 0, range(10, 20), (10,)),
+        Segment(Leg("d"), 10, 15, Leg("a")),
+    ]
     assert parent(runs, 15, 15) == "d"

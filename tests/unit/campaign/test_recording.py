@@ -24,6 +24,7 @@ from tailrace.client.tables import to_xarray
 from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording.recorder import LOCK, Reading, Recorder
@@ -74,8 +75,10 @@ def ok(values, first=0):
 
 def record(directory, job, first_step=0, follows="", asked={}, simulation=""):  # noqa: B006
     with Recorder(directory) as recorder:
-        if not recorder.has_runs([job.run]):
-            recorder.note_runs([Segment(job.run, first_step, first_step, follows, simulation=simulation)])
+        if not recorder.has_runs([run := Leg.named(job.run)]):
+            recorder.note_runs(
+                [Segment(run, first_step, first_step, Leg.named(follows), simulation=simulation)]
+            )
         for name in job.analyses:
             recorder.record(job, name, asked.get(name, Steps()), Reading())
 
@@ -559,7 +562,7 @@ def test_a_leg_whose_first_result_comes_after_the_next_legs_gets_its_rows(tmp_pa
 
 def test_an_analysis_that_hangs_at_its_first_step_has_missed_rows(tmp_path):
     with Recorder(tmp_path) as recorder:
-        recorder.note_runs([Segment("a", 0, 2), Segment("b", 2, 2, "a")])
+        recorder.note_runs([Segment(Leg("a"), 0, 2), Segment(Leg("b"), 2, 2, Leg("a"))])
         for job in Job("a", {"x": []}), Job("b", {"x": ok([2], 2)}):
             recorder.record(job, "x", Steps(), Reading())
     assert list(tailrace.open_results(tmp_path)["x"].status.values) == ["missed", "missed", "ok"]
@@ -600,7 +603,7 @@ def test_a_damaged_file_is_named_and_stops_no_later_recorder(tmp_path, caplog, f
     record(tmp_path, Job("a", {"x": ok([0.0, 1.0]), "y": ok([0.0, 1.0])}))
     (tmp_path / file).write_bytes((tmp_path / file).read_bytes()[:12])
     with Recorder(tmp_path) as recorder:
-        recorder.note_runs([Segment("a", 0, 2)])
+        recorder.note_runs([Segment(Leg("a"), 0, 2)])
     record(tmp_path, Job("b", {"x": ok([2.0], 2), "y": ok([2.0], 2)}), first_step=2)
     found = tailrace.open_results(tmp_path)
     assert (list(found["y"].value), found["x"].value.sel(step=2)) == ([0, 1, 2], 2)
@@ -609,7 +612,7 @@ def test_a_damaged_file_is_named_and_stops_no_later_recorder(tmp_path, caplog, f
 
 def test_a_directory_that_is_moved_away_is_begun_again_as_a_recording(tmp_path):
     with Recorder(kept := tmp_path / "kept") as recorder:
-        recorder.note_runs([Segment("a", 0, 0)])
+        recorder.note_runs([Segment(Leg("a"), 0, 0)])
         recorder.record(Job("a", {"x": ok([0])}), "x", Steps(), Reading())
         kept.rename(tmp_path / "moved")
         recorder.record(Job("a", {"x": ok([0, 1])}), "x", Steps(), Reading())
@@ -627,7 +630,7 @@ def test_the_check_for_lost_rows_does_not_wait_for_an_append(tmp_path, monkeypat
         fsync(descriptor)
 
     with ThreadPoolExecutor(1) as saver, Recorder(kept := tmp_path / "kept") as recorder:
-        recorder.note_runs([Segment("a", 0, 0)])
+        recorder.note_runs([Segment(Leg("a"), 0, 0)])
         recorder.record(Job("a", {"x": ok([0])}), "x", Steps(), reading)
         older = shutil.copytree(kept / "x.zarr", tmp_path / "older")
         with monkeypatch.context() as patch:

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.state import lineage, side_states
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 
 
@@ -15,13 +16,14 @@ class Memory:
     def __init__(self, checkpoints=2):
         self.history, self.saved, self._checkpoints = History(), set(), checkpoints
 
-    def run(self, run, steps, marks=(), **facts):
+    def run(self, run, steps, marks=(), follows="", **facts):
         """Returns at how many checkpoints the run was to keep its state."""
-        segments = [*self.history.segments, Segment(run, steps.start, steps.stop, **facts)]
+        run, follows = Leg(run), Leg(follows)
+        segments = [*self.history.segments, Segment(run, steps.start, steps.stop, follows, **facts)]
         origins = [
             replace(state, is_checkpoint=True)
             for state in self.history.snapshots
-            if state.run == facts.get("follows") and state.is_exact_for(steps.start)
+            if state.run == follows and state.is_exact_for(steps.start)
         ]
         self._prune(History(segments, [*self.history.snapshots, *origins]))
         places = side_states.checkpoint_places(self.history, "x", self._checkpoints, self.saved)
@@ -42,7 +44,7 @@ class Memory:
 
     @property
     def kept(self):
-        return {(state.run, state.step) for state in self.history.snapshots}
+        return {(str(state.run), state.step) for state in self.history.snapshots}
 
 
 @pytest.mark.parametrize(
@@ -83,7 +85,9 @@ def test_a_chain_keeps_its_last_place_through_any_number_of_rollbacks():
     memory, places = Memory(), []
     memory.run("0", range(20), (10, 20))
     for number in range(1, 8):
-        first = min(s.step for s in memory.history.snapshots if s.run == str(number - 1) and s.is_checkpoint)
+        first = min(
+            s.step for s in memory.history.snapshots if s.run == Leg(str(number - 1)) and s.is_checkpoint
+        )
         steps, marks = range(first, first + 20), (first + 10, first + 20)
         places.append(memory.run(str(number), steps, marks, follows=str(number - 1)))
     assert places == [2, 2, 2, 1, 1, 1, 1]
@@ -127,7 +131,7 @@ def test_the_oldest_line_keeps_its_last_checkpoint_when_only_one_place_is_left()
         memory.run(run, range(20), (10, 20))
     memory.run("c", range(20, 30), (30,), follows="a")
     assert side_states.checkpoint_places(memory.history, "x", 1, set()) == 1
-    assert {(state.run, state.step) for state in side_states.worth_keeping(memory.history, "x", 1)} == {
+    assert {(str(state.run), state.step) for state in side_states.worth_keeping(memory.history, "x", 1)} == {
         ("c", 30)
     }
 
@@ -138,14 +142,16 @@ def test_no_run_of_a_random_campaign_takes_a_marked_state_of_another_name(checkp
         random, memory = Random(seed), Memory(checkpoints)
         for number in range(12):
             marked = [state for state in memory.history.snapshots if state.is_checkpoint]
-            names = {run.run: run.simulation for run in memory.history.segments}
+            names = {str(run.run): run.simulation for run in memory.history.segments}
             name, first, follows = random.choice("ABC"), 0, ""
             if marked and random.random() < 0.6:
                 origin = random.choice(marked)
-                first, follows = origin.step, origin.run
+                first, follows = origin.step, str(origin.run)
             steps = range(first, first + random.randrange(8))
             marks = [step + 1 for step in steps if random.random() < 0.4]
             places = memory.run(str(number), steps, marks, follows=follows, simulation=name)
-            assert {(state.run, state.step) for state in marked if names[state.run] != name} <= memory.kept
+            assert {
+                (str(state.run), state.step) for state in marked if names[str(state.run)] != name
+            } <= memory.kept
             assert {(str(number), step) for step in marks[::-1][:places]} <= memory.kept
             assert places or names.get(follows) != name

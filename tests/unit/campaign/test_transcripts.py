@@ -27,6 +27,7 @@ from tailrace.graph import compile_job
 from tailrace.graph.compile.borrowing import borrow
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.state.legs import Leg
 from tests.unit.harness import Simulation
 
 PHI = np.random.default_rng(0).random((2, 6, 6))
@@ -37,7 +38,7 @@ def square_grid(splits):
     """It also serves as its run, of which a transcript needs only the id and the layouts."""
     sim = Simulation({"phi": PHI}, splits)
     sim.layouts["phi"] = replace(sim.layouts["phi"], labels=Labels(("r", "z"), {"r": tuple(RADIUS.tolist())}))
-    sim.id = "run"
+    sim.id = Leg("run")
     return sim
 
 
@@ -46,7 +47,7 @@ def first_phi(splits=(2,)):
 
 
 def packed(analyses):
-    job = Transcript(analyses).added_to(JobSpec("job", "run", None, [], 0))
+    job = Transcript(analyses).added_to(JobSpec("job", Leg("run"), None, [], 0))
     return job.transcript, [*job.transcript_tables.values()]
 
 
@@ -86,7 +87,7 @@ def test_coordinates_that_were_taken_as_fixed_still_fail_a_shifted_step():
 
 def test_an_elementwise_function_of_particles_is_replayed():
     first_leg, sim = (Simulation({"e": [{"w": RADIUS}]}, (ranks,)) for ranks in (2, 3))
-    first_leg.id = "run"
+    first_leg.id = Leg("run")
     total = noting.noted_arrays(first_leg)["e"]["w"].map(lambda w: 2 * w, elementwise=True).sum()
     np.testing.assert_allclose(sim.values(replayed(packed({"x": total}), sim)["x"]), [2 * RADIUS.sum()])
 
@@ -350,7 +351,7 @@ def test_a_peek_of_a_later_leg_is_traced_as_the_job_was():
     def scanned(phi):
         return tailrace.scan(lambda total, step: (total + step,) * 2, da.zeros_like, phi)
 
-    (leg := square_grid((3, 2))).id = "run+1"
+    (leg := square_grid((3, 2))).id = Leg("run", 1)
     as_job = transcripts.rebuilt({"x": scanned(first_phi())}, leg)["x"]
     fresh = scanned(noting.noted_arrays(leg)["phi"])
     assert borrow(leg.compile(fresh), 1, leg.compile(as_job)) is None

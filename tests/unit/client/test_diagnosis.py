@@ -13,6 +13,7 @@ from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
 from tailrace.protocol.control.status import RunStatus, Silence, Status, WorkerStatus
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.wire.executor_stats import ExecutorStats, pack
 from tailrace.protocol.wire.messages.reading import WorkerStats
 from tests.unit.scheduler.test_budget import MB, placed
@@ -29,11 +30,11 @@ def diagnose(where=(), executor=None, link=None, behind=5, period_s=1.0, stride=
     """Two jobs are equally far behind. The workers in `where` have other figures, for the second job."""
     pipelines = [Pipeline(number, "a", Steps(stride=stride), 0, coordinators=[0, 1]) for number in (1, 2)]
     jobs = [
-        JobEntry(pipeline.id, name, "run", "running", 0, 0.0, [pipeline])
+        JobEntry(pipeline.id, name, Leg("run"), "running", 0, 0.0, [pipeline])
         for pipeline, name in zip(pipelines, ["first", "second"], strict=True)
     ]
     members = [Member(str(number), "tcp://host:1", f"cn{number}", 0, 0) for number in ALL]
-    placement = Placement(members=members, primaries=[*ALL] * 4, run="run", jobs=jobs)
+    placement = Placement(members=members, primaries=[*ALL] * 4, run=Leg("run"), jobs=jobs)
     placement = replace(placement, speeds=[0.25 if worker in relieved else 1.0 for worker in ALL])
     cursor = Cursor(0, Watermark(REACHED - behind * stride))
     run_state = RunState(Schedule(reached=REACHED), cursors={1: cursor, 2: cursor})
@@ -129,7 +130,7 @@ def test_a_worker_that_was_found_dead_after_the_placement_degrades_nothing(is_si
     async def describe_once(with_run_state):
         return SimpleNamespace(run_state=None, waiting_for="", absent=silent)
 
-    placement = replace(placement, absent=[gone], run="")
+    placement = replace(placement, absent=[gone], run=NO_LEG)
     directory = SimpleNamespace(timeout_s=0, placement=placement, probe=probe, describe_once=describe_once)
     assert ("are silent" in asyncio.run(Survey(directory).status()).degradation) == is_silent
 

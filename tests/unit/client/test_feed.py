@@ -10,6 +10,7 @@ from tailrace.client.feed.state_machine import JobFeed
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, KeptTranscript, Span
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement, Watermark
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.protocol.wire import messages as m
 
@@ -18,7 +19,7 @@ OLD, NEW = 1, 2
 
 def program(number, run, job=OLD, analyses="x", steps=None, **options):
     pipelines = [Pipeline(number + n, name, steps or Steps(), 1) for n, name in enumerate(analyses)]
-    return JobEntry(number, "edge", run, "running", 0, 0, pipelines, version=job, **options)
+    return JobEntry(number, "edge", Leg.named(run), "running", 0, 0, pipelines, version=job, **options)
 
 
 def recipe(*spans, job=OLD, ending=None, segments=(), **options):
@@ -31,10 +32,10 @@ def placed(recipes, *programs, epoch=1):
     """A span's program is listed unless it is forgotten."""
     versions = [version for record in recipes for version in record.versions]
     records = [replace(record, versions=versions) for record in recipes[-1:]]
-    return Placement(epoch, run=programs[-1].run if programs else "", records=records, jobs=[*programs])
+    return Placement(epoch, run=programs[-1].run if programs else NO_LEG, records=records, jobs=[*programs])
 
 
-DICT = recipe(Span(0, "a", 0, job=10), job=10, is_dict=True)
+DICT = recipe(Span(0, Leg("a"), 0, job=10), job=10, is_dict=True)
 
 
 class Reader:
@@ -96,7 +97,10 @@ def test_the_end_of_a_leg_is_not_taken_for_the_end_of_a_dict():
     reader = Reader(job=10)
     reader.see([DICT], program(10, "a", job=10))
     assert reader.hear(10, [0], ended=True, has_next_leg=True, epoch=2) == [] and reader.feed.wants_placement
-    spans, kept = [Span(0, "a", 0, 1, 10), Span(1, "a+1", 1, job=20)], KeptTranscript("a", 10, (), 0)
+    spans, kept = (
+        [Span(0, Leg("a"), 0, 1, 10), Span(1, Leg("a", 1), 1, job=20)],
+        KeptTranscript(Leg("a"), 10, (), 0),
+    )
     transcript = recipe(*spans, job=10, is_dict=True, transcript=kept)
     assert reader.see([transcript], program(10, "a", 10), program(20, "a+1", 10), epoch=2) == [
         "10 began a+1 with x"
@@ -108,7 +112,7 @@ def test_the_end_of_a_leg_is_not_taken_for_the_end_of_a_dict():
 def test_a_dicts_analysis_ends_with_its_last_step_although_the_job_goes_on():
     reader = Reader("x")
     placement = (
-        [recipe(Span(0, "a", 0, job=10), is_dict=True, transcript=KeptTranscript("a", 10, (), 0))],
+        [recipe(Span(0, Leg("a"), 0, job=10), is_dict=True, transcript=KeptTranscript(Leg("a"), 10, (), 0))],
         program(10, "a", steps=Steps(0, 2)),
     )
     reader.see(*placement)
@@ -117,9 +121,9 @@ def test_a_dicts_analysis_ends_with_its_last_step_although_the_job_goes_on():
 
 
 def test_legs_without_a_program_are_skipped_in_their_place_once_a_program_tells_their_steps():
-    reader, gaps = Reader(), [Span(0, "a", 0, 3), Span(1, "a+1", 3, 5, refusal="no room")]
-    assert reader.see([recipe(*gaps, Span(2, "a+2", 5))]) == ["1 refused a+1: no room"]
-    served = recipe(*gaps, Span(2, "a+2", 5, job=10))
+    reader, gaps = Reader(), [Span(0, Leg("a"), 0, 3), Span(1, Leg("a", 1), 3, 5, refusal="no room")]
+    assert reader.see([recipe(*gaps, Span(2, Leg("a", 2), 5))]) == ["1 refused a+1: no room"]
+    served = recipe(*gaps, Span(2, Leg("a", 2), 5, job=10))
     assert reader.see([served], program(10, "a+2", steps=Steps(6, stride=2))) == [
         "1 began a+2 with x",
         *("a:0 skipped", "a:2 skipped", "a+1:4 skipped"),
@@ -128,7 +132,7 @@ def test_legs_without_a_program_are_skipped_in_their_place_once_a_program_tells_
 
 def test_a_section_has_a_backlog_until_it_has_given_what_was_published_when_it_was_first_read():
     reader = Reader()
-    reader.see([recipe(Span(0, "a", 0, job=10))], program(10, "a"))
+    reader.see([recipe(Span(0, Leg("a"), 0, job=10))], program(10, "a"))
     (section,), backlogs = reader.feed.sections, []
     for step in range(3):
         backlogs.append(section.has_backlog)
@@ -137,19 +141,21 @@ def test_a_section_has_a_backlog_until_it_has_given_what_was_published_when_it_w
 
 
 def test_a_program_that_is_withdrawn_leaves_its_steps_to_what_follows_it():
-    reader, first = Reader(), Span(0, "a", 0, 1, 10)
-    reader.see([recipe(first, Span(1, "a+1", 1, job=20))], program(10, "a"), program(20, "a+1"))
+    reader, first = Reader(), Span(0, Leg("a"), 0, 1, 10)
+    reader.see([recipe(first, Span(1, Leg("a", 1), 1, job=20))], program(10, "a"), program(20, "a+1"))
     reader.hear(10, [0], ended=True)
-    assert reader.see([recipe(first, Span(1, "a+1", 1))], program(10, "a")) == [] and reader.polled == []
-    assert reader.see([recipe(first, Span(1, "a+1", 1, 3))], program(10, "a")) == [
+    assert (
+        reader.see([recipe(first, Span(1, Leg("a", 1), 1))], program(10, "a")) == [] and reader.polled == []
+    )
+    assert reader.see([recipe(first, Span(1, Leg("a", 1), 1, 3))], program(10, "a")) == [
         "a+1:1 skipped",
         "a+1:2 skipped",
     ]
 
 
 def test_a_hung_run_hides_no_later_one_and_its_results_come_late():
-    reader, runs = Reader(), [Segment("a", 0, 3), Segment("b", 2, 2, follows="a")]
-    job = recipe(Span(0, "a", 0, 3, 10), Span(1, "b", 2, job=20), segments=runs)
+    reader, runs = Reader(), [Segment(Leg("a"), 0, 3), Segment(Leg("b"), 2, 2, follows=Leg("a"))]
+    job = recipe(Span(0, Leg("a"), 0, 3, 10), Span(1, Leg("b"), 2, job=20), segments=runs)
     reader.see([job], program(10, "a"), program(20, "b"))
     assert reader.hear(10, [0]) == ["a:0 ok"] and reader.polled == [10]
     assert reader.hear(10) == [] and reader.polled == [10, 20]
@@ -159,29 +165,35 @@ def test_a_hung_run_hides_no_later_one_and_its_results_come_late():
 
 def test_a_program_that_gives_results_again_holds_back_the_later_ones_again():
     reader = Reader()
-    reader.see([recipe(Span(0, "a", 0, 3, 10), Span(1, "b", 3, job=20))], program(10, "a"), program(20, "b"))
+    reader.see(
+        [recipe(Span(0, Leg("a"), 0, 3, 10), Span(1, Leg("b"), 3, job=20))],
+        program(10, "a"),
+        program(20, "b"),
+    )
     reader.hear(10)
     assert reader.hear(10, [0]) == ["a:0 ok"] and reader.polled == [10]
 
 
 def test_runs_keep_their_order_although_the_history_has_forgotten_the_first():
-    job = recipe(Span(0, "a", 0, 2, 10), Span(1, "b", 2, job=20), segments=[Segment("b", 2, 2)])
+    job = recipe(
+        Span(0, Leg("a"), 0, 2, 10), Span(1, Leg("b"), 2, job=20), segments=[Segment(Leg("b"), 2, 2)]
+    )
     (reader := Reader()).feed.see(placed([job], program(20, "b")))
-    assert [section.run for section in reader.feed.sections] == ["a", "b"]
+    assert [str(section.run) for section in reader.feed.sections] == ["a", "b"]
 
 
 def test_skipped_steps_do_not_overtake_a_slow_program():
     reader = Reader()
-    reader.see([recipe(Span(0, "a", 0, 1, 10), Span(1, "a+1", 1, 2))], program(10, "a"))
+    reader.see([recipe(Span(0, Leg("a"), 0, 1, 10), Span(1, Leg("a", 1), 1, 2))], program(10, "a"))
     assert reader.hear(10) == []
     assert reader.hear(10, [0], ended=True) == ["a:0 ok", "a+1:1 skipped"]
 
 
 def test_each_analysis_advances_by_itself_and_a_later_run_may_add_one():
-    reader, first = Reader(), Span(0, "a", 0, 1, 10)
+    reader, first = Reader(), Span(0, Leg("a"), 0, 1, 10)
     reader.see([recipe(first)], program(10, "a"))
     later = reader.see(
-        [recipe(first, Span(1, "b", 1, job=20))], program(10, "a"), program(20, "b", OLD, "xy")
+        [recipe(first, Span(1, Leg("b"), 1, job=20))], program(10, "a"), program(20, "b", OLD, "xy")
     )
     assert later == ["1 began b with xy"] and reader.polled == [10, 21]
 
@@ -190,9 +202,13 @@ def test_each_analysis_advances_by_itself_and_a_later_run_may_add_one():
 def test_a_name_is_followed_to_its_replacement(joins_jobs, polled):
     reader = Reader(follows_name=True, joins_jobs=joins_jobs)
     stopped = recipe(job=7, ending="cancelled")
-    reader.see([stopped, recipe(Span(0, "a", 0, job=10))], program(10, "a"))
-    jobs = [stopped, recipe(Span(0, "a", 0, 1, 10, ending=""), ending="replaced")]
-    placement = [*jobs, recipe(Span(0, "a", 1, job=20), job=NEW)], program(10, "a"), program(20, "a", NEW)
+    reader.see([stopped, recipe(Span(0, Leg("a"), 0, job=10))], program(10, "a"))
+    jobs = [stopped, recipe(Span(0, Leg("a"), 0, 1, 10, ending=""), ending="replaced")]
+    placement = (
+        [*jobs, recipe(Span(0, Leg("a"), 1, job=20), job=NEW)],
+        program(10, "a"),
+        program(20, "a", NEW),
+    )
     assert reader.see(*placement) == ["1 replaced by 2", "2 began a with x"] and reader.polled == polled
     reader.hear(10, [0], ended=True)
     assert reader.see(*placement) == ["1 ended"] and not reader.feed.has_ended
@@ -200,7 +216,7 @@ def test_a_name_is_followed_to_its_replacement(joins_jobs, polled):
 
 def test_dropped_results_and_forgotten_programs_are_missed_once_each():
     reader = Reader()
-    spans = [Span(0, "a", 0, 2, 10), Span(1, "a+1", 2, 4, 20), Span(2, "a+2", 4, job=30)]
+    spans = [Span(0, Leg("a"), 0, 2, 10), Span(1, Leg("a", 1), 2, 4, 20), Span(2, Leg("a", 2), 4, job=30)]
     assert reader.see([recipe(*spans)], program(30, "a+2"))[1:] == ["missed 0-3"]
     (section,) = reader.feed.to_poll()
     reader.feed.hear(section, m.Records(4, oldest=6))
@@ -210,17 +226,17 @@ def test_dropped_results_and_forgotten_programs_are_missed_once_each():
 @pytest.mark.parametrize("was_closed", [False, True])
 def test_a_reader_that_sleeps_until_its_leg_is_merged_misses_only_the_unread_steps(was_closed):
     reader = Reader()
-    reader.see([recipe(Span(0, "a", 0, 3 if was_closed else FOREVER, 10))], program(10, "a"))
+    reader.see([recipe(Span(0, Leg("a"), 0, 3 if was_closed else FOREVER, 10))], program(10, "a"))
     reader.hear(10, [0, 1])
-    merged = recipe(Span(5, "a+5", 0, 9, 15), Span(6, "a+6", 9, job=70))
+    merged = recipe(Span(5, Leg("a", 5), 0, 9, 15), Span(6, Leg("a", 6), 9, job=70))
     missed = reader.see([merged], program(70, "a+6"))[1:]
     assert missed == (["missed 2-2", "missed 3-8"] if was_closed else ["missed 2-8"])
 
 
 def test_skipped_steps_never_come_again_under_another_leg():
     """The scheduler merges old spans, and the merged one has the last one's leg and reason."""
-    gaps = [Span(0, "a", 0, 1), Span(1, "a+1", 1, 2, refusal="no room")]
-    last, served = Span(2, "a+2", 2, job=10), program(10, "a+2")
+    gaps = [Span(0, Leg("a"), 0, 1), Span(1, Leg("a", 1), 1, 2, refusal="no room")]
+    last, served = Span(2, Leg("a", 2), 2, job=10), program(10, "a+2")
     assert "a:0 skipped" in Reader().see([recipe(*gaps, last)], served)
     assert Reader().see([recipe(replace(gaps[1], first=0), last)], served)[2:] == ["missed 0-1"]
 
@@ -228,7 +244,7 @@ def test_skipped_steps_never_come_again_under_another_leg():
 @pytest.mark.parametrize(("count", "first"), [(1, 5), (2, 4), (3, 3), (4, 2), (9, 2)])
 def test_counting_back_goes_through_skipped_legs_and_stops_at_a_forgotten_one(count, first):
     reader = Reader("x")
-    spans = [Span(0, "a", 0, 2, 10), Span(1, "a+1", 2, 4), Span(2, "a+2", 4, job=30)]
+    spans = [Span(0, Leg("a"), 0, 2, 10), Span(1, Leg("a", 1), 2, 4), Span(2, Leg("a", 2), 4, job=30)]
     reader.feed.see(placed([recipe(*spans)], program(30, "a+2")))
     asked = reader.feed.count_back("x", count, {})
     assert reader.feed.count_back("x", count, {asked: 2}) is None
@@ -238,14 +254,14 @@ def test_counting_back_goes_through_skipped_legs_and_stops_at_a_forgotten_one(co
 
 def test_a_job_that_another_cluster_does_not_list_is_forgotten_but_not_by_a_scheduler_that_is_learning():
     reader = Reader()
-    reader.see([recipe(Span(0, "a", 0, job=10))], program(10, "a"))
+    reader.see([recipe(Span(0, Leg("a"), 0, job=10))], program(10, "a"))
     assert reader.see([], epoch=0) == [] and reader.polled == [10]
     assert reader.see([]) + reader.see([]) == ["1 forgotten"]
 
 
 def test_a_job_that_is_refused_for_its_last_leg_ends_with_that_reason():
     reader = Reader()
-    spans = [Span(0, "a", 0, 1, 10), Span(1, "a+1", 1, 2, refusal="no room", ending="")]
+    spans = [Span(0, Leg("a"), 0, 1, 10), Span(1, Leg("a", 1), 1, 2, refusal="no room", ending="")]
     placement = [recipe(*spans, ending="finished")], program(10, "a")
     reader.see(*placement)
     *results, ended = reader.hear(10, [0], ended=True)

@@ -11,6 +11,7 @@ from tailrace.graph.compile.borrowing import borrow
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.state.legs import NO_LEG
 from tests.unit.harness import blocks_on
 
 LAYOUT = assemble([{"phi": tailrace.Block((60, 40), (20 * n, 0), (20, 40), "f4")} for n in range(3)])["phi"]
@@ -28,7 +29,7 @@ def mean_spectrum(x):
 def can_borrow(peeked, running, layout=LAYOUT):
     peek, lender = (
         compile_job("", {"x": tailrace.capture(x, x.time > 0) if large else x}, None).analyses[0]
-        for x, large in [(peeked(source("", layout)), True), (running(source("", layout)), False)]
+        for x, large in [(peeked(source(NO_LEG, layout)), True), (running(source(NO_LEG, layout)), False)]
     )
     return borrow(peek, 1, lender) is not None
 

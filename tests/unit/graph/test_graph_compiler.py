@@ -13,6 +13,7 @@ from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.ir import fields
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.state.legs import Leg
 from tests.unit.harness import Simulation, grid
 
 DATA = np.random.default_rng(0).normal(size=(3, 12, 10)).astype("float32")
@@ -237,7 +238,7 @@ def test_the_ranks_along_a_transform_share_its_work(monkeypatch):
 
 def test_an_all_to_all_is_spread_over_the_ranks():
     x = source(
-        "run", Layout("x", (4096, 4096), "float32", Decomposition.of(grid((4096, 4096), (32,)).items()))
+        Leg("run"), Layout("x", (4096, 4096), "float32", Decomposition.of(grid((4096, 4096), (32,)).items()))
     )
     (spec,) = compile_job(
         "job", {"a": x.map(lambda a: a.rechunk((-1, 128), threshold=1024).max())}, 1.0
@@ -247,7 +248,7 @@ def test_an_all_to_all_is_spread_over_the_ranks():
 
 def test_only_values_that_wait_for_other_partitions_count_as_scratch():
     x = source(
-        "run", Layout("x", (4096, 4096), "float32", Decomposition.of(grid((4096, 4096), (4, 4)).items()))
+        Leg("run"), Layout("x", (4096, 4096), "float32", Decomposition.of(grid((4096, 4096), (4, 4)).items()))
     )
     analyses = {
         "local": x.map(lambda a: (a * a + a * 2).max() + a.var()),
@@ -301,8 +302,8 @@ REFUSALS = [
     (lambda x: scan(lambda s, a: (a, a), np.zeros(3), x), r"from \(3,\) to \(12, 10\)"),
     (lambda x: scan(lambda s, a: ({"b": a}, a), {"a": 0}, x), "items"),
     (lambda x: scan(lambda s, a: (s + a, s), 0, x)[::10], "slice the time axis of its input"),
-    (lambda x: x + source("another", HUGE)[:, 0, 0], "different runs"),
-    (lambda x: source("run", HUGE), r"analysis 'a': the result takes 256\.0 MiB.*at most 64 MiB"),
+    (lambda x: x + source(Leg("another"), HUGE)[:, 0, 0], "different runs"),
+    (lambda x: source(Leg("run"), HUGE), r"analysis 'a': the result takes 256\.0 MiB.*at most 64 MiB"),
     (lambda x: DATA, "ndarray, not a virtual array"),
 ]
 

@@ -13,6 +13,7 @@ from tailrace.graph.compile.compiler import compile_job
 from tailrace.graph.ir import history
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.state.legs import Leg
 from tests.unit.harness import Simulation, grid
 
 STEPS = 24
@@ -47,7 +48,7 @@ def assert_same(actual, expected):
 def large(analysis):
     """Compiles an analysis of 16 ranks of 48 MB."""
     shape = (16 * 12, 1000, 1000)
-    x = source("run", Layout("x", shape, "float32", Decomposition.of(grid(shape, (16,)).items())))
+    x = source(Leg("run"), Layout("x", shape, "float32", Decomposition.of(grid(shape, (16,)).items())))
     return compile_job("job", {"it": analysis(x)}, 1.0).analyses[0]
 
 

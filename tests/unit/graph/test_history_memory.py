@@ -15,6 +15,7 @@ from tailrace.graph import compile_job, source
 from tailrace.protocol.control.by_partition import NO_AMOUNTS
 from tailrace.protocol.control.jobs import StateSlot
 from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.scheduler.placement import assignment, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tests.unit.harness import Simulation
@@ -55,7 +56,7 @@ def test_a_restored_history_frees_its_values_one_by_one(kind):
 
 def test_a_float64_window_of_two_arrays_needs_about_what_two_versions_of_a_float32_one_do():
     run = imagined_run(["n=f4:8000x4000", "phi=f4:8000x4000"], "8x8", None, None, None)
-    product = source("", run.layouts["n"]) * source("", run.layouts["phi"])
+    product = source(NO_LEG, run.layouts["n"]) * source(NO_LEG, run.layouts["phi"])
 
     def least_limit(steps, **changes):
         (spec,) = compile_job("", {"mean": steps.window(20).mean(1).max((1, 2))}, None).analyses

@@ -14,6 +14,7 @@ from tailrace.protocol.arrays import index_lists
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import Reads
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import validation
@@ -110,7 +111,7 @@ def test_a_list_stays_exact_through_time(f):
 def test_the_contract_the_plan_and_the_ranks_count_a_list_once():
     ranks = Ranks("float64", random.Random(0))
     job = job_of(ranks, {"all": lambda x: x[..., CELLS], "half": lambda x: x[:, :, :5][..., CELLS]})
-    run = documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0)
+    run = documents.Run(NO_LEG, ranks.layouts, [""] * 3, [None] * 3, 1.0)
     planned = Demand(run, [Claim(n, 0, spec) for n, spec in enumerate(job.analyses)]).piece
     sent = [ranks.cut(job.analyses, rank).bulk_bytes for rank in range(3)]
     assert sum(sent) == job.read_bytes == FIELDS[0][..., CELLS].nbytes
@@ -122,9 +123,9 @@ def test_a_list_may_be_read_across_neighbouring_blocks_of_one_rank():
     own = {"x": [tailrace.Block(SHAPE, (row, 0, 0), (6, *SHAPE[1:]), "float64") for row in (6, 0)]}
     ranks = Ranks("float64", random.Random(0))
     ranks.declared, ranks.layouts = [own], assemble([own])
-    job = compile_job("job", {"y": source("", ranks.layouts["x"])[..., CELLS]}, None)
+    job = compile_job("job", {"y": source(NO_LEG, ranks.layouts["x"])[..., CELLS]}, None)
     assert len(job.analyses[0].reads[0]) == 1
-    run = documents.Run("", ranks.layouts, [""], [None], 1.0)
+    run = documents.Run(NO_LEG, ranks.layouts, [""], [None], 1.0)
     assert not isinstance(validation.open_job(documents.pack(job), run), str)
     (results,) = ranks.results(job.analyses, FIELDS, LAYOUTS[0])
     np.testing.assert_array_equal([result.value for result in results], FIELDS[..., CELLS])
@@ -133,7 +134,7 @@ def test_a_list_may_be_read_across_neighbouring_blocks_of_one_rank():
 def test_the_scheduler_refuses_lists_that_a_rank_could_not_take():
     ranks = Ranks("float64", random.Random(0))
     job = job_of(ranks, {"y": lambda x: x[..., CELLS]})
-    run = documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0)
+    run = documents.Run(NO_LEG, ranks.layouts, [""] * 3, [None] * 3, 1.0)
     (spec,) = job.analyses
 
     def answer(indices):
@@ -152,8 +153,8 @@ def test_the_lists_of_all_jobs_together_must_fit_in_a_ranks_contract(monkeypatch
     assert validation.MAX_LISTED * index_lists.DTYPE.itemsize <= MAX_MESSAGE_BYTES // 2
     monkeypatch.setattr(validation, "MAX_LISTED", 2 * len(CELLS) - 2)
     ranks, registry = Ranks("float64", random.Random(0)), JobRegistry()
-    registry.open(documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0))
-    placement = registry.place(Placement(run="earlier"), 1, ([member("a"), member("b")], []), {}, set())
+    registry.open(documents.Run(NO_LEG, ranks.layouts, [""] * 3, [None] * 3, 1.0))
+    placement = registry.place(Placement(run=Leg("earlier")), 1, ([member("a"), member("b")], []), {}, set())
 
     def submit(number, cells):
         job = compile_job(f"job {number}", {"y": ranks.x[..., cells]}, None)
@@ -171,6 +172,6 @@ def test_the_plan_has_room_for_lists_beside_each_other_and_beside_the_field(seed
     rng = random.Random(seed)
     ranks, analyses = Ranks("float64", rng), ANALYSES | ON_WHOLE_LINES
     specs = job_of(ranks, dict(rng.sample(sorted(analyses.items()), 4)) | {"field": lambda x: x}).analyses
-    run = documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0)
+    run = documents.Run(NO_LEG, ranks.layouts, [""] * 3, [None] * 3, 1.0)
     planned = Demand(run, [Claim(n, 0, spec) for n, spec in enumerate(specs)]).whole
     assert all(planned >= [ranks.cut(specs, rank).bulk_bytes for rank in range(3)])

@@ -25,6 +25,7 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, JobSpec, Read, Reads
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import documents, rank_kinds
 from tailrace.scheduler.jobs.validation import open_job
 from tailrace.scheduler.placement.demand import Claim, Demand
@@ -40,7 +41,7 @@ def layout_on(grid, is_staggered=False, name="x", seed=0):
 
 def run_of(layout):
     ranks = len(layout.blocks)
-    return documents.Run("run", {"x": layout}, [""] * ranks, [None] * ranks, 0.2)
+    return documents.Run(Leg("run"), {"x": layout}, [""] * ranks, [None] * ranks, 0.2)
 
 
 def laplacian(x):
@@ -83,13 +84,13 @@ def test_64_times_the_ranks_add_only_a_few_levels_to_the_trees(name, monkeypatch
     monkeypatch.setattr(Graph, "add", counting)
     for grid in (4, 4, 4), (16, 16, 16):
         counts.append(0)
-        compile_job("job", {name: (BUILT_IN | IN_NUMPY)[name](source("run", layout_on(grid)))}, None)
+        compile_job("job", {name: (BUILT_IN | IN_NUMPY)[name](source(Leg("run"), layout_on(grid)))}, None)
     assert counts[1] <= counts[0] + 15
 
 
 def test_a_worker_keeps_a_few_bytes_for_each_rank_and_instantiates_only_its_own_tasks():
     layout, own = layout_on((32, 32, 16)), range(5008, 5024)
-    analyses = {name: BUILT_IN[name](source("run", layout)) for name in ("growth", "alert", "average")}
+    analyses = {name: BUILT_IN[name](source(Leg("run"), layout)) for name in ("growth", "alert", "average")}
     packed = documents.pack(compile_job("job", analyses, None))
     tracemalloc.start()
     specs = documents.unpack(packed, JobSpec).analyses
@@ -105,7 +106,7 @@ def test_a_worker_keeps_a_few_bytes_for_each_rank_and_instantiates_only_its_own_
 @pytest.mark.parametrize("name", [*sorted(BUILT_IN.keys() - {"full"}), "profile"])
 def test_staggered_blocks_take_no_more_than_three_times_the_tasks(name):
     def count_tasks(is_staggered):
-        x = source("run", layout_on((16, 8, 8), is_staggered))
+        x = source(Leg("run"), layout_on((16, 8, 8), is_staggered))
         return compile_job("job", {name: (BUILT_IN | IN_NUMPY)[name](x)}, None).analyses[0].partitions.total
 
     assert count_tasks(True) <= 3 * count_tasks(False)
@@ -113,7 +114,7 @@ def test_staggered_blocks_take_no_more_than_three_times_the_tasks(name):
 
 @pytest.mark.parametrize("name", ["eddies", "thinned eddies"])
 def test_a_mean_that_meets_staggered_blocks_again_is_not_made_anew_for_each_block(name):
-    x = source("run", layout := layout_on((16, 8, 8), is_staggered=True))
+    x = source(Leg("run"), layout := layout_on((16, 8, 8), is_staggered=True))
     (spec,) = compile_job("job", {name: IN_NUMPY[name](x).max(SPACE)}, None).analyses
     assert spec.partitions.total < 20 * len(layout.blocks)
 
@@ -126,14 +127,14 @@ def test_a_thinned_profile_of_staggered_blocks_reads_only_its_own_planes(stagger
 
 def test_each_rank_summarises_its_staggered_block_as_a_whole():
     layout = layout_on((16, 8, 8), is_staggered=True)
-    (spec,) = compile_job("job", {"alert": BUILT_IN["alert"](source("run", layout))}, None).analyses
+    (spec,) = compile_job("job", {"alert": BUILT_IN["alert"](source(Leg("run"), layout))}, None).analyses
     summarised = [(rank, read.box) for rank, reads in spec.reads.items() for read in reads if read.summary]
     assert summarised == layout.rank_boxes()
 
 
 def test_reads_that_tile_a_block_are_joined_for_all_ranks_at_once(monkeypatch):
     monkeypatch.delattr(reading, "_joined")
-    x = source("run", layout := layout_on((4, 4, 1)))
+    x = source(Leg("run"), layout := layout_on((4, 4, 1)))
     halves = np.exp(x[..., :7]).sum(SPACE), np.exp(x[..., 7:]).sum(SPACE)  # No rank can make these sums.
     (spec,) = compile_job("job", {"sum": sum(halves)}, None).analyses
     assert [(rank, read.box) for rank, (read,) in spec.reads.items()] == layout.rank_boxes()
@@ -195,7 +196,7 @@ def test_any_tiling_can_be_worked_on_block_by_block(blocks):
 
 def test_sizes_that_are_scaled_from_a_few_ranks_equal_those_of_each_rank(monkeypatch):
     run = run_of(layout := layout_on((8, 8, 4)))
-    x = source("run", layout)
+    x = source(Leg("run"), layout)
     parts = x, x[..., :50], x[:, 45], x[:, ::8, ::8, ::8], x[:, 30:-30].astype("float16")
     job = compile_job("job", {str(n): part.sum(1) for n, part in enumerate(parts)}, None)
     claims = [Claim(number, number, spec) for number, spec in enumerate(job.analyses)]
@@ -230,7 +231,7 @@ def test_sizes_that_are_scaled_from_a_few_ranks_equal_those_of_each_rank(monkeyp
 )
 def test_a_job_whose_packed_tables_do_not_fit_the_run_is_refused(damage):
     run = run_of(layout := layout_on((4, 4, 4)))
-    job = compile_job("job", {"alert": BUILT_IN["alert"](source("run", layout))}, None)
+    job = compile_job("job", {"alert": BUILT_IN["alert"](source(Leg("run"), layout))}, None)
     assert open_job(documents.pack(job), run) == job
     damaged = replace(job, analyses=[replace(job.analyses[0], **damage)])
     assert open_job(documents.pack(damaged), run) == "its document does not fit the run's arrays."

@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Block, check_name
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import documents
 from tests.unit.harness import tilings
 
@@ -54,7 +55,7 @@ def test_arrays_with_the_same_blocks_share_one_table_on_every_process():
         cells = {f"u{n}": Block((4000,), (4 * rank,), (4,), "f4", static=n == 0) for n in range(50)}
         return cells | {"faces": Block((4001,), (4 * rank,), (4 + (rank == 999),), "f4")}
 
-    run = documents.Run("run", assemble(list(map(declared, range(1000)))), [], [], 0.2)
+    run = documents.Run(Leg("run"), assemble(list(map(declared, range(1000)))), [], [], 0.2)
     received = documents.unpack(packed := documents.pack(run), documents.Run)
     assert received == run
     assert len(zlib.decompress(packed)) < 60_000

@@ -30,6 +30,7 @@ from tailrace.protocol.arrays.summaries import (
     native_reduction,
 )
 from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire import documents, pushdown, tasks
 from tailrace.protocol.wire.tiles import Clause
 from tailrace.scheduler.placement.demand import Claim, Demand
@@ -83,7 +84,7 @@ class Ranks:
             shape = (rows[row + 1] - rows[row], columns[column + 1] - columns[column], SHAPE[2])
             self.declared[number % 3]["x"].append(tailrace.Block(SHAPE, start, shape, dtype))
         self.layouts = assemble(self.declared)
-        self.x = source("", self.layouts["x"])
+        self.x = source(NO_LEG, self.layouts["x"])
 
     def cut(self, specs, rank, lent=frozenset(), priorities=None):
         clauses = [
@@ -363,6 +364,6 @@ def test_one_loop_copies_and_surveys_at_any_alignment(dtype, row, lanes):
 
 def test_a_job_of_summaries_needs_no_memory_but_its_pass_must_fit_in_the_put_timeout(ranks):
     (spec,) = compile_job("", {"alert": tailrace.alert(ranks.x)}, None).analyses
-    demand = Demand(documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 0.2), [Claim(1, 0, spec)])
+    demand = Demand(documents.Run(NO_LEG, ranks.layouts, [""] * 3, [None] * 3, 0.2), [Claim(1, 0, spec)])
     held = [sum(np.prod(block.shape) for block in declared["x"]) for declared in ranks.declared]
     assert (demand.whole.sum(), demand.passed.max()) == (0, 8 * max(held))

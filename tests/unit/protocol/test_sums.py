@@ -16,6 +16,7 @@ from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.compile.traffic import TileTraffic, readers_of
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import Reads, Timestamp
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire import documents, pushdown, sum_costs, tasks
 from tailrace.protocol.wire.tiles import Clause
 from tailrace.scheduler.jobs.validation import open_job
@@ -54,7 +55,7 @@ class Plasma:
                     block = tailrace.Block(*own, static=name in ("metric", "area"))
                     self.declared[number % ranks].setdefault(name, []).append(block)
         self.layouts = assemble(self.declared)
-        self.arrays = {name: source("", layout) for name, layout in self.layouts.items()}
+        self.arrays = {name: source(NO_LEG, layout) for name, layout in self.layouts.items()}
 
     def contract(self, specs, rank=0, summing=None):
         clauses = [
@@ -289,7 +290,7 @@ def test_the_plan_counts_what_ranks_send_and_fewer_pipelines_never_send_elements
     readers = readers_of(job.analyses)
     with mock.patch.object(Summing, "kernels", lambda *_, **__: []):
         cut = large.contract(job.analyses).largest
-    run = documents.Run("", large.layouts, [""] * 2, [None] * 2, 0.2)
+    run = documents.Run(NO_LEG, large.layouts, [""] * 2, [None] * 2, 0.2)
     assert Demand(run, [Claim(*reader) for reader in readers]).whole[0] == cut.bulk_bytes
     assert TileTraffic(readers, large.layouts).bytes_by_rank()[0] == cut.nbytes
     for count in range(2, 6):
@@ -334,7 +335,7 @@ def test_a_sum_reaches_a_task_that_has_moved_to_the_coordinator():
 
 def test_the_scheduler_refuses_a_sum_that_a_rank_could_not_make(large):
     job = compile_job("", {"x": (large.arrays["f"] * large.arrays["g"]).sum(axis=VELOCITY)}, None)
-    (spec,), run = job.analyses, documents.Run("", large.layouts, [""] * 2, [None] * 2, 0.2)
+    (spec,), run = job.analyses, documents.Run(NO_LEG, large.layouts, [""] * 2, [None] * 2, 0.2)
     lead = next(read for read in spec.reads[0] if documents.programs_of([read]))
     f, g = lead.summary.operands
     assert not isinstance(open_job(documents.pack(job), run), str)

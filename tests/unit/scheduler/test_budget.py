@@ -15,6 +15,7 @@ from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Reads, Steps
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.placement import assignment, memory_plan, weights
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, Claim, Demand
@@ -45,7 +46,7 @@ def rows(ranks, length):
 
 
 def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None, machines=None):
-    run = Run("run", rows(RANKS, 10**9), [""] * RANKS, [buffer_bytes] * RANKS, 0.2)
+    run = Run(Leg("run"), rows(RANKS, 10**9), [""] * RANKS, [buffer_bytes] * RANKS, 0.2)
     demand = Demand(run, [Claim(pipeline, 0, spec) for pipeline, spec in enumerate(analyses or [reading()])])
     members = [
         Member(str(n), "", machines[n] if machines else "", 0, limit) for n, limit in enumerate(limits)

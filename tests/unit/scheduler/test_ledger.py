@@ -22,6 +22,7 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import tiles
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.flow.books import Books
@@ -31,7 +32,7 @@ from tailrace.scheduler.placement.demand import Claim, Demand
 from tests.unit.scheduler.test_budget import MB, reading, rows
 
 RANKS, PIECE_BYTES = 12, 100 * MB
-RUN = Run("run", rows(RANKS, PIECE_BYTES), [""] * RANKS, [None] * RANKS, 10.0)
+RUN = Run(Leg("run"), rows(RANKS, PIECE_BYTES), [""] * RANKS, [None] * RANKS, 10.0)
 SPANS = [
     (0, PIECE_BYTES),
     (0, PIECE_BYTES),
@@ -284,7 +285,7 @@ def test_equals_go_on_without_a_job_whose_earlier_leg_holds_its_room_only_if_tha
     (job,) = model.jobs.values()
     pieces = ((model.limit_bytes, RANKS),)
     draining = replace(job.pipelines[0], id=1, phase=Draining(1, 0, backlog=Backlog(pieces, pieces, pieces)))
-    model.jobs[1] = replace(job, id=1, run="earlier", pipelines=[draining])
+    model.jobs[1] = replace(job, id=1, run=Leg("earlier"), pipelines=[draining])
     model.cursors[1] = Cursor(0, Watermark(), [0], is_draining=True)
     model.regroup()
     books = model.ledger.books(model.run_state, {1}) if hangs else model.ledger.books(model.run_state)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -207,6 +208,6 @@ def test_a_worker_counts_as_departed_until_it_is_replaced_or_another_run_begins(
         ("first", "bce", "a"),
         ("second", "bc", "e"),
     ]:
-        after = replace(placed(names), run=run)
+        after = replace(placed(names), run=Leg(run))
         before = replace(after, departed=departed_workers(before, after))
         assert before.departed == [member(name).name for name in departed]

@@ -5,17 +5,20 @@ from types import SimpleNamespace
 import pytest
 
 from tailrace.protocol.control.job_records import Span, over_gaps
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.scheduler.jobs.borders import spans
 
-CHECKPOINT = Snapshot("x", None, 1, "run", 1, 1, 4, 5, is_checkpoint=True)
+CHECKPOINT = Snapshot("x", None, 1, Leg("run"), 1, 1, 4, 5, is_checkpoint=True)
 SERVED, LEFT_OUT, NO_PROGRAM = {"job": 1}, {"job": 2, "left_out": ("x",)}, {}
 
 
 def merged(*legs):
     """Each leg has ten steps, and so many follow that these become one."""
     legs = [*legs, *[SERVED] * spans.EXACT_SPANS]
-    exact = [Span(number, "run", 10 * number, 10 * number + 10, **leg) for number, leg in enumerate(legs)]
+    exact = [
+        Span(number, Leg("run"), 10 * number, 10 * number + 10, **leg) for number, leg in enumerate(legs)
+    ]
     fewer = spans._merged(exact, SimpleNamespace(jobs={}))
     assert len(fewer) == spans.EXACT_SPANS + 1
     return fewer

@@ -6,6 +6,7 @@ from tailrace.protocol.control.placement import Ended, Placement, Watermark
 from tailrace.protocol.control.progress_report import PipelineSummary, ProgressReport
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Setting, encode
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import DeferredTask, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import differences
@@ -250,7 +251,7 @@ def test_a_request_during_a_seal_is_served_in_the_next_epoch(cluster):
     ("document", "words"),
     [
         (lambda run: job_document("job1", run), "replace=True"),
-        (lambda run: job_document("job2", "earlier run"), "has ended"),
+        (lambda run: job_document("job2", Leg("earlier run")), "has ended"),
         (lambda run: b"nonsense", "cannot be read"),
     ],
 )

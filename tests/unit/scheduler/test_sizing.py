@@ -18,6 +18,7 @@ from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import Read
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compile, Compiled, Propose
 from tailrace.protocol.wire.documents import Run
@@ -41,7 +42,7 @@ def books(budget, cursors):
         JobEntry(
             job,
             claims[0].job_name,
-            "run",
+            Leg("run"),
             "running",
             0,
             0,
@@ -68,14 +69,16 @@ def halden():
     blocks = {
         64 * i + j: (x, y, (0, 1024, 1)) for i, x in enumerate(spans[0]) for j, y in enumerate(spans[1])
     }
-    phi = source("", layout := Layout("phi", (8000, 6016, 1024), "float32", Decomposition.of(blocks.items())))
+    phi = source(
+        NO_LEG, layout := Layout("phi", (8000, 6016, 1024), "float32", Decomposition.of(blocks.items()))
+    )
     analyses = {
         "growth": abs(tailrace.derivative(phi)).max(axis=(1, 2, 3)),
         "modes": tailrace.incremental_pca(phi, 8, feature_axes=(3,)),
         "alert": tailrace.alert(phi, above=3.0),
     }
     claims = [Claim(n, 0, spec) for n, spec in enumerate(compile_job("", analyses, None).analyses)]
-    return Demand(Run("run", {"phi": layout}, [""] * 4096, [None] * 4096, 0.2), claims)
+    return Demand(Run(Leg("run"), {"phi": layout}, [""] * 4096, [None] * 4096, 0.2), claims)
 
 
 @pytest.mark.parametrize("hung", range(3))
@@ -98,7 +101,7 @@ def test_ten_jobs_that_read_a_tenth_of_16384_ranks_fit_in_32_gb(machines):
     spec = reading(
         reads={rank: [Read("x", ((rank, rank + 1, 1), (0, size, 1)))] for rank, size in enumerate(sizes)}
     )
-    run = Run("run", rows(16384, 48 * MB), [""] * 16384, [None] * 16384, 0.2)
+    run = Run(Leg("run"), rows(16384, 48 * MB), [""] * 16384, [None] * 16384, 0.2)
     demand = Demand(run, [Claim(job, 0, spec, job, str(job)) for job in range(10)])
     assert not on_256_workers(demand, 32 * GB, machines).shortfall
 
@@ -109,7 +112,7 @@ def test_uneven_ranks_fit_after_any_loss_in_the_least_limit_that_admits_them(see
     ranks, workers = int(rng.integers(20, 400)), int(rng.integers(3, 9))
     sizes = (rng.integers(MB, 2 * MB, ranks) * rng.choice([0, 1, 10], ranks, p=[0.1, 0.85, 0.05])).tolist()
     reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, n, 1)))] for rank, n in enumerate(sizes) if n}
-    run = Run("run", rows(ranks, 20 * MB), [""] * ranks, [None] * ranks, 0.2)
+    run = Run(Leg("run"), rows(ranks, 20 * MB), [""] * ranks, [None] * ranks, 0.2)
     demand = Demand(run, [Claim(0, 0, reading(reads=reads))])
 
     def placed(limit_bytes):
@@ -166,7 +169,7 @@ def test_a_recipe_keeps_as_many_checkpoints_as_fit_in_its_first_run_and_its_next
 
     registry.cancel(*registry.jobs)
     placement = registry.place(registry.amend(placement), 2, (cluster.members(), []), {}, set())
-    registry.open(run := replace(run, id="next"))
+    registry.open(run := replace(run, id=Leg("next")))
     placement = registry.place(placement, 3, (cluster.members(), []), {}, set())
     campaigns, offer = Supervisor(registry), compiled(run, cluster)
     campaigns.note_compiled(offer.compiled, offer.job, placement.members[0].id, placement.epoch)
@@ -184,7 +187,7 @@ def test_500_analyses_of_one_job_reserve_no_more_steps_than_two():
 def test_no_lower_priority_may_cut_the_share_of_an_analysts_own_code(priority, is_refused):
     """The lag takes more than the room that the executors' whole share leaves."""
     own, lagging = reading(1000, runs_own_code=True), reading(MB, depth=75)
-    run = Run("run", rows(len(own.reads), MB), [""] * len(own.reads), [None] * len(own.reads), 0.2)
+    run = Run(Leg("run"), rows(len(own.reads), MB), [""] * len(own.reads), [None] * len(own.reads), 0.2)
     demand = Demand(run, [Claim(0, 0, own, 0, "check"), Claim(1, priority, lagging, 1, "lag")])
 
     def shortfall(limit_bytes):

@@ -9,6 +9,7 @@ from tailrace.net import contact
 from tailrace.net.locator import Locator
 from tailrace.net.system import hosts
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.recovery.reports import age
@@ -23,8 +24,8 @@ def test_a_scheduler_whose_log_is_behind_seals_beyond_a_workers_epoch():
 
 
 def test_a_newer_recipe_outranks_an_older_run_but_a_newer_run_without_jobs_does_not():
-    old = age(Placement(epoch=1, run="old", revision=9), 0)
-    assert age(Placement(epoch=2, run="new"), 0) < old < age(Placement(epoch=2, revision=1), 0)
+    old = age(Placement(epoch=1, run=Leg("old"), revision=9), 0)
+    assert age(Placement(epoch=2, run=Leg("new")), 0) < old < age(Placement(epoch=2, revision=1), 0)
 
 
 def test_a_living_scheduler_of_another_version_keeps_its_file(tmp_path):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.placement import Draining, Watermark
 from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
@@ -77,9 +78,9 @@ def test_it_takes_the_leftover_if_the_rank_offers_none_and_makes_no_second_copy(
 def test_a_draining_jobs_piece_is_not_taken_for_the_next_runs_step_of_that_number(store):
     (job,) = store.placement.jobs
     pipeline = replace(job.pipelines[0], phase=Draining(1, 0), fences=[(1, 0), (2, 0)])
-    store.hear(SCHEDULER, m.Fetched("next"), payload=documents.pack(replace(RUN, id="next")))
+    store.hear(SCHEDULER, m.Fetched("next"), payload=documents.pack(replace(RUN, id=Leg("next"))))
     store.install(
-        replace(store.placement, epoch=2, run="next", jobs=[replace(job, pipelines=[pipeline])]),
+        replace(store.placement, epoch=2, run=Leg("next"), jobs=[replace(job, pipelines=[pipeline])]),
         RunState(Schedule(offers=[Offer(0, 0)]), cursors={1: Cursor(0, Watermark(), [0], is_draining=True)}),
     )
     assert store.machine.view.may_share(PIECE)

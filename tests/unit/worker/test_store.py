@@ -9,6 +9,7 @@ from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.progress_report import NO_REVISION, ProgressReport
 from tailrace.protocol.control.run_state import GivenUp, RunState, Schedule
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -50,7 +51,7 @@ def test_a_seal_is_answered_with_what_the_store_knows_and_stops_its_work(store):
         store.placement.heading,
         [0],
     )
-    assert sorted(report.documents) == ["1", RUN.id]
+    assert sorted(report.documents) == ["1", str(RUN.id)]
     assert store.hung_up("b")
     store.put(0)
     assert store.fed(tasks.Arrived) == []
@@ -330,7 +331,7 @@ def test_a_silent_rank_is_named_but_ends_only_once_the_run_state_gives_it_up(sto
 def test_a_newer_control_link_replaces_the_older_and_a_rank_of_another_run_is_sent_away(store):
     store.hear("again", m.Attach(RUN.id, 1, 0))
     assert (store.hung_up("rank0"), len(store.take("again", m.Assignment))) == (True, 1)
-    store.hear("stranger", m.Attach("earlier run", 1, 0))
+    store.hear("stranger", m.Attach(Leg("earlier run"), 1, 0))
     assert store.take("stranger", m.Route | m.Assignment) == [m.Route(1, None, replaced=True)]
 
 

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from itertools import takewhile
 from math import inf
 
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -33,7 +34,7 @@ class ControlLink:
 
 
 class Links:
-    def __init__(self, machine: Machine, run: str, rank: int) -> None:
+    def __init__(self, machine: Machine, run: Leg, rank: int) -> None:
         self.epoch = 0
         self.holders: list[str] = []
         self.primary: Link | None = None

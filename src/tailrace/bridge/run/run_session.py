@@ -16,6 +16,7 @@ from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
 
@@ -42,7 +43,7 @@ class SolverState(NamedTuple):
 
 class RunSession:
     def __init__(
-        self, machine: Machine, rank: int, run: str, buffers: Buffers, outbox: Outbox, statics: Statics
+        self, machine: Machine, rank: int, run: Leg, buffers: Buffers, outbox: Outbox, statics: Statics
     ) -> None:
         self.run = run
         self.links = Links(machine, run, rank)

@@ -6,7 +6,6 @@ from functools import partial
 from tailrace import storage
 from tailrace.executor.reads.fingerprints import FROM_START, Fingerprints
 from tailrace.protocol.restarts import reads
-from tailrace.protocol.state import legs
 from tailrace.protocol.wire.campaign_messages import Compile
 
 READ_PATIENCE_S = 20.0
@@ -21,7 +20,7 @@ def changed_reads(analysis: str, order: Compile, fingerprints: Fingerprints) -> 
 
 def _compared(analysis: str, order: Compile, fingerprints: Fingerprints) -> bytes:
     """What a job has read earlier in the same run is data, and a redistribution does not compare it."""
-    own = (state for state in order.earlier if order.goes_on and legs.is_same_run(state.run, order.run))
+    own = (state for state in order.earlier if order.goes_on and state.run.is_same_run(order.run))
     data = {subject for state in own for subject in reads.unpack(state.signature.reads)}
     earlier = {state.signature.reads for state in order.earlier if state.analysis == analysis}
     before = {entry for old in earlier for entry in reads.unpack(old).items() if entry[0] not in data}

@@ -21,7 +21,7 @@ from tailrace.executor import nested
 from tailrace.graph import Analysis, VirtualArray
 from tailrace.graph.api.sources import sources
 from tailrace.graph.rules import calls as rules
-from tailrace.protocol.state import legs, public_calls
+from tailrace.protocol.state import public_calls
 from tailrace.protocol.wire.documents import Run
 
 UNNOTED = "it was made by other means than Tailrace's public functions, from the run's own arrays"
@@ -100,7 +100,7 @@ def _note_call(
         operands, fault = _own_call(kept_calls.with_type_of(result, call))
         again = operands and kept_calls.KeptElementwise(result, operands)
     elif name in kept_calls.WITH_FUNCTIONS:
-        is_in_later_leg = any(legs.is_later_leg(x.timeline.run) for x in inputs)
+        is_in_later_leg = any(x.timeline.run.is_later for x in inputs)
         may_be_traced_anew = may_be_peeked_at and is_in_later_leg and name != "apply"
         anew = _own_call(call, reads=False)[0] if may_be_traced_anew else None
         again, fault = kept_calls.KeptResult(result := call(), inputs), ""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import StateMap
 from tailrace.protocol.restarts import kept_elements
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import UNKNOWN_CHUNKS, History, Snapshot
 
 
@@ -19,7 +20,7 @@ def with_kept_elements(
     """Fills in `Signature.kept`. `may_be_padded` has the folder of each state of those formats."""
     runs = {segment.run: segment for segment in history.segments}
     order = {run: place for place, run in enumerate(runs)}
-    by_run: dict[tuple[int, str], set[str]] = {}
+    by_run: dict[tuple[int, Leg], set[str]] = {}
     """By line and run: the `kept` of all of its states there."""
 
     def kept_by(state: Snapshot) -> set[str]:

@@ -15,7 +15,8 @@ from tailrace.campaign import files
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Block, Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
-from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.state import lineage
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages.bounds import FOLLOWS_VARIABLE, MAX_RANKS, SIMULATION_VARIABLE
 from tailrace.recording import declarations
@@ -53,7 +54,7 @@ def imagined_run(
         raise UsageError("--array needs --ranks, which says how the arrays are divided")
     name = os.environ.get(SIMULATION_VARIABLE, "")
     return Run(
-        "planned",
+        Leg("planned"),
         layouts,
         [""] * len(buffer_bytes),
         buffer_bytes,
@@ -127,7 +128,7 @@ def _restart_step(kept: Path, simulation: str) -> int:
     segments = lineage.without_strangers(files.read_history(kept.expanduser() / STATES).segments)
     segments = [run for run in segments if run.end > run.first_step and not run.is_forgotten]
     segments = [run for run in segments if run.simulation == simulation] or segments
-    if not (own := [leg for leg in segments if legs.is_same_run(leg.run, segments[-1].run)]):
+    if not (own := [leg for leg in segments if leg.run.is_same_run(segments[-1].run)]):
         return 0
     marked = (step for leg in own for step in leg.clock.checkpoints if step > own[0].first_step)
     return max(marked, default=own[-1].end)

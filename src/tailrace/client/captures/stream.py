@@ -29,6 +29,7 @@ from tailrace.protocol.control.job_records import NO_PROGRAM
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state.captures import Event
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
 from tailrace.protocol.wire import messages as m
 
@@ -39,7 +40,7 @@ class Stream(ResultIterator):
     def __init__(
         self,
         subscription: Subscription,
-        subscribe_after: Callable[[str], Subscription | None],
+        subscribe_after: Callable[[Leg], Subscription | None],
         timeout_s: float | None,
     ) -> None:
         """`subscribe_after` compiles the stream again if the ranks have redistributed since a given leg."""
@@ -47,7 +48,7 @@ class Stream(ResultIterator):
         self.name, self._subscribe_after, self._timeout_s = subscription.name, subscribe_after, timeout_s
         self._steps: _Steps | None = None
         """The results of the job that it reads. The stream has one for each leg of its run."""
-        self._missed = UnservedSteps("", range(0))
+        self._missed = UnservedSteps(NO_LEG, range(0))
         """The steps before those, in legs that have passed without a job."""
         self._has_no_more_jobs = False
         self._is_left, self._joining = False, threading.RLock()
@@ -110,7 +111,7 @@ class Stream(ResultIterator):
             run, missed = self._missed
             if missed:
                 self._missed = UnservedSteps(run, missed[1:])
-                return Result(missed[0], None, "skipped", reason=NO_PROGRAM, run=run)
+                return Result(missed[0], None, "skipped", reason=NO_PROGRAM, run=str(run))
             if self._has_no_more_jobs:
                 self._subscription.close()
             elif self._steps is None:

@@ -28,6 +28,7 @@ from tailrace.net.waiting import Waiting
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Recorded
@@ -42,7 +43,7 @@ REPEAT_S = 0.5
 class UnservedSteps(NamedTuple):
     """A stream's steps in a leg that has passed without a program."""
 
-    run: str
+    run: Leg
     steps: range
 
 

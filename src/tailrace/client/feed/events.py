@@ -5,6 +5,7 @@ from typing import TypeAlias
 
 from tailrace.client.feed.sections import Section
 from tailrace.client.result import Result
+from tailrace.protocol.state.legs import Leg
 
 
 @dataclass(frozen=True, slots=True)
@@ -12,7 +13,7 @@ class Began:
     """The job has a program for a further run or leg."""
 
     job: int
-    run: str
+    run: Leg
     analyses: tuple[str, ...]
     """All that the program has, whether or not the feed reads them."""
 
@@ -22,7 +23,7 @@ class Refused:
     """The job has no program for this run or leg. It may get one later, or serve the next."""
 
     job: int
-    run: str
+    run: Leg
     reason: str
 
 

@@ -14,14 +14,15 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Pipeline, Placement
-from tailrace.protocol.state import legs, snapshots
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.state.legs import NO_LEG, Leg
 
 RECENT_RUNS = 32
 """How many of a recipe's runs and legs a recorder takes up, unless more are waiting for it."""
 
 
 class RunRefusal(NamedTuple):
-    run: str
+    run: Leg
     reason: str
     workers_bytes: int = 0
     """If there was no room for the job: the memory that all workers had together."""
@@ -71,16 +72,16 @@ class Listing:
         """Those that any of its retained programs has."""
         return [*{analysis: None for pipelines in self.pipelines.values() for analysis in pipelines}]
 
-    def program_with(self, analysis: str, run: str | None = None) -> JobEntry | None:
+    def program_with(self, analysis: str, run: Leg | None = None) -> JobEntry | None:
         """The latest retained program that has the analysis, in any leg of that run or else in any run."""
         for program in reversed(self.programs.values()):
-            if analysis in self.pipelines[program.id] and (not run or legs.is_same_run(program.run, run)):
+            if analysis in self.pipelines[program.id] and (not run or program.run.is_same_run(run)):
                 return program
         return None
 
-    def programs_in(self, run: str) -> list[JobEntry]:
+    def programs_in(self, run: Leg) -> list[JobEntry]:
         """Those of all the run's legs."""
-        return [program for program in self.programs.values() if legs.is_same_run(program.run, run)]
+        return [program for program in self.programs.values() if program.run.is_same_run(run)]
 
     @property
     def is_active(self) -> bool:
@@ -106,19 +107,19 @@ class Listing:
         return self.spans[-1:] == earlier.spans[-1:]
 
     @property
-    def latest_run(self) -> str:
+    def latest_run(self) -> Leg:
         """The latest run or leg for which it has had a program or a refusal, if any."""
-        return next((span.run for span in reversed(self.spans) if span.is_compiled), "")
+        return next((span.run for span in reversed(self.spans) if span.is_compiled), NO_LEG)
 
     @property
-    def compiling_for(self) -> str:
+    def compiling_for(self) -> Leg:
         """The present run or leg, if the job has neither a program nor a refusal for it yet."""
-        return next((span.run for span in self.spans[-1:] if span.is_awaited), "")
+        return next((span.run for span in self.spans[-1:] if span.is_awaited), NO_LEG)
 
     @property
-    def unserved_run(self) -> str:
+    def unserved_run(self) -> Leg:
         """The present run or leg, if the job has no program for it, refused or not."""
-        return next((span.run for span in self.spans[-1:] if not (span.is_closed or span.job)), "")
+        return next((span.run for span in self.spans[-1:] if not (span.is_closed or span.job)), NO_LEG)
 
     @property
     def present_program(self) -> JobEntry | None:
@@ -162,18 +163,18 @@ class Listing:
     def run_endings(self) -> dict[str, str]:
         """By whole run, the reasons of those that have ended. Stopping the job ends no run."""
         spans = self.spans[:-1] if self.was_stopped else self.spans
-        last = {legs.whole_run(span.run): span.ending for span in spans}
+        last = {span.run.whole_run: span.ending for span in spans}
         return {run: reason for run, reason in last.items() if reason is not None}
 
     @cached_property
     def _last_served(self) -> Span | None:
         """The last span of the latest run in which the job has had a program."""
         served = next((span for span in reversed(self.spans) if span.job), None)
-        own = [span for span in self.spans if served and legs.is_same_run(span.run, served.run)]
+        own = [span for span in self.spans if served and span.run.is_same_run(served.run)]
         return own[-1] if own else None
 
     @property
-    def compiled_runs(self) -> dict[str, RunRefusal | None]:
+    def compiled_runs(self) -> dict[Leg, RunRefusal | None]:
         """The latest runs and legs for which a recipe was compiled, each with its refusal if it had one.
 
         Older ones stay as long as a recorder has yet to write them.
@@ -206,17 +207,17 @@ class Listing:
         since = earlier._version.revision if earlier._version.ending else earlier._placement.revision + 1
         return self.line == earlier.line and (self.is_active or self._version.revision >= since)
 
-    def is_older_copy(self, runs: Sequence[str]) -> bool:
+    def is_older_copy(self, runs: Sequence[Leg]) -> bool:
         """As `JobVersion.is_older_copy`."""
         return self._version.is_older_copy(self.history, runs)
 
-    def surviving(self, run: str) -> dict[str, int]:
+    def surviving(self, run: Leg) -> dict[str, int]:
         """While that run is the latest: by whole run, the step from which a later run supersedes it."""
         segments = [] if self.is_dict else self.history.segments
         # The cluster forgets old legs, so each run's last leg speaks for them all.
-        last_leg = next((own.run for own in reversed(segments) if legs.is_same_run(own.run, run)), run)
+        last_leg = next((own.run for own in reversed(segments) if own.run.is_same_run(run)), run)
         by_leg = snapshots.surviving_in(segments, last_leg) or {run: FOREVER}
-        return {legs.whole_run(leg): stop for leg, stop in reversed(by_leg.items())}
+        return {leg.whole_run: stop for leg, stop in reversed(by_leg.items())}
 
 
 def find(placement: Placement, job_id: int) -> Listing | None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.wire.messages import WorkerStats
 
 
@@ -34,7 +34,7 @@ def is_loading(placement: Placement, root: WorkerStats, program: JobEntry) -> bo
 
 class RunProgress:
     def __init__(self) -> None:
-        self.run = ""
+        self.run = NO_LEG
         """The present run or leg."""
         self.checkpoint: int | None = None
         """Its latest checkpoint that every followed state has passed."""
@@ -53,10 +53,10 @@ class RunProgress:
         self.is_root_leaving = root.is_leaving if root else self.is_root_leaving
         if root and root.run_state and root.version == placement.version:
             self._run_state = root.run_state
-            present = (program for program in programs if legs.is_same_run(program.run, self.run))
+            present = (program for program in programs if program.run.is_same_run(self.run))
             self._pass_checkpoints(root.checkpoint, [own for program in present for own in program.pipelines])
             if reason := root.run_state.schedule.aborted:
-                self._aborted[legs.whole_run(self.run)] = reason
+                self._aborted[self.run.whole_run] = reason
 
     @property
     def accepted(self) -> int:
@@ -68,12 +68,12 @@ class RunProgress:
         """Whether the cluster offers no further step, since all its workers are leaving."""
         return self._run_state.is_retiring
 
-    def has_ended(self, run: str) -> bool:
+    def has_ended(self, run: Leg) -> bool:
         """It answers for the whole run that a leg belongs to."""
-        return not legs.is_same_run(run, self.run) or self._run_state.has_ended
+        return not run.is_same_run(self.run) or self._run_state.has_ended
 
-    def why_aborted(self, run: str) -> str:
-        return self._aborted.get(legs.whole_run(run), "")
+    def why_aborted(self, run: Leg) -> str:
+        return self._aborted.get(run.whole_run, "")
 
     def of(self, pipeline: Pipeline) -> Headway:
         run_state = self._run_state

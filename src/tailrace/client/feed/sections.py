@@ -12,6 +12,7 @@ from tailrace.errors import CaptureLost
 from tailrace.protocol.control.jobs import FOREVER, ResultStatus, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement, Watermark
 from tailrace.protocol.state.captures import Event
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
 
@@ -29,7 +30,7 @@ class Section:
 
     job: int
     analysis: str
-    run: str
+    run: Leg
     steps: Steps
     """Those that the analysis asks for."""
     program: JobEntry | None = None
@@ -145,7 +146,9 @@ class Section:
             except CaptureLost as error:
                 status, loaded, reason = "lost", None, str(error)
         since = record.watermark.first_covered if status == "ok" else None
-        result = Result(steps[0], record.time, status, loaded, reason, self.run, since, dict(record.shift))
+        result = Result(
+            steps[0], record.time, status, loaded, reason, str(self.run), since, dict(record.shift)
+        )
         self.step = steps[0] + 1
         return result
 

@@ -18,7 +18,6 @@ from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import JobEntry
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state.side_states import NO_PLACE
 from tailrace.protocol.state_machine import TICK_S, Payload
@@ -186,5 +185,5 @@ def _warn_of_gaps(job: JobEntry) -> None:
             logger.warning(
                 "In run %s, analysis %r of job %r %s.", job.run, pipeline.name, job.name, past.note
             )
-        if pipeline.lacks_place and not legs.is_later_leg(job.run):
+        if pipeline.lacks_place and not job.run.is_later:
             logger.warning("In run %s, analysis %r of job %r %s.", job.run, pipeline.name, job.name, NO_PLACE)

@@ -23,7 +23,6 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.job_records import Span
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
 
@@ -131,7 +130,7 @@ class JobFeed:
         if self._follows_name:
             self._follow_successors(placement)
         for span in (span for listing in self.listings for span in listing.spans):
-            self._runs.setdefault(legs.whole_run(span.run), len(self._runs))
+            self._runs.setdefault(span.run.whole_run, len(self._runs))
         for section in self.sections:
             if section.pipeline and not section.is_complete:
                 self._update(section)
@@ -233,7 +232,7 @@ class JobFeed:
         return section.analysis if self._joins_jobs else (section.job, section.analysis)
 
     def _order(self, section: Section) -> tuple[int, int, int]:
-        return self._runs[legs.whole_run(section.run)], self._jobs[section.job].place, section.number
+        return self._runs[section.run.whole_run], self._jobs[section.job].place, section.number
 
     def _due(self) -> list[Section]:
         """The first section of each track, and each later program before which all programs are idle.
@@ -376,7 +375,7 @@ class JobFeed:
         # Only a program can tell which steps the analysis asks for, so a run without any has no results.
         # An earlier program has started, whereas a later one may yet be withdrawn.
         earlier = last.program if last and last.program and last.program.id in listing.programs else None
-        is_own = earlier and legs.is_same_run(earlier.run, span.run)
+        is_own = earlier and earlier.run.is_same_run(span.run)
         section.program = earlier if is_own else listing.program_with(analysis, span.run)
         section.is_complete = True
         if not span.is_closed or (section.why_skipped and not section.program):
@@ -384,7 +383,7 @@ class JobFeed:
         if example := section.program or listing.program_with(analysis):
             pipeline = listing.pipelines[example.id][analysis]
             section.steps = replace(pipeline.steps, start=pipeline.first_asked)
-        if span.number in listing.merged and last and legs.is_same_run(last.run, span.run):
+        if span.number in listing.merged and last and last.run.is_same_run(span.run):
             section.first = max(span.first, last.fetched if last.end == FOREVER else last.end)
         return section
 

@@ -15,6 +15,7 @@ from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
 from tailrace.protocol.state import legs, shown
+from tailrace.protocol.state.legs import Leg
 
 
 class JobResults(Results):
@@ -70,8 +71,9 @@ class JobResults(Results):
         yield from (row for place, row in placed if place >= 0)
 
     def _labels_in(self, run: str) -> dict[str, Labels]:
+        leg = Leg.named(run)
         with deadlines.within(self._timeout_s):
-            program = self._opened.get(legs.whole_run(run)) or self._job.program_with(self._analysis, run)
+            program = self._opened.get(leg.whole_run) or self._job.program_with(self._analysis, leg)
             while program:
                 try:
                     return program.labels(self._analysis) or self._job.first_labels(self._analysis)
@@ -79,7 +81,7 @@ class JobResults(Results):
                     self._job.refresh()
                     if self._job.retains(program):
                         raise
-                program = self._job.program_with(self._analysis, run)
+                program = self._job.program_with(self._analysis, leg)
         return {}  # The labels have gone with the run's programs, and another run's may not be true.
 
     def _up_to_latest_run(self, wait: bool) -> Iterator[Result]:
@@ -148,7 +150,7 @@ class JobResults(Results):
                 self._job.programs.open(section.program) if section.program and section.pipeline else None
             )
             reader = self._readers[section] = RunResults(program or self._job, section, self._timeout_s)
-            self._opened |= {legs.whole_run(section.run): program} if program else {}
+            self._opened |= {section.run.whole_run: program} if program else {}
         reader.is_strict = self.is_strict
         while True:
             try:

@@ -16,6 +16,7 @@ from tailrace.errors import CaptureLost, ClusterError
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.legs import Leg
 
 if TYPE_CHECKING:
     from tailrace.graph import Contract
@@ -76,7 +77,7 @@ class SubmittedJob(Job):
     def retains(self, program: Job) -> bool:
         return program.id in self.listing().programs
 
-    def program_with(self, analysis: str, run: str | None = None) -> RunJob | None:
+    def program_with(self, analysis: str, run: Leg | None = None) -> RunJob | None:
         program = self.listing().program_with(analysis, run)
         return self.programs.open(program) if program else None
 

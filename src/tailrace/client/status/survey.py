@@ -27,6 +27,7 @@ from tailrace.protocol.control.status import (
     Status,
     WorkerStatus,
 )
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import EarlierLegs, Run
@@ -38,7 +39,7 @@ MOST_GROUPS = 64
 class Survey:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
-        self._last_seen = "", RunState()
+        self._last_seen = NO_LEG, RunState()
         """A run and its latest state, which stands in while no worker of the present epoch answers."""
 
     async def status(self) -> Status:
@@ -233,7 +234,7 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
     if schedule.aborted:
         state = "aborted"
     return RunStatus(
-        run.id,
+        str(run.id),
         state,
         run.size,
         arrays,
@@ -276,7 +277,7 @@ def _job(job: JobEntry, run_state: RunState, measured: Measurements) -> JobStatu
         "cancelled" if job.state == "cancelling" else "starting" if first is None else job.state
     )
     figures = (job.contract_bytes, job.contract_share)
-    return JobStatus(job.name, job.run, state, first, *figures, analyses, job.priority, job.id)
+    return JobStatus(job.name, str(job.run), state, first, *figures, analyses, job.priority, job.id)
 
 
 def _submitted(listing: Listing, run_state: RunState, measured: Measurements) -> JobStatus:
@@ -285,7 +286,7 @@ def _submitted(listing: Listing, run_state: RunState, measured: Measurements) ->
     if program := listing.last_compiled:
         status = replace(_job(program, run_state, measured), id=listing.id)
     elif refusal := next(reversed(listing.compiled_runs.values()), None):
-        status = replace(status, run=refusal.run, state="refused", reason=refusal.reason)
+        status = replace(status, run=str(refusal.run), state="refused", reason=refusal.reason)
     if listing.is_one_program:
         return status
     if not listing.is_active:

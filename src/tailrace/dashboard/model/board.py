@@ -213,7 +213,7 @@ class Board:
                 job.state == "refused" and job is not latest[job.name]
             )
             if job.priority != PEEK_PRIORITY and not (
-                has_stopped and status.run and not legs.is_same_run(job.run, status.run.id)
+                has_stopped and status.run and legs.whole_run(job.run) != legs.whole_run(status.run.id)
             ):
                 self._jobs.setdefault(job.name, _Job()).statuses.append(job)
         for name, shown in self._jobs.items():
@@ -268,7 +268,9 @@ class Board:
 
 def _across_legs(job: JobStatus, before: JobStatus | None, run: RunStatus | None) -> JobStatus:
     """A job does not start again because its program for the next leg does. A refusal stands until then."""
-    if not (before and run and job.state == "starting" and legs.is_same_run(run.id, before.run)):
+    if not (
+        before and run and job.state == "starting" and legs.whole_run(run.id) == legs.whole_run(before.run)
+    ):
         return job
     return (
         before if before.state == "refused" or (before.state == "running" and run.id != before.run) else job

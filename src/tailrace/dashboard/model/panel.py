@@ -98,7 +98,7 @@ class Panel:
     @property
     def awaits_run(self) -> bool:
         """All that it has read is of earlier runs, which say nothing of the latest."""
-        return self.run is not None and not legs.is_same_run(self.run, self.latest_run)
+        return self.run is not None and legs.whole_run(self.run) != legs.whole_run(self.latest_run)
 
     @property
     def reel(self) -> Reel:
@@ -119,7 +119,7 @@ class Panel:
 
     def expect(self, run: str, job_ids: list[int], steps: Steps, published: range) -> None:
         """What a run has `published` when the dashboard learns of it is a backlog, and no news."""
-        if not legs.is_same_run(run, self.latest_run):
+        if legs.whole_run(run) != legs.whole_run(self.latest_run):
             self._backlog_end = published.stop
         if job_ids[-1:] != self.job_ids[-1:]:
             self.interrupted |= self.ended and self.step is not None
@@ -133,7 +133,11 @@ class Panel:
 
     def first_unread(self, run: str) -> int:
         """The step after the last that it has read of this run, in whichever leg."""
-        return self.step + 1 if self.step is not None and legs.is_same_run(self.run or "", run) else 0
+        return (
+            self.step + 1
+            if self.step is not None and legs.whole_run(self.run or "") == legs.whole_run(run)
+            else 0
+        )
 
     def is_catching_up(self, first_step: int) -> bool:
         step = self.next_step(first_step)
@@ -219,7 +223,7 @@ class Panel:
 
     def _enter(self, run: str, step: int) -> None:
         """The first result of a new run marks a restart."""
-        if self.run is not None and not legs.is_same_run(self.run, run):
+        if self.run is not None and legs.whole_run(self.run) != legs.whole_run(run):
             self.past.forget_from(step)
             self.past.restarts.append(step)
             if self.alerts:

@@ -7,13 +7,14 @@ from math import lcm
 
 from tailrace.protocol.arrays.boxes import common
 from tailrace.protocol.control.jobs import FOREVER, Steps
+from tailrace.protocol.state.legs import Leg
 
 USE_LAG = "for the difference between steps, write x - x.lag(1)"
 
 
 @dataclass(frozen=True)
 class Timeline:
-    run: str
+    run: Leg
     window: range | None
     """The step numbers that slices have left, or None for a static array."""
     every: int = 1
@@ -50,7 +51,7 @@ def describe(steps: Steps) -> str:
     return f"step{'s' * (len(taken) > 1)} {', '.join(map(str, shown))}"
 
 
-def one_run(timelines: Sequence[Timeline]) -> str:
+def one_run(timelines: Sequence[Timeline]) -> Leg:
     runs = {timeline.run for timeline in timelines}
     if len(runs) > 1:
         raise ValueError("these arrays belong to different runs: get them all again with client.array")

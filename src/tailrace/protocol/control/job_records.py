@@ -15,7 +15,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import History, Snapshot, surviving, surviving_in
 
 VersionEnding: TypeAlias = Literal["replaced", "cancelled", "finished"]
@@ -28,7 +28,7 @@ class Span(Struct, frozen=True, array_like=True):
 
     number: int
     """Counts the job's spans."""
-    run: str
+    run: Leg
     first: int
     end: int = FOREVER
     """These two are exact only once it is closed."""
@@ -76,7 +76,7 @@ def recipe_document(campaign_id: int) -> str:
 class KeptTranscript(Struct, frozen=True):
     """Where the cluster has the transcript from which a job's later legs are compiled."""
 
-    leg: str
+    leg: Leg
     """The leg in which the analyst's code was traced."""
     job: int
     """The job of that leg."""
@@ -125,7 +125,7 @@ class JobVersion(Struct, frozen=True):
     """Whether its analyst has compiled its first program, which has its id. It then ends with its run."""
     line: int = 0
     """Versions that carry on from one another share a history. This is the id of the first of them."""
-    joined: str = ""
+    joined: Leg = NO_LEG
     """The run that had already begun when it was submitted."""
     ending: VersionEnding | None = None
     revision: int = 0
@@ -141,9 +141,9 @@ class JobVersion(Struct, frozen=True):
     """The versions whose results wait for its recorder: itself, and those that it has replaced."""
     recorder: str = ""
     """Names that recorder's process."""
-    saved_run: str = ""
+    saved_run: Leg = NO_LEG
     """The latest run that has been saved in `saved`."""
-    resumed_run: str = ""
+    resumed_run: Leg = NO_LEG
     """The newest run in the directory that it resumes from, as that was when it was submitted."""
     saved_states: list[tuple[int, int]] = []
     """The ids of the states in its history that are in that directory too, or that it has thinned out."""
@@ -165,24 +165,24 @@ class JobVersion(Struct, frozen=True):
         """Whether further spans may come. A dict's first redistribution can still turn this true."""
         return not (self.ending or self.is_one_program)
 
-    def span_in(self, leg: str) -> Span | None:
+    def span_in(self, leg: Leg) -> Span | None:
         """Its span in that leg, which must be the present one."""
         return self.spans[-1] if self.spans and self.spans[-1].run == leg else None
 
-    def earlier_legs(self, leg: str) -> list[Span]:
+    def earlier_legs(self, leg: Leg) -> list[Span]:
         """Its spans in the same run before that leg, which must be the present one."""
-        return [span for span in self.spans if legs.is_other_leg(span.run, leg)]
+        return [span for span in self.spans if span.run.is_other_leg(leg)]
 
-    def goes_on_in(self, leg: str) -> bool:
+    def goes_on_in(self, leg: Leg) -> bool:
         """Whether it has had a program earlier in the same run. The leg is then no restart to it."""
-        return any(span.job and legs.is_other_leg(span.run, leg) for span in reversed(self.spans))
+        return any(span.job and span.run.is_other_leg(leg) for span in reversed(self.spans))
 
-    def may_get_more_of(self, run: str) -> bool:
+    def may_get_more_of(self, run: Leg) -> bool:
         """Whether it may still get steps in some leg of that run."""
-        is_open = any(legs.is_same_run(span.run, run) and span.ending is None for span in self.spans[-1:])
+        is_open = any(span.run.is_same_run(run) and span.ending is None for span in self.spans[-1:])
         return self.may_grow and is_open
 
-    def is_older_copy(self, history: History, runs: Sequence[str]) -> bool:
+    def is_older_copy(self, history: History, runs: Sequence[Leg]) -> bool:
         """Whether its directory, which now lists these runs, has been exchanged to undo a rollback.
 
         That is so if later runs have gone back behind the copy's last checkpoint. Any other copy may be a
@@ -268,13 +268,13 @@ class JobRecord(Struct, frozen=True):
         """Whether another version has been submitted in its place. That one may still be refused."""
         return version.ending == "replaced" or not (version.ending or self.is_latest(version))
 
-    def runs_in_use(self, version: JobVersion) -> set[str]:
+    def runs_in_use(self, version: JobVersion) -> set[Leg]:
         """Those of which the version's line has a span or a state."""
         spans = (span for own in self.versions if own.line == version.line for span in own.spans)
         with_states = {state.run for state in self.history(version).snapshots}
         return with_states.union(span.run for span in spans)
 
-    def awaiting(self, leg: str) -> list[JobVersion]:
+    def awaiting(self, leg: Leg) -> list[JobVersion]:
         """The versions that have yet to be compiled for the present leg, the serving one first.
 
         A proposal that came before its run's first put owes that whole run. Beside any other, the serving
@@ -282,17 +282,17 @@ class JobRecord(Struct, frozen=True):
         """
         due = [latest] if (latest := self.latest) else []
         if (serving := self.serving) and (proposed := self.proposed):
-            is_mid_run = legs.is_same_run(proposed.joined, leg) or serving.goes_on_in(leg)
+            is_mid_run = proposed.joined.is_same_run(leg) or serving.goes_on_in(leg)
             has_program = any(span.job for own in self.living[1:] if (span := own.span_in(leg)))
             due = [serving, proposed] if is_mid_run and not has_program else due
         return [version for version in due if _lacks_program(version, leg)]
 
-    def awaits(self, version: JobVersion, leg: str) -> bool:
+    def awaits(self, version: JobVersion, leg: Leg) -> bool:
         return any(own.id == version.id for own in self.awaiting(leg))
 
 
-def _lacks_program(version: JobVersion, leg: str) -> bool:
-    if version.is_dict and not (version.transcript and legs.is_same_run(version.transcript.leg, leg)):
+def _lacks_program(version: JobVersion, leg: Leg) -> bool:
+    if version.is_dict and not (version.transcript and version.transcript.leg.is_same_run(leg)):
         return False
     span = version.span_in(leg)
     return span is None or span.is_due or not span.is_compiled
@@ -312,7 +312,7 @@ def over_gaps(states: Iterable[Snapshot], spans: Sequence[Span]) -> list[Snapsho
     for state in states:
         later = state
         for gap in (gap for gap in gaps if not gap.job or state.analysis in gap.left_out):
-            if gap.first <= later.step < gap.end and legs.is_same_run(later.run, gap.run):
+            if gap.first <= later.step < gap.end and later.run.is_same_run(gap.run):
                 later = replace(later, run=gap.run, step=gap.end, is_checkpoint=False)
                 if (step := dict(gap.ran_from).get(state.analysis)) is not None:
                     later = replace(later, coverage=later.coverage.without_lags_from(step))

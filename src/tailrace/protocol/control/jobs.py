@@ -30,6 +30,7 @@ from tailrace.protocol.control.by_partition import (
     paged,
 )
 from tailrace.protocol.state.captures import ShardPlan
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Signature
 from tailrace.protocol.state_machine import Message
 
@@ -411,7 +412,7 @@ class AnalysisSpec(Struct, frozen=True):
 
 class JobSpec(Struct, frozen=True):
     name: str
-    run: str
+    run: Leg
     deadline_s: float | None
     analyses: list[AnalysisSpec]
     read_bytes: int

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, KeptTranscript
 from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.fresh_copies import Copies
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import RestoreSource, Snapshot, Times
 
 
@@ -242,7 +242,7 @@ class JobEntry(Struct, frozen=True, omit_defaults=True):
 
     id: int
     name: str
-    run: str
+    run: Leg
     state: Literal["running", "cancelling", "finished", "cancelled"]
     contract_bytes: int
     contract_share: float
@@ -326,7 +326,7 @@ class Placement(Struct, frozen=True):
     """Workers are named by their place here. Each has its memory limit filled in."""
     benched: list[Member] = []
     """Alive, but given no work. They hand over what they hold."""
-    run: str = ""
+    run: Leg = NO_LEG
     primaries: list[int] = []
     """By rank."""
     standbys: list[int] = []
@@ -403,7 +403,7 @@ class Placement(Struct, frozen=True):
 
     def is_of_present_run(self, pipeline: Pipeline) -> bool:
         """Whether it serves this run, be that in an earlier leg."""
-        return not pipeline.draining or legs.is_same_run(self.job_with(pipeline).run, self.run)
+        return not pipeline.draining or self.job_with(pipeline).run.is_same_run(self.run)
 
     def pipelines(self) -> dict[int, Pipeline]:
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}
@@ -415,16 +415,16 @@ class Placement(Struct, frozen=True):
         return {n.id: job.priority for job in self.jobs if job.version in recorded for n in job.pipelines}
 
     def documents(self) -> set[str]:
-        named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
+        named = {str(self.run), *(name for job in self.jobs for name in (str(job.run), job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
         named.update(version.document for record in self.records for version in record.living)
-        named.update(name for kept in self.transcripts() for name in (kept.leg, kept.document))
+        named.update(name for kept in self.transcripts() for name in (str(kept.leg), kept.document))
         return named - {""}
 
     def transcripts(self) -> list[KeptTranscript]:
         """Those that a later leg of the present run may be compiled from."""
         living = (version.transcript for record in self.records for version in record.living)
-        return [kept for kept in living if kept and legs.is_same_run(kept.leg, self.run)]
+        return [kept for kept in living if kept and kept.leg.is_same_run(self.run)]
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts.changes import whole_grid, why_unfit
-from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, usable
 
 MOST_LISTED = 8
@@ -51,7 +51,7 @@ def is_spent(history: History, analysis: str, named: Snapshot, first_step: int) 
     """
     states, latest = history.snapshots, history.segments[-1]
     rivals = lineage.possible_parents(history.segments[:-1], latest) if latest.is_orphan else []
-    if rivals and (named.is_exact_for(first_step) or any(legs.is_same_run(named.run, run) for run in rivals)):
+    if rivals and (named.is_exact_for(first_step) or any(named.run.is_same_run(run) for run in rivals)):
         # The state is one that was offered for this restart, so those of its rivals show nothing.
         states = [state for state in states if state.run == latest.run]
     heirs = {segment.run for segment in history.segments if segment.first_step > named.state_version}

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Pipeline, Placement
 from tailrace.protocol.state import fresh_copies
 from tailrace.protocol.state.fresh_copies import Copies
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Segment, surviving_in
 
 
@@ -22,7 +23,7 @@ def judged(placement: Placement, pipeline: Pipeline, first_step: int, fresh: Cop
 
 def in_history(
     segments: Sequence[Segment],
-    run: str,
+    run: Leg,
     pipeline: Pipeline,
     first_step: int,
     fresh: Copies,

@@ -14,7 +14,7 @@ from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import Subject
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 
 
 @lru_cache(64)
@@ -41,10 +41,10 @@ def refusal(pins: bytes, imports: bytes) -> str:
     )
 
 
-def in_earlier_legs(jobs: Iterable[JobEntry], version: JobVersion, leg: str, own: Pipeline) -> list[Pipeline]:
+def in_earlier_legs(jobs: Iterable[JobEntry], version: JobVersion, leg: Leg, own: Pipeline) -> list[Pipeline]:
     """The pipelines that have had its analyses before that leg, where they may have shared others."""
     spans = takewhile(lambda span: span.run != leg, version.spans)
-    served, names = {span.job for span in spans if legs.is_same_run(span.run, leg)}, own.sharers or [own.name]
+    served, names = {span.job for span in spans if span.run.is_same_run(leg)}, own.sharers or [own.name]
     pipelines = (old for job in jobs if job.id in served for old in job.pipelines)
     return [old for old in pipelines if {*names} & {*(old.sharers or [old.name])}]
 

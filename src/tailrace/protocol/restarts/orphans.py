@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import Segment, surviving
 from tailrace.protocol.wire.messages import FOLLOWS_VARIABLE
 
@@ -12,14 +12,14 @@ MOST_LISTED = 8
 def among_own_parts(segments: Sequence[Segment]) -> Segment | None:
     """The latest run if it is an orphan, or else an earlier leg of it that is."""
     ancestry, latest = surviving(segments), segments[-1]
-    own = (run for run in reversed(segments) if run.run in ancestry and legs.is_same_run(run.run, latest.run))
+    own = (run for run in reversed(segments) if run.run in ancestry and run.run.is_same_run(latest.run))
     return next((run for run in own if run.is_orphan), None)
 
 
 def why(segments: Sequence[Segment], orphan: Segment) -> str:
     """Completes the sentence "It starts afresh, since", and adds what to write."""
-    earlier = [run for run in segments[: segments.index(orphan)] if not legs.is_same_run(run.run, orphan.run)]
-    step = next(run.first_step for run in segments if legs.is_same_run(run.run, orphan.run))
+    earlier = [run for run in segments[: segments.index(orphan)] if not run.run.is_same_run(orphan.run)]
+    step = next(run.first_step for run in segments if run.run.is_same_run(orphan.run))
     found = lineage.possible_parents(earlier, orphan)
     listed = [run for run in earlier if run.run in found]
     remedy = ""
@@ -57,12 +57,12 @@ def of_hidden_rows(segments: Sequence[Segment]) -> str:
     if all(run.simulation != orphan.simulation for run in segments[: segments.index(orphan)]):
         return ""
     return (
-        f"The results of run {legs.whole_run(orphan.run)} hide its simulation's earlier ones, since "
+        f"The results of run {orphan.run.whole_run} hide its simulation's earlier ones, since "
         f"{why(segments, orphan)}. open_results(DIR, superseded=True) still shows them."
     )
 
 
 def _described(run: Segment, segments: Sequence[Segment]) -> str:
-    own = [leg for leg in segments if legs.is_same_run(leg.run, run.run)]
+    own = [leg for leg in segments if leg.run.is_same_run(run.run)]
     name = f", of simulation {run.simulation!r}" if run.simulation else ""
-    return f"{legs.whole_run(run.run)} (steps {own[0].first_step} to {own[-1].end - 1}{name})"
+    return f"{run.run.whole_run} (steps {own[0].first_step} to {own[-1].end - 1}{name})"

@@ -8,7 +8,8 @@ from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
-from tailrace.protocol.state import fresh_copies, legs, parents, run_times
+from tailrace.protocol.state import fresh_copies, parents, run_times
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving
 
 RECENT_SEGMENTS = 256
@@ -59,7 +60,7 @@ def was_restarted(history: History, sequel: Segment, first_step: int) -> bool:
     )
 
 
-def is_rolled_back(segments: Sequence[Segment], run: str) -> bool:
+def is_rolled_back(segments: Sequence[Segment], run: Leg) -> bool:
     """Whether the latest run does not go on from that run's last checkpoint."""
     stop = surviving(segments).get(run, -1)
     return any(segment.run == run and stop < segment.last_restart for segment in segments)
@@ -80,7 +81,7 @@ def with_run(history: History, new: Segment) -> History:
 def as_orphan(history: History) -> History:
     """The history in which the first time has ruled out the latest run's parent."""
     *earlier, latest = history.segments
-    orphan = replace(latest, follows="", is_orphan=True, awaits_time=False)
+    orphan = replace(latest, follows=NO_LEG, is_orphan=True, awaits_time=False)
     return History([*earlier, orphan], history.snapshots)
 
 
@@ -98,7 +99,7 @@ def decided(history: History, first: Moment | None) -> History:
     return History(adopting(segments, {latest.adopts_from}), history.snapshots)
 
 
-def adopting(segments: Sequence[Segment], runs: Set[str]) -> list[Segment]:
+def adopting(segments: Sequence[Segment], runs: Set[Leg]) -> list[Segment]:
     """The runs, if the latest adopts states of these. If that is one run, an orphan goes on from it."""
     *earlier, latest = segments
     if len(runs) != 1 or runs.isdisjoint(segment.run for segment in earlier):
@@ -119,7 +120,7 @@ def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
     return merged
 
 
-def interleaved(older: Sequence[str], newer: Sequence[str]) -> list[str]:
+def interleaved(older: Sequence[Leg], newer: Sequence[Leg]) -> list[Leg]:
     """The runs of two lists, each of which may lack some. One that only `newer` has goes before its next."""
     runs, known, place = list(older), set(older), len(older)
     for run in reversed(newer):
@@ -130,36 +131,41 @@ def interleaved(older: Sequence[str], newer: Sequence[str]) -> list[str]:
     return runs
 
 
-def without_old_legs(segments: Sequence[Segment], in_use: Set[str]) -> list[Segment]:
+def without_old_legs(segments: Sequence[Segment], in_use: Set[Leg]) -> list[Segment]:
     """Leaves out the old legs that know of no checkpoint, and are not in use.
 
     A run's first leg, its last, and its last with a timestamp speak for them.
     """
-    last_legs = {legs.whole_run(segment.run): segment.run for segment in segments}
-    needed = {*last_legs, *last_legs.values(), *in_use, *(segment.run for segment in segments[-RECENT_LEGS:])}
-    needed.update({legs.whole_run(leg.run): leg.run for leg in segments if leg.clock.times}.values())
+    last_legs = {segment.run.whole_run: segment.run for segment in segments}
+    needed = {
+        *map(Leg, last_legs),
+        *last_legs.values(),
+        *in_use,
+        *(segment.run for segment in segments[-RECENT_LEGS:]),
+    }
+    needed.update({leg.run.whole_run: leg.run for leg in segments if leg.clock.times}.values())
     return [segment for segment in segments if segment.run in needed or segment.clock.checkpoints]
 
 
-def recent(segments: Sequence[Segment], in_use: Set[str] = frozenset()) -> list[Segment]:
+def recent(segments: Sequence[Segment], in_use: Set[Leg] = frozenset()) -> list[Segment]:
     """The runs that a cluster keeps in memory: the latest, and the nearest in the last one's ancestry.
 
     A run may have any number of legs, and they must not push its checkpoints or its ancestors out. So of the
     older legs only the first stays, and those that are `in_use`.
     """
     segments = without_old_legs(segments, in_use)
-    ancestors = [run for run in surviving(segments) if not legs.is_later_leg(run)]
+    ancestors = [run for run in surviving(segments) if not run.is_later]
     ancestry = set(ancestors[:RECENT_SEGMENTS]) | in_use
     older = [segment for segment in segments[:-RECENT_SEGMENTS] if segment.run in ancestry]
     return [*older, *segments[-RECENT_SEGMENTS:]]
 
 
-def back_to_served(segments: Sequence[Segment]) -> dict[str, int]:
+def back_to_served(segments: Sequence[Segment]) -> dict[Leg, int]:
     """As `surviving`, for the runs before the latest, as far back as the first that a job has served."""
     unserved, stops = {segment.run for segment in segments if segment.unserved}, {}
     first_steps = {segment.run: segment.first_step for segment in segments}
     for run, stop in list(surviving(segments).items())[1:]:
-        if legs.is_later_leg(run) and stop <= first_steps[run]:
+        if run.is_later and stop <= first_steps[run]:
             continue  # No step of this leg survives.
         stops[run] = stop
         if run not in unserved:
@@ -198,7 +204,7 @@ def _is_empty(history: History, segment: Segment) -> bool:
     return not (has_steps or segment.clock.times or has_added_steps(history, segment))
 
 
-def possible_parents(earlier: Sequence[Segment], new: Segment) -> list[str]:
+def possible_parents(earlier: Sequence[Segment], new: Segment) -> list[Leg]:
     """As `parents.candidates`. Unless the run names its parent, strangers do not count."""
     return parents.candidates(earlier if new.stated_parent else without_strangers(earlier, new.arrays), new)
 
@@ -208,14 +214,14 @@ def _linked(before: History, new: Segment) -> Segment:
     own = [s for s in before.segments if s.launch == new.launch != "" and s.first_step <= new.first_step]
     if own:  # These very ranks have redistributed, or have outlived a cluster.
         follows, is_orphan = own[-1].run, False
-        is_unconfirmed = own[0].follows != "" and not any(
+        is_unconfirmed = bool(own[0].follows) and not any(
             part.clock.times or has_added_steps(before, part) for part in own
         )
     else:
         found = possible_parents(before.segments, new)
-        follows = found[0] if len(found) == 1 else ""
+        follows = found[0] if len(found) == 1 else NO_LEG
         is_orphan = not follows and any(run.first_step < new.first_step for run in before.segments)
-        is_unconfirmed = follows != ""
+        is_unconfirmed = bool(follows)
     awaits_time = is_unconfirmed and not new.stated_parent
     new = replace(new, follows=follows, is_orphan=is_orphan, awaits_time=awaits_time)
     if not new.clock.times:

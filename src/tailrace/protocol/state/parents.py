@@ -11,11 +11,11 @@ import sys
 from collections.abc import Callable, Sequence
 from functools import reduce
 
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg, whole_run
 from tailrace.protocol.state.snapshots import Clock, Segment, predecessors
 
 
-def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
+def candidates(earlier: Sequence[Segment], new: Segment) -> list[Leg]:
     """The runs that may have put the step before the new one's first, oldest first."""
     step = new.first_step
     if not step:
@@ -49,20 +49,20 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[str]:
     # Without any, the checkpoint is one that the cluster never heard of, and any line of runs may lead to it.
     # A restart beyond the step shows one such line, and a restart at it may have read the same checkpoint.
     restarts = [run for run in relevant if run.first_step == step or (run.first_step > step and not found)]
-    followed = {legs.whole_run(run.parts[0].follows) for run in restarts}
+    followed = {run.parts[0].follows.whole_run for run in restarts}
     found = found or last_ones
-    found += [run for run in runs if any(legs.whole_run(part.run) in followed for part in run.parts)]
+    found += [run for run in runs if any(part.run.whole_run in followed for part in run.parts)]
     return [_part_before(run.parts, step) for run in runs if run in found]
 
 
 def parts_named(segments: Sequence[Segment], name: str) -> list[Segment]:
     """The parts of the run whose bridges had this id, or that has it in any of its legs."""
-    named = (run for run in segments if name and (name == run.launch or legs.is_same_run(name, run.run)))
+    named = (run for run in segments if name and (name == run.launch or whole_run(name) == run.run.whole_run))
     start = next(map(_start_of, named), None)
     return [run for run in segments if _start_of(run) == start]
 
 
-def inherited_steps(segments: Sequence[Segment], counts: Callable[[Segment], bool]) -> dict[str, int]:
+def inherited_steps(segments: Sequence[Segment], counts: Callable[[Segment], bool]) -> dict[Leg, int]:
     """By run: the step before which it is in the ancestry of some run that `counts`, or 0."""
     limits = {run.run: sys.maxsize if counts(run) else 0 for run in segments}
     follows = predecessors(segments)
@@ -72,9 +72,9 @@ def inherited_steps(segments: Sequence[Segment], counts: Callable[[Segment], boo
     return limits
 
 
-def roots(segments: Sequence[Segment]) -> dict[str, str]:
+def roots(segments: Sequence[Segment]) -> dict[Leg, Leg]:
     """By run: the first of its ancestry."""
-    found: dict[str, str] = {}
+    found: dict[Leg, Leg] = {}
     for run, follows in predecessors(segments).items():
         found[run] = found.get(follows, follows) or run
     return found
@@ -99,7 +99,7 @@ class _WholeRun:
 
 def _start_of(part: Segment) -> str:
     """Early formats have no `launch`."""
-    return part.launch or legs.whole_run(part.run)
+    return part.launch or part.run.whole_run
 
 
 def _whole_runs(segments: Sequence[Segment]) -> list[_WholeRun]:
@@ -109,16 +109,16 @@ def _whole_runs(segments: Sequence[Segment]) -> list[_WholeRun]:
     return [*map(_WholeRun, by_start.values())]
 
 
-def _part_before(parts: Sequence[Segment], step: int) -> str:
+def _part_before(parts: Sequence[Segment], step: int) -> Leg:
     return next((part for part in reversed(parts) if part.first_step < step), parts[0]).run
 
 
-def _marking_runs(segments: Sequence[Segment]) -> set[str]:
+def _marking_runs(segments: Sequence[Segment]) -> set[Leg]:
     """The runs of simulations that mark their checkpoints. Any step of another run may have been one.
 
     A restart leaves a mark in its parent too, which shows nothing of the simulation's habits.
     """
     root_of = roots(segments)
-    restarts = {run.first_step for run in segments if not legs.is_later_leg(run.run)}
+    restarts = {run.first_step for run in segments if not run.run.is_later}
     marking = {root_of[run.run] for run in segments if not restarts.issuperset(run.clock.checkpoints)}
     return {run for run, root in root_of.items() if root in marking}

@@ -4,14 +4,14 @@ from collections.abc import Sequence
 from itertools import pairwise
 from math import inf, isfinite
 
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Moment, surviving_in
 
 LONGEST_STEP = 20
 """A restart's time step may be this many times the longest that its parent is known to have taken."""
 
 
-def rules_out(history: History, parent: str, first_step: int, first: Moment) -> bool:
+def rules_out(history: History, parent: Leg, first_step: int, first: Moment) -> bool:
     """Whether the time has gone back by more than a time step since the checkpoint, or has leapt ahead.
 
     `first` is the first time that is known of the restart.
@@ -30,9 +30,9 @@ def rules_out(history: History, parent: str, first_step: int, first: Moment) -> 
     return not earliest <= first.time <= later.time + LONGEST_STEP * steps * (longest or inf)
 
 
-def _restarts(history: History, run: str) -> set[int]:
+def _restarts(history: History, run: Leg) -> set[int]:
     """The first step with a time, of the run and of each of its ancestors."""
-    ancestry = {own for own in surviving_in(history.segments, run) if not legs.is_later_leg(own)}
+    ancestry = {own for own in surviving_in(history.segments, run) if not own.is_later}
     return {s.clock.times[0].step for s in history.segments if s.run in ancestry and s.clock.times}
 
 
@@ -40,7 +40,7 @@ def _paces_of(moments: Sequence[Moment]) -> list[float]:
     return [(b.time - a.time) / (b.step - a.step) for a, b in pairwise(moments)]
 
 
-def _moments_of(history: History, run: str) -> list[Moment]:
+def _moments_of(history: History, run: Leg) -> list[Moment]:
     """All that is known of the times of a run and its ancestors, by step. Their states add to the clocks."""
     if all(segment.run != run for segment in history.segments):
         return []

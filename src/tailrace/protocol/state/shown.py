@@ -6,19 +6,19 @@ result hides none, and so does not count as the latest where it would.
 
 from collections.abc import Mapping, Sequence, Set
 
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Segment, surviving_in
 
 NO_RESULT = ("skipped", "lost", "missed")
 """The statuses of the steps that an analysis has not taken."""
 
 
-def histories(segments: Sequence[Segment], idle: Set[str]) -> dict[str, dict[str, int]]:
+def histories(segments: Sequence[Segment], idle: Set[Leg]) -> dict[str, dict[Leg, int]]:
     """By name, the latest last: `surviving` for its latest run that is not `idle`.
 
     If a run of another name has gone on from that run, it has taken the history over.
     """
-    found: dict[str, dict[str, int]] = {}
+    found: dict[str, dict[Leg, int]] = {}
     for run in reversed(segments):
         if run.run not in idle and run.simulation not in found:
             is_taken_over = any(run.run in stops for stops in found.values())
@@ -26,14 +26,14 @@ def histories(segments: Sequence[Segment], idle: Set[str]) -> dict[str, dict[str
     return {name: stops for name, stops in reversed(found.items()) if stops}
 
 
-def idle_runs(segments: Sequence[Segment], result_ends: Mapping[str, int]) -> set[str]:
+def idle_runs(segments: Sequence[Segment], result_ends: Mapping[str, int]) -> set[Leg]:
     """The last runs of each name that have no result, and that would hide some.
 
     `result_ends` has the step after the last result of each whole run that has any.
     """
-    ends = {run.run: result_ends.get(legs.whole_run(run.run), 0) for run in segments}
+    ends = {run.run: result_ends.get(run.run.whole_run, 0) for run in segments}
     last_with_results = {run.simulation: place for place, run in enumerate(segments) if ends[run.run]}
-    idle: set[str] = set()
+    idle: set[Leg] = set()
 
     def shown_ends(count: int) -> list[int]:
         shown = histories(segments[:count], idle).values()
@@ -48,13 +48,13 @@ def idle_runs(segments: Sequence[Segment], result_ends: Mapping[str, int]) -> se
 
 
 def by_simulation(
-    segments: Sequence[Segment], leg: str, result_ends: Mapping[str, int]
+    segments: Sequence[Segment], leg: Leg, result_ends: Mapping[str, int]
 ) -> list[dict[str, int]]:
     """The `histories` while that leg was the latest, by whole run. Any other `leg` stands for the last."""
     count = next((n + 1 for n, segment in enumerate(segments) if segment.run == leg), len(segments))
     shown = histories(segments[:count], idle_runs(segments[:count], result_ends))
     # The cluster forgets old legs, so each run's last leg speaks for them all.
-    return [{legs.whole_run(own): stop for own, stop in reversed(stops.items())} for stops in shown.values()]
+    return [{own.whole_run: stop for own, stop in reversed(stops.items())} for stops in shown.values()]
 
 
 def place_of(shown: Sequence[Mapping[str, int]], run: str, step: int) -> int:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tailrace.protocol.state import lineage, parents
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     History,
@@ -110,7 +111,7 @@ def _of_analysis(history: History, analysis: str) -> History:
     return History(history.segments, [state for state in history.snapshots if state.analysis == analysis])
 
 
-def _runs_in_line(history: History, run: str) -> dict[str, int]:
+def _runs_in_line(history: History, run: Leg) -> dict[Leg, int]:
     """As `surviving_in`. A forgotten run is in the line of each run that has gone on from it."""
     by_run = {segment.run: segment for segment in history.segments}
     if run not in by_run:
@@ -122,7 +123,7 @@ def _runs_in_line(history: History, run: str) -> dict[str, int]:
     }
 
 
-def _line(history: History, run: str) -> list[Snapshot]:
+def _line(history: History, run: Leg) -> list[Snapshot]:
     """The states of the line that ends with this run, the furthest last."""
     stops = _runs_in_line(history, run)
     return _ascending(state for state in history.snapshots if state.state_version < stops.get(state.run, 0))
@@ -154,7 +155,7 @@ def wanted_on_disk(history: History) -> list[Snapshot]:
     """
     segments, root_of = history.segments, parents.roots(history.segments)
     runs = set({(root_of[segment.run], segment.simulation): segment.run for segment in segments}.values())
-    furthest_later: dict[tuple[str, str], int] = {}
+    furthest_later: dict[tuple[Leg, str], int] = {}
     for segment in reversed(segments):
         simulation = root_of[segment.run], segment.simulation
         if segment.last_restart > furthest_later.get(simulation, 0):
@@ -172,7 +173,7 @@ def wanted_on_disk(history: History) -> list[Snapshot]:
     return wanted
 
 
-def candidates_of(history: History, run: str) -> list[Snapshot]:
+def candidates_of(history: History, run: Leg) -> list[Snapshot]:
     """The states that earlier runs have left for this one's first step, the latest run's first.
 
     If there are none, those that come nearest to it stand in.

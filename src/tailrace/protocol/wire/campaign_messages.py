@@ -9,6 +9,7 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta
 
 from tailrace.protocol.control.job_records import KeptTranscript
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.state_machine import Message
 
@@ -27,7 +28,7 @@ class Propose(Message):
     replace: bool = False
     deadline_s: float | None = None
     resume: str = ""
-    resumed_runs: list[str] = []
+    resumed_runs: list[Leg] = []
     """The runs that are noted in that directory, oldest first."""
     adopt: dict[str, str] = {}
     """As in `JobVersion`."""
@@ -41,7 +42,7 @@ class Pin(Message):
     """If set, nothing is pinned: a save has ended, and later runs can find states in this directory."""
     keeps: bool = False
     """That directory is a recorder's, so a save to any other is only a backup."""
-    run: str = ""
+    run: Leg = NO_LEG
     """The latest run that it lists."""
     states: list[tuple[int, int]] = []
     """The ids of the states that it has, or has thinned out."""
@@ -119,7 +120,7 @@ class Written(Message):
 class Compile(Message):
     campaign: int
     name: str
-    run: str
+    run: Leg
     deadline_s: float | None
     saved: str
     room_bytes: int
@@ -150,7 +151,7 @@ class Compiled(Message):
     """From the helper process, and on to the scheduler. Payload: the job's document."""
 
     campaign: int
-    run: str
+    run: Leg
     saved: History = History()
     error: str = ""
     to_adopt: list[Snapshot] = []

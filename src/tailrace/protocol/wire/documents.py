@@ -17,6 +17,7 @@ from tailrace.protocol.arrays.summaries import PACKED, SUMMARY, Reduced, element
 from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.by_partition import Packed
 from tailrace.protocol.control.jobs import MOST_STEPS, AnalysisSpec, JobSpec, Program, Read
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Payload
 
 MOST_CONCURRENT = MOST_STEPS // 2
@@ -47,7 +48,7 @@ class EarlierLegs(NamedTuple):
 class Run(Struct, frozen=True):
     """One simulation, from the moment when all of its ranks had joined, or one leg of that."""
 
-    id: str
+    id: Leg
     layouts: dict[str, Layout]
     instances: list[str]
     """By rank: names its bridge, so that a restarted rank is never taken for the old one."""

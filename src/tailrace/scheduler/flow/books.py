@@ -15,6 +15,7 @@ import numpy as np
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Pieces, Pipeline
+from tailrace.protocol.state.legs import Leg
 from tailrace.scheduler.placement.demand import STEPS_BESIDE_A_HANG, Bytes, Need, Tiling, lags_of
 from tailrace.scheduler.placement.loads import AFTER_LOSS, NOW, Load
 from tailrace.scheduler.placement.memory_plan import Reservations
@@ -40,7 +41,7 @@ class Holder:
 class Holding(NamedTuple):
     """What some pipelines hold of one step."""
 
-    run: str
+    run: Leg
     step: int
     load: Load
     whole: Load
@@ -89,7 +90,7 @@ class Account:
 
     def _holdings(self, holders: Iterable[Holder]) -> list[Holding]:
         """What these pipelines hold together, oldest step first."""
-        by_step: dict[tuple[str, int], list[Pipeline]] = {}
+        by_step: dict[tuple[Leg, int], list[Pipeline]] = {}
         for holder in holders:
             for step in holder.lagged_steps + holder.open_steps:
                 by_step.setdefault((holder.job.run, step), []).append(holder.pipeline)
@@ -182,7 +183,7 @@ class Books:
 
     def together(self, holdings: Iterable[Holding]) -> Load:
         """The sum of several accounts' holdings, in which no step counts for more than the whole of it."""
-        by_step: dict[tuple[str, int], Load] = {}
+        by_step: dict[tuple[Leg, int], Load] = {}
         for run, step, load, whole in holdings:
             known = by_step.get((run, step))
             by_step[run, step] = load if known is None else np.maximum(known, np.minimum(whole, known + load))

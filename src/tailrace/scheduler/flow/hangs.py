@@ -5,7 +5,6 @@ from collections.abc import Collection, Sequence, Set
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.placement import JobEntry, Live, Pipeline
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.state import legs
 
 
 def hung(run_state: RunState, jobs: Sequence[JobEntry], stuck: Set[int]) -> set[int]:
@@ -28,7 +27,7 @@ def successors(jobs: Sequence[JobEntry], hanging: Set[int]) -> set[int]:
     """
 
     def analysis(job: JobEntry, pipeline: Pipeline) -> tuple[int, str, str]:
-        return job.version, legs.whole_run(job.run), pipeline.name
+        return job.version, job.run.whole_run, pipeline.name
 
     own = [(job, pipeline) for job in jobs for pipeline in job.pipelines if not pipeline.left_out]
     hung = {analysis(job, pipeline) for job, pipeline in own if pipeline.draining and pipeline.id in hanging}

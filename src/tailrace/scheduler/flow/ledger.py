@@ -13,6 +13,7 @@ import numpy as np
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import EarlierCut, JobEntry, Pieces
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state.legs import Leg
 from tailrace.scheduler.flow.books import STATES, Books, Holder, as_pieces, by_rank
 from tailrace.scheduler.placement.demand import Bytes, Demand, Tiling
 from tailrace.scheduler.placement.memory_plan import Reservations
@@ -111,11 +112,11 @@ class Ledger:
 
     def backlog(self, run_state: RunState) -> list[Bytes]:
         """One copy of all the steps that are held, by rank of each run."""
-        by_step: dict[tuple[str, int], list[Holder]] = {}
+        by_step: dict[tuple[Leg, int], list[Holder]] = {}
         for holder in self._holders(run_state):
             for step in {*holder.lagged_steps, *holder.open_steps} - {STATES}:
                 by_step.setdefault((holder.job.run, step), []).append(holder)
-        by_run: dict[str, Bytes] = {}
+        by_run: dict[Leg, Bytes] = {}
         for (run, step), holders in by_step.items():
             if backlogs := [
                 holder.pipeline.draining.backlog for holder in holders if holder.pipeline.draining

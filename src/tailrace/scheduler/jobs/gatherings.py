@@ -6,6 +6,7 @@ scheduler hears from them all again.
 
 from typing import NamedTuple
 
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire import messages as m
 
@@ -21,7 +22,7 @@ class _StreamReader(NamedTuple):
 
 class Gatherings:
     def __init__(self) -> None:
-        self._streams: dict[tuple[str, str], dict[int, _StreamReader]] = {}
+        self._streams: dict[tuple[Leg, str], dict[int, _StreamReader]] = {}
         """By the stream's run and name, and then by the reader's number."""
         self._seats: dict[Link, m.ReaderSeat] = {}
 
@@ -49,7 +50,7 @@ class Gatherings:
             if not self._streams[seat.run, seat.stream]:
                 del self._streams[seat.run, seat.stream]
 
-    def due(self, open_run: str) -> list[list[Link]]:
+    def due(self, open_run: Leg) -> list[list[Link]]:
         """For each stream to which no more readers will come: their links, in the order of their numbers.
 
         Either all are there, or the stream's run or leg is over.

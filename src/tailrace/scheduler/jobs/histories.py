@@ -15,8 +15,9 @@ from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
 from tailrace.protocol.restarts import repeats
 from tailrace.protocol.restarts.segments import new_segment
-from tailrace.protocol.state import fresh_copies, legs, lineage, side_states
+from tailrace.protocol.state import fresh_copies, lineage, side_states
 from tailrace.protocol.state.fresh_copies import Watched
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import Clock, History, Segment, Snapshot
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -77,7 +78,7 @@ class Histories:
             segments = lineage.recent(history.segments, table.record(version.name).runs_in_use(version))
             table.put_history(version, History(segments, table.history(version).snapshots))
 
-    def _must_note(self, version: JobVersion, run: str) -> bool:
+    def _must_note(self, version: JobVersion, run: Leg) -> bool:
         """A run that is over before its recipe comes may have been a rollback, which must not be forgotten.
 
         It is left out if the job has served it before, or if the directory has no run or a newer one.
@@ -85,7 +86,7 @@ class Histories:
         """
         if self._registry.open_run:
             return version.joined != run
-        return "" < version.resumed_run < run and all(
+        return NO_LEG < version.resumed_run < run and all(
             run not in record.runs_in_use(other)
             for record in self._registry.table.records.values()
             for other in record.versions
@@ -201,7 +202,7 @@ class Histories:
         The placement must not change on every step. So how far a pipeline has come counts only in a save,
         or once it has finished.
         """
-        run_state, seen = self._registry.admission.run_state, defaultdict[str, list[Watched]](list)
+        run_state, seen = self._registry.admission.run_state, defaultdict[Leg, list[Watched]](list)
         for job in self.programs_of_line(version):
             for pipeline in job.pipelines:
                 watermark = self.watermark(pipeline)
@@ -285,7 +286,7 @@ class Histories:
     def drop_old_pasts(self, version: JobVersion) -> None:
         """A past is most of a pipeline's size, and only the last two programs' are looked at again."""
         for _, job in self._own_programs(version)[:-2]:
-            if job.is_over and not job.state_holders and legs.is_later_leg(job.run):
+            if job.is_over and not job.state_holders and job.run.is_later:
                 pipelines = [
                     replace(n, past=None) if n.past and n.past.is_whole else n for n in job.pipelines
                 ]

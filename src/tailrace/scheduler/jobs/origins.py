@@ -12,7 +12,8 @@ from tailrace.protocol.control import job_records
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
-from tailrace.protocol.state import legs, lineage, snapshots
+from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import FIRST_STEP, FIRST_TIME, History, RestoreSource, Snapshot
 from tailrace.protocol.wire import documents
 from tailrace.scheduler.jobs import restore_sources
@@ -20,9 +21,9 @@ from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 
-def restart_points(pasts: Iterable[RestoreSource | None], run: str, first_step: int) -> list[Snapshot]:
+def restart_points(pasts: Iterable[RestoreSource | None], run: Leg, first_step: int) -> list[Snapshot]:
     """The origins as checkpoints, since the simulation has restarted here and may have to again."""
-    if legs.is_later_leg(run):  # That is no restart, and must not push the true checkpoints out of memory.
+    if run.is_later:  # That is no restart, and must not push the true checkpoints out of memory.
         return []
     origins = [past.origin for past in pasts if past and past.origin and not past.awaits]
     return [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins if s.run != run]

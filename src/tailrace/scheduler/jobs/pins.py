@@ -14,6 +14,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tailrace.protocol.control.job_records import JobVersion
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -32,7 +33,7 @@ class _Save(NamedTuple):
 
 @dataclass
 class _Goal:
-    run: str
+    run: Leg
     step: int
     behind: set[int]
     """The pipelines that have yet to reach the checkpoint."""
@@ -91,7 +92,7 @@ class PinKeeper:
             for held in self._histories.watermark(pipeline).state_versions
         }
 
-    def _next_goal(self, version: JobVersion, run: str) -> _Goal:
+    def _next_goal(self, version: JobVersion, run: Leg) -> _Goal:
         watermarks = {
             pipeline.id: self._histories.watermark(pipeline)
             for job, pipeline in self._histories.live_pipelines(version)

@@ -17,6 +17,7 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.control.run_state import RunState, Schedule
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
@@ -56,7 +57,7 @@ class JobRegistry:
         self._safer: memory_plan.Reservations | None = None
         """Those of a placement without the retiring workers, or with copies further apart, if one fits."""
         self._quotas = quotas.Quotas()
-        self._copies_all: dict[str, bool] = {}
+        self._copies_all: dict[Leg, bool] = {}
         self._result_bytes: Mapping[int, int] = {}
         """The workers' latest `PipelineSummary.result_bytes`."""
 
@@ -103,7 +104,7 @@ class JobRegistry:
     def restore(self, placement: Placement, run_state: RunState, packed: Mapping[str, Payload]) -> None:
         """Fills a new registry with an earlier scheduler's run and jobs, which takes long for many ranks."""
         self.documents = dict(packed)
-        self.run = documents.unpack(packed[placement.run], Run) if placement.run else None
+        self.run = documents.unpack(packed[str(placement.run)], Run) if placement.run else None
         self.table = JobTable(placement)
         self.specs = {job.id: documents.unpack(packed[job.document], JobSpec) for job in placement.fed()}
         self.admission = Admission(run_state)
@@ -155,7 +156,7 @@ class JobRegistry:
         self.run = run
         self.admission = Admission(RunState(schedule, cursors=cursors, steered_at=steered.steered_at))
         self.admission.ledger.inherit(job for job in self.unfinished() if job.state == "running")
-        self.documents[run.id] = documents.pack(run)
+        self.documents[str(run.id)] = documents.pack(run)
 
     def blocked_jobs(self) -> list[tuple[JobEntry, str]]:
         """The jobs that wait for memory which will not come free, each with the words to refuse it in."""
@@ -427,7 +428,7 @@ class JobRegistry:
 
     def _forget_old_jobs(self) -> None:
         records = [*self.table.records.values()]
-        listed = Placement(run=self.run.id if self.run else "", jobs=self.unfinished(), records=records)
+        listed = Placement(run=self.run.id if self.run else NO_LEG, jobs=self.unfinished(), records=records)
         with_states = {snapshot.job for snapshot in listed.snapshots()}
         with_transcripts = {kept.job for kept in listed.transcripts() if kept.fragments}
         for job_id in self.table.surplus_jobs(RETAINED_JOBS) - with_states - with_transcripts:

@@ -5,7 +5,7 @@ from typing import TypeAlias
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -121,7 +121,7 @@ class RequestHandler:
             if answer:
                 self._answer(link, answer)
         run = self._registry.open_run
-        for links in self.gatherings.due(run.id if run else ""):
+        for links in self.gatherings.due(run.id if run else NO_LEG):
             self._submit_stream(links, placement)
 
     def _answer(self, link: Link, answer: _Answer) -> None:
@@ -195,17 +195,14 @@ class RequestHandler:
         if (
             job
             and (not version or version.is_one_program)
-            and legs.is_other_leg(job.run, run.id)
+            and job.run.is_other_leg(run.id)
             and run.first_step
         ):
             # That program has had steps of no later leg.
             return m.Reply(last_step=run.first_step - 1)
         own = version.spans if version else []
         ends = [
-            span.end
-            for span in own
-            if span.job and legs.is_other_leg(span.run, run.id)
-            if span.first < span.end
+            span.end for span in own if span.job and span.run.is_other_leg(run.id) if span.first < span.end
         ]
         return m.Reply(last_step=max(ends) - 1 if ends else None)
 
@@ -229,7 +226,7 @@ class RequestHandler:
 
     def _steer(self, link: Link, request: m.Steer) -> m.Reply | None:
         registry, admission = self._registry, self._registry.admission
-        if registry.run is None or not legs.is_same_run(registry.run.id, request.run):
+        if registry.run is None or not registry.run.id.is_same_run(request.run):
             return m.Reply(steering.NO_RUN)
         if link not in self._steered:
             if refusal := steering.why_refused(request, admission.run_state) or registry.why_not_steer(

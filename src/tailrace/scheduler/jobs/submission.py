@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from tailrace.protocol.control.job_records import JobVersion, Reserved, Span
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Pipeline, Placement
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Room
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
@@ -165,13 +164,13 @@ def _make_room(
 
     dispensable = [job for job in registry.jobs.values() if not registry.table.awaits_recorder(job)]
     own = [job for job in dispensable if job.is_over and job.version == version_id]
-    own = [job for job in own if legs.is_same_run(job.run, run.id)]
+    own = [job for job in own if job.run.is_same_run(run.id)]
     granted, emptied = grant_with(tenants.surplus(claims, own)), {}
     if own and granted[1].shortfall:
         granted = grant_with(tenants.chosen(claims, own))
     # A job that goes on in this run is not over to its analyst, so only its saved captures go, and last.
     living = {version.id for version in registry.table.versions.values() if version.may_grow}
-    going_on = {job.id for job in dispensable if job.version in living and legs.is_same_run(job.run, run.id)}
+    going_on = {job.id for job in dispensable if job.version in living and job.run.is_same_run(run.id)}
     dispensable = [job for job in dispensable if job.is_recorded or job.id not in going_on]
     dispensable.sort(key=lambda job: job.id in going_on)
     for job in [] if is_peek else quotas.emptied(dispensable):

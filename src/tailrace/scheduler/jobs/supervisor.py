@@ -21,7 +21,8 @@ from msgspec.structs import replace
 from tailrace.protocol.control.job_records import JobRecord, JobVersion
 from tailrace.protocol.control.placement import RESUMED, JobEntry, Placement, Watermark
 from tailrace.protocol.restarts import import_pins, repeats
-from tailrace.protocol.state import legs, lineage, parents
+from tailrace.protocol.state import lineage, parents
+from tailrace.protocol.state.legs import NO_LEG, Leg, whole_run
 from tailrace.protocol.state.snapshots import History
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Forget, Forgotten, Pin, Pinned, Propose
@@ -88,7 +89,7 @@ class Supervisor:
         """By name: the states of a recipe's latest save. Workers hear of a job's only once it is over."""
         self._starting: dict[str, None] = {}
         """The names of the jobs that are being compiled or loaded, or whose pipelines await their states."""
-        self._wanted_since: dict[str, int] = {}
+        self._wanted_since: dict[Leg, int] = {}
         """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
         self._room_seen: tuple[int, int] | None = None
         self._unfinished: set[int] = set()
@@ -119,7 +120,7 @@ class Supervisor:
             return refusal
         asked = request.name, request.priority, request.deadline_s, request.resume, request.adopt
         new, old = JobVersion(request.campaign, *asked, line=request.campaign), record.latest
-        new = replace(new, reserved=record.reserved, resumed_run=max(request.resumed_runs, default=""))
+        new = replace(new, reserved=record.reserved, resumed_run=max(request.resumed_runs, default=NO_LEG))
         if run := registry.run:
             # At the start of a later leg a new job is in time, but one that it replaces is under way.
             began = (run.earlier_legs or run) if old else run
@@ -198,7 +199,8 @@ class Supervisor:
         history, run = self._table.history(version), self._registry.open_run
         named = parents.parts_named(history.segments, request.run)
         if run and (
-            legs.is_same_run(request.run, run.id) or run.launch in (request.run, *(p.launch for p in named))
+            whole_run(request.run) == run.id.whole_run
+            or run.launch in (request.run, *(p.launch for p in named))
         ):
             return Forgotten(refusal="it is still open")
         history = History(lineage.forgetting(history.segments, request.run), history.snapshots)
@@ -380,7 +382,7 @@ class Supervisor:
 
     def _retry_refused(self, memory_bytes: float) -> None:
         """A lack of room is not final: workers may join, a job may end, or a recorder may free captures."""
-        leg = self._registry.run.id if self._registry.run else ""
+        leg = self._registry.run.id if self._registry.run else NO_LEG
         for version in list(self._table.versions.values()):
             if (
                 not version.ending
@@ -406,7 +408,7 @@ class Supervisor:
         """Tells admission which jobs the leg's first steps should wait for."""
         registry, admission, starting = self._registry, self._registry.admission, self._starting_versions()
         # Jobs that ran together in the leg before go on together, even if the ranks do not wait for them.
-        may_wait &= legs.is_later_leg(run.id) or admission.run_state.schedule.reached <= run.first_step
+        may_wait &= run.id.is_later or admission.run_state.schedule.reached <= run.first_step
         compiling = [version.priority for version in self._awaiting() if version.joined != run.id]
         is_any_on_its_way = may_wait and any(
             verdicts.is_on_its_way(registry, version) for version in starting if version.joined != run.id
@@ -414,7 +416,7 @@ class Supervisor:
         admission.newcomers.await_recipes(compiling, may_wait=may_wait, is_any_on_its_way=is_any_on_its_way)
         admission.newcomers.is_any_starving = may_wait and any(self._is_starving(n, run.id) for n in starting)
 
-    def _is_starving(self, version: JobVersion, leg: str) -> bool:
+    def _is_starving(self, version: JobVersion, leg: Leg) -> bool:
         """Whether ranks should wait for a recipe that joins the run, since whole legs were too short for it.
 
         It may never be ready, so they wait only in its legs with the numbers 2, 4, 8 and so on.
@@ -500,12 +502,12 @@ class Supervisor:
         table.put_history(version, History(segments, states))
 
 
-def _is_still_joining(record: JobRecord, version: JobVersion, leg: str) -> bool:
+def _is_still_joining(record: JobRecord, version: JobVersion, leg: Leg) -> bool:
     """Whether it came in an earlier leg, and has yet to start. It then owes no step, and holds none back.
 
     A dict has been compiled before, so it owes the whole leg unless another version still serves for it.
     """
     is_served_for = record.proposed is version and record.serving in record.awaiting(leg)
-    if is_served_for and legs.is_later_leg(leg):
+    if is_served_for and leg.is_later:
         return True
-    return legs.is_other_leg(version.joined, leg) and not (version.is_dict or version.goes_on_in(leg))
+    return version.joined.is_other_leg(leg) and not (version.is_dict or version.goes_on_in(leg))

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, VersionEnding
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History, Snapshot
 
 NUMBER_TAKEN = "its number is taken. Submit it again."
@@ -90,7 +89,7 @@ class JobTable:
         for job in reversed(stopped):
             line = self._versions[job.version].line
             own = by_line[line if line in lines else 0]
-            own.setdefault((job.version, legs.whole_run(job.run)), []).append(job)
+            own.setdefault((job.version, job.run.whole_run), []).append(job)
         return {
             job.id
             for runs in by_line.values()

@@ -13,7 +13,6 @@ from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.restarts import adoption
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
@@ -108,7 +107,7 @@ def is_on_its_way(registry: JobRegistry, version: JobVersion) -> bool:
         return not any(segment.unserved for segment in segments[-2:-1])
     if record.awaits(version, leg):
         has_past = version.saved or any(not segment.unserved for segment in segments)
-        return bool(has_past) and (legs.is_later_leg(leg) or not Histories(registry).is_catching_up(version))
+        return bool(has_past) and (leg.is_later or not Histories(registry).is_catching_up(version))
     return any(
         not (registry.has_started(job) or job.id in registry.admission.ledger.waiting)
         for job in registry.running(version.name)
@@ -128,7 +127,7 @@ def _why_wait(registry: JobRegistry, job: FromWorker) -> str:
         return ""
     if tenants.are_unsettled(registry, version, leg):
         return "its earlier program may have to give up its room for captures"
-    if version.recorded and version.is_kept and not legs.is_later_leg(leg) and histories.lacks_place(version):
+    if version.recorded and version.is_kept and not leg.is_later and histories.lacks_place(version):
         return "its recorder has yet to save the states whose places it needs"
     serving = registry.table.record(version.name).serving
     if serving and serving.id != version.id and serving.goes_on_in(leg) and is_on_its_way(registry, serving):

@@ -141,7 +141,7 @@ class Entry(Struct, frozen=True):
 
     def installing(self, placement: Placement, installed: Mapping[str, int]) -> "Entry":
         roster = Roster(
-            placement.epoch, placement.members, placement.benched, placement.standbys, placement.run
+            placement.epoch, placement.members, placement.benched, placement.standbys, str(placement.run)
         )
         return replace(self.next(), roster=roster, base=self.in_force(installed))
 

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterable, Set
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.status import Silence
-from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -160,7 +159,7 @@ def departed_workers(before: Placement, after: Placement) -> list[str]:
         {member.id: member for member in placement.members + placement.benched}
         for placement in (before, after)
     )
-    departed = list(before.departed) if not before.run or legs.is_same_run(before.run, after.run) else []
+    departed = list(before.departed) if not before.run or before.run.is_same_run(after.run) else []
     departed += [member.name for member_id, member in old.items() if member_id not in new]
     joined = [member.name for member_id, member in new.items() if member_id not in old]
     strangers = sum(name not in departed for name in joined)

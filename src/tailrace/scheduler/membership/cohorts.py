@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.arrays.assembly import assemble_packed
 from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import LAUNCH_VARIABLE, SIMULATION_VARIABLE, Join, Wait
@@ -31,7 +32,7 @@ SEPARATE_PROCESSES = Wait(
 class CohortKey(NamedTuple):
     """What the ranks of one cohort have in common."""
 
-    run: str
+    run: Leg
     """The run that they come from, if any."""
     simulation: str
     launch_id: str
@@ -151,7 +152,7 @@ def make_run(ordered: list[Join]) -> Run | Wait:
     except (ValueError, IndexError) as error:  # The latter comes only from numbers that no bridge has packed.
         return Wait(str(error), fatal=True)
     return Run(
-        "",
+        NO_LEG,
         layouts,
         [join.instance for join in ordered],
         [join.buffer_bytes for join in ordered],

@@ -15,6 +15,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -201,7 +202,7 @@ class Rendezvous:
             self._awake = self._cohorts.copy()
 
     def form_run(
-        self, run_id: str, obstacle: str, next_leg: Callable[[list[m.Join], Run | m.Wait], Run | m.Wait]
+        self, run_id: Leg, obstacle: str, next_leg: Callable[[list[m.Join], Run | m.Wait], Run | m.Wait]
     ) -> Run | None:
         """Forms a run if one is complete and there is no obstacle. Tells the others why they wait.
 

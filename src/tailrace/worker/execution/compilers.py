@@ -11,6 +11,7 @@ from tailrace.protocol.control import memory
 from tailrace.protocol.control.job_records import JobRecord, JobVersion
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.control.step_timings import HUNG_S
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.worker.view import View
@@ -44,7 +45,7 @@ def duties(view: View) -> list[Duty]:
     ]
 
 
-def _due(record: JobRecord, leg: str) -> list[JobVersion]:
+def _due(record: JobRecord, leg: Leg) -> list[JobVersion]:
     """A proposal is compiled to fit the states of the version that serves, so it has to see that program."""
     awaiting = record.awaiting(leg)
     return awaiting[:1] if awaiting and awaiting[0].goes_on_in(leg) else awaiting

@@ -7,7 +7,7 @@ complaints about the old one, so that the scheduler hears one message and not on
 
 from collections import Counter, defaultdict
 
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -24,7 +24,7 @@ class ControlLinks:
         self._closed: set[tuple[str, int]] = set()
         self._closed_in_silence: set[tuple[str, int]] = set()
         """Those of `_closed` whose machines had stopped answering before."""
-        self._last_words: dict[tuple[str, int], str] = {}
+        self._last_words: dict[tuple[Leg, int], str] = {}
         """By leg and rank: the `failure` of its end marker."""
         self._unanswered: set[Link] = set()
         """The links whose machines have stopped answering, which a busy rank's does not."""
@@ -37,7 +37,7 @@ class ControlLinks:
         self._told: dict[int, m.LinkReport] = {}
         """By primary, the link report that was last sent to it."""
         self._changed = self._is_pinging = False
-        self._moved: dict[str, int] = {}
+        self._moved: dict[Leg, int] = {}
         """By run, the latest epoch for which a rank has left this worker."""
 
     @property
@@ -47,7 +47,7 @@ class ControlLinks:
 
     @property
     def _run(self) -> str:
-        return legs.whole_run(self._view.placement.run)
+        return self._view.placement.run.whole_run
 
     def of(self, rank: int) -> Link | None:
         return self._latest.get((self._run, rank))
@@ -76,7 +76,7 @@ class ControlLinks:
         return {
             rank: failure
             for (leg, rank), failure in self._last_words.items()
-            if leg != self._view.placement.run and legs.whole_run(leg) == self._run
+            if leg != self._view.placement.run and leg.whole_run == self._run
         }
 
     def ping(self) -> None:
@@ -90,7 +90,7 @@ class ControlLinks:
 
     def inherit_closed(self, view: View, ranks: frozenset[int]) -> None:
         """Takes over what other workers have seen of the ranks whose primary this one now is."""
-        own = {(legs.whole_run(view.placement.run), rank) for rank in ranks.intersection(view.ranks)}
+        own = {(view.placement.run.whole_run, rank) for rank in ranks.intersection(view.ranks)}
         self._closed |= own - self._latest.keys()
 
     def install(self, view: View) -> None:
@@ -100,13 +100,13 @@ class ControlLinks:
         self._view, self._told, self._changed, self._is_pinging = view, {}, True, False
         self._closed = {(run, rank) for run, rank in self._closed if run == self._run}
         self._last_words = {
-            who: failure for who, failure in self._last_words.items() if legs.whole_run(who[0]) == self._run
+            who: failure for who, failure in self._last_words.items() if who[0].whole_run == self._run
         }
         self._closed_in_silence &= self._closed
 
     def attach(self, link: Link, attach: m.Attach) -> Link:
         """Returns the rank's latest control link, which may be another if two dials overtook each other."""
-        self.attached[link], who = attach, (legs.whole_run(attach.run), attach.rank)
+        self.attached[link], who = attach, (attach.run.whole_run, attach.rank)
         if who in self._latest:
             older, link = sorted((self._latest[who], link))
             self.detach(older)
@@ -129,7 +129,7 @@ class ControlLinks:
         attach, was_unanswered = self.attached.pop(link), link in self._unanswered
         self._unanswered.discard(link)
         self._routes.pop(link, None)
-        if self._latest.get(who := (legs.whole_run(attach.run), attach.rank)) == link:
+        if self._latest.get(who := (attach.run.whole_run, attach.rank)) == link:
             del self._latest[who]
             self._changed = True
             if ending is Ending.CLOSED:
@@ -158,7 +158,7 @@ class ControlLinks:
         if attach.epoch > view.epoch:
             return False
         if attach.run != view.placement.run or attach.rank >= len(view.placement.primaries):
-            replaced = view.placement.run not in ("", attach.run)
+            replaced = view.placement.run not in (NO_LEG, attach.run)
             self._machine.send(link, m.Route(view.epoch, None, replaced))
             return False
         holders = view.placement.holders(attach.rank)

@@ -6,13 +6,14 @@ and departures in batches, and hands out the answers. The scheduler knows each r
 
 from collections.abc import Callable
 
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 
 
-def _precedence(join: m.Join) -> tuple[int, str, str, int, str]:
+def _precedence(join: m.Join) -> tuple[int, str, str, int, Leg]:
     """Smaller simulations come first, so that one which can never fit keeps out no other."""
     return join.size, join.simulation, join.launch_id, join.place.first or 0, join.cohort
 

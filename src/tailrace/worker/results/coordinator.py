@@ -26,7 +26,7 @@ from tailrace.protocol.control.placement import (
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
 from tailrace.protocol.restarts import first_copies, import_pins, reads
-from tailrace.protocol.state import fresh_copies, legs, side_states
+from tailrace.protocol.state import fresh_copies, side_states
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
@@ -306,7 +306,7 @@ class Coordinator:
         """A state that comes from an earlier leg has said so already."""
         pipeline = self._view.pipelines[self._pipeline.id]
         origin, run = pipeline.past and pipeline.past.origin, self._view.placement.job_with(pipeline).run
-        return pipeline.lacks_place and not (origin and legs.is_other_leg(origin.run, run))
+        return pipeline.lacks_place and not (origin and origin.run.is_other_leg(run))
 
     def _noting_warm_up(self, watermark: Watermark, ended: m.StepEnded) -> Watermark:
         """Leaves the step out, if the scans' lags have lost their past and are filling up again.

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
 from tailrace.protocol.control.placement import Pipeline, Watermark
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -213,7 +212,7 @@ class ResultStore:
             answer.aborted = job.aborted
             version = self._view.placement.job_version(job.version) if job.is_from_analyst else None
             goes_on = version is not None and not version.is_one_program
-            answer.has_next_leg = goes_on or legs.is_other_leg(job.run, self._view.placement.run)
+            answer.has_next_leg = goes_on or job.run.is_other_leg(self._view.placement.run)
         elif end != FOREVER or answer.ended:
             answer.aborted = self._why_aborted(pipeline)
         if not log.oldest <= step < end:

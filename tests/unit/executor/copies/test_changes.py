@@ -11,6 +11,7 @@ from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.restarts import first_copies
 from tailrace.protocol.state import fresh_copies
 from tailrace.protocol.state.fresh_copies import Copies, Watched
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.protocol.wire import tasks
 from tests.unit.executor.copies.travel import script
@@ -181,9 +182,9 @@ def test_steps_that_were_lost_with_the_coordinators_leave_a_doubt():
 def test_a_restart_goes_by_what_its_parent_is_known_to_have_done(end, earlier, since, has_remark):
     """The analysis takes the even steps. A trial, which the restart does not follow, saw no change."""
     segments = [
-        Segment("parent", 0, 20, watched=(Watched("x", end, earlier),) if earlier else ()),
-        Segment("trial", 0, 30, watched=(Watched("x", 30, Copies(0, False)),)),
-        Segment("restart", 10, 10, follows="parent"),
+        Segment(Leg("parent"), 0, 20, watched=(Watched("x", end, earlier),) if earlier else ()),
+        Segment(Leg("trial"), 0, 30, watched=(Watched("x", 30, Copies(0, False)),)),
+        Segment(Leg("restart"), 10, 10, follows=Leg("parent")),
     ]
     pipeline = Pipeline(1, "x", Steps(start=10, stride=2), depth=0)
     first = first_copies.in_history(segments, "restart", pipeline, 10, Copies(10, False))
@@ -200,6 +201,9 @@ def test_a_restart_goes_by_what_its_parent_is_known_to_have_done(end, earlier, s
     ],
 )
 def test_a_replacement_goes_by_the_job_before_it_and_never_by_itself(account, since, has_remark):
-    segments, pipeline = [Segment("run", 0, 0, watched=account)], Pipeline(1, "x", Steps(start=10), depth=0)
+    segments, pipeline = (
+        [Segment(Leg("run"), 0, 0, watched=account)],
+        Pipeline(1, "x", Steps(start=10), depth=0),
+    )
     first = first_copies.in_history(segments, "run", pipeline, 10, Copies(10, False), is_replacement=True)
     assert (first.since, bool(first.remark)) == (since, has_remark)

@@ -6,6 +6,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays.assembly import PackedDeclaration
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Link, Message
 from tailrace.protocol.wire.messages.bounds import (
     MAX_RANKS,
@@ -32,7 +33,7 @@ class WorkerList(Message):
 
 class Join(Message):
     instance: str
-    cohort: str
+    cohort: Leg
     """The rank's latest run. Only ranks that come from the same run form a new one together."""
     rank: RankNumber
     size: Annotated[int, Meta(gt=0, le=MAX_RANKS)]
@@ -56,7 +57,7 @@ class Join(Message):
     """If it asks for its run's next leg: the step at which it has stopped. No earlier one is pending."""
     may_repeat: bool = False
     """Whether `first_step` may be that of the checkpoint which the simulation has restarted from."""
-    earlier_cohort: str | None = None
+    earlier_cohort: Leg | None = None
     """Its cohort before, until an admitted step or an abort shows that the latest run was no false start."""
     first_time: float | None = None
     """With `may_repeat`: the simulation's time at its first output."""
@@ -65,7 +66,7 @@ class Join(Message):
 class Directions(Message):
     """Answers `Join`: the rank's run, and the workers that it should connect to."""
 
-    run: str
+    run: Leg
     epoch: int
     holders: list[str]
     """The addresses of the rank's primary and of its standby."""

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.room_votes import RoomVotes
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.bounds import (
     RankNumber,
@@ -25,7 +26,7 @@ LANES = 3
 class Attach(Message):
     """A rank's first message on a control link or a bulk link."""
 
-    run: str
+    run: Leg
     epoch: int
     rank: RankNumber
     bulk: bool = False

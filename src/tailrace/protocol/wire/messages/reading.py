@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.copies import (
     AnyCopy,
@@ -117,7 +118,7 @@ class WorkerStats(Message):
     """For each of its ranks that it has not heard lately: for how many seconds."""
     checkpoint: int | None = None
     """The latest step of this run that is known to be a checkpoint."""
-    ending_run: str = ""
+    ending_run: Leg = NO_LEG
     """Its run, once one of its own ranks has left that."""
     damaged_frames: int = 0
     cores: float = 0.0

@@ -8,6 +8,7 @@ from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import SchedulerStatistics, Silence
 from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.bounds import JobId
 
@@ -26,7 +27,7 @@ class Describe(Message):
 class Overview(Message):
     placement: Placement | None
     """None if the asker should keep its own. That saves sending it again, as it grows with the cluster."""
-    open_run: str
+    open_run: Leg
     """The run that takes new jobs, if there is one."""
     waiting_for: str
     rejected: str
@@ -53,7 +54,7 @@ class ReaderSeat(Struct, frozen=True):
     """Which of a stream's readers a client is."""
 
     stream: str
-    run: str
+    run: Leg
     reader: int
     readers: Annotated[int, Meta(ge=1, le=MAX_READERS)]
     digest: str
@@ -87,7 +88,7 @@ class Hold(Message):
 class Steer(Message):
     """A steering value by hand. It is answered once rank 0's primary has it."""
 
-    run: str
+    run: Leg
     name: str
     numbers: Numbers
 

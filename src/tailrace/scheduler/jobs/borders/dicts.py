@@ -8,7 +8,6 @@ from tailrace.protocol.control.jobs import AnalysisSpec
 from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.restarts.dicts import signature_of
 from tailrace.protocol.restarts.segments import new_segment
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History, RestoreSource
 from tailrace.scheduler.jobs.registry import JobRegistry
 
@@ -45,7 +44,7 @@ def is_finished(registry: JobRegistry, version: JobVersion) -> bool:
     leg, span = registry.run.id, version.span_in(registry.run.id)
     if program := registry.jobs.get(span.job) if span else None:
         return program.is_over or (registry.ended and registry.has_started(program))
-    return registry.ended or not (version.transcript and legs.is_same_run(version.transcript.leg, leg))
+    return registry.ended or not (version.transcript and version.transcript.leg.is_same_run(leg))
 
 
 def _with_past(pipeline: Pipeline, analysis: AnalysisSpec) -> Pipeline:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
 from tailrace.protocol.control.placement import JobEntry
-from tailrace.protocol.state import legs
+from tailrace.protocol.state.legs import Leg
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 EXACT_SPANS = 48
@@ -91,7 +91,7 @@ def _is_void(registry: JobRegistry, record: JobRecord, version: JobVersion, prog
     )
 
 
-def _is_served_for(record: JobRecord, version: JobVersion, leg: str) -> bool:
+def _is_served_for(record: JobRecord, version: JobVersion, leg: Leg) -> bool:
     """Whether a version that it replaces has a program in the leg, and so gives that leg's results."""
     spans = (old.span_in(leg) for old in record.versions if record.is_replaced(old))
     return record.is_latest(version) and any(span and span.job for span in spans)
@@ -114,7 +114,7 @@ def _merged(spans: list[Span], registry: JobRegistry) -> list[Span]:
     older: list[Span] = []
     for span in spans[:-EXACT_SPANS]:
         last = older[-1] if older else None
-        if last and legs.is_same_run(last.run, span.run) and not registry.jobs.keys() & {last.job, span.job}:
+        if last and last.run.is_same_run(span.run) and not registry.jobs.keys() & {last.job, span.job}:
             older[-1] = _joined(last, span)
         else:
             older.append(span)

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.placement import JobEntry, Pipeline
-from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import MAX_EVENTS
+from tailrace.protocol.state.legs import Leg
 from tailrace.scheduler.jobs.registry import RETAINED_JOBS, JobRegistry
 from tailrace.scheduler.placement.demand import Claim
 from tailrace.scheduler.placement.quotas import Tenants, emptied, without_captures
@@ -38,14 +38,14 @@ def surplus(claims: Sequence[Claim], earlier: Sequence[JobEntry]) -> Mapping[int
     return found
 
 
-def are_unsettled(registry: JobRegistry, version: JobVersion, leg: str) -> bool:
+def are_unsettled(registry: JobRegistry, version: JobVersion, leg: Leg) -> bool:
     """Whether an earlier program may have to give up its room, but still captures or awaits a recorder."""
     return any(
         registry.table.awaits_recorder(job) and any(emptied([job]))
         if job.is_over
         else registry.admission.hung.isdisjoint(pipeline.id for pipeline in job.pipelines)
         for job in registry.table.programs(version.name)
-        if job.version == version.id and legs.is_other_leg(job.run, leg)
+        if job.version == version.id and job.run.is_other_leg(leg)
         if any(pipeline.room and pipeline.room.is_tight for pipeline in job.pipelines)
     )
 
