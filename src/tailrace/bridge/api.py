@@ -463,6 +463,7 @@ class Bridge:
         outbox = self._machine.outbox
         with self._lock:
             self._machine.note_puts()
+            self._shell.ask_for_news()
             session = self._machine.session
             return Statistics(
                 accepted=outbox.totals["accepted"],

@@ -144,6 +144,11 @@ class RankShell(Shell[Rank]):
             self.machine.outbox.awaited = step
             self.send_after(0)
 
+    def ask_for_news(self) -> None:
+        """As in `Rank`. It needs the lock."""
+        if self.machine.ask_for_news():
+            self._loop.call_soon_threadsafe(self.flush)
+
     def call_with_lock(self, work: Callable[[], None]) -> None:
         """Does the work now if the lock is free, and otherwise leaves it to the background thread."""
         try:
@@ -196,7 +201,7 @@ class RankShell(Shell[Rank]):
         sleep.acquire()
         self._waiters[sleep] = until
         try:
-            self.call_with_lock(self._wake_waiters)
+            self.call_with_lock(self._begin_wait)
             sleep.acquire(timeout=-1 if timeout is None else max(0.0, timeout))
         finally:
             self._waiters.pop(sleep, None)
@@ -319,6 +324,11 @@ class RankShell(Shell[Rank]):
             work()
         self.flush_soon()
 
+    def _begin_wait(self) -> None:
+        self._wake_waiters()
+        if self._waiters:
+            self.ask_for_news()
+
     def _wake_waiters(self) -> None:
         for sleep, until in self._waiters.copy().items():
             if until() and self._waiters.pop(sleep, None) is not None:
@@ -437,7 +447,9 @@ class RankShell(Shell[Rank]):
             is_settled = not (
                 self._starvation.has_lacked_gil or self._has_long_task or session.buffers.is_compiling
             )
-            for step, reservation in session.routine_steps(position, self._steps_a_rest):
+            for step, reservation in session.routine_steps(
+                position, max(self._steps_a_rest, session.unheard_steps)
+            ):
                 if habit := self._habits.get(reservation.cut):
                     rest.prepare(step, reservation, habit.orders, (MIN_QUIET_S, habit.pause_s))
                     if is_settled and (own := rest.ready(step, habit)):

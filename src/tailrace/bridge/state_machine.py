@@ -305,9 +305,17 @@ class Rank(Machine):
 
     def prepare_for_pause(self) -> None:
         """Does now what would else wait for a tick or a verdict, as the thread may not run for a step."""
-        self.outbox.due_before = self.position
+        standing = self.session and self.session.voter.standing  # No worker has room for its steps yet.
+        self.outbox.due_before = min(self.position, standing.start) if standing else self.position
         if self.session:
             self.session.links.dial_missing()
+
+    def ask_for_news(self) -> bool:
+        """Has the primary send the schedules that it holds back. Returns whether that needs a flush."""
+        if (session := self.session) is None or session.wants_news:
+            return False
+        session.wants_news = True
+        return session.voter.standing is not None
 
     def interrupt(self, step: int) -> None:
         """The copy did not finish. The primary hears that the piece will never come."""

@@ -56,6 +56,8 @@ class Timeouts:
     """Between two answers to a rank that waits for its run, and at most between two of its questions."""
     install: int = 50
     """A worker sends heartbeats for this long to a peer that has the next placement before it does."""
+    held_schedule: int = 50
+    """A primary holds a rank's schedule back for this long at most, while the rank's standing vote lasts."""
     stall: int = 75
     """One link is silent, while others to the same peer are heard. This allows TCP five timeouts in a row."""
     end_marker: int = 90

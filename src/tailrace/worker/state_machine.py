@@ -616,10 +616,10 @@ class Store(Machine):
         assert self._relay
         if run_state.schedule.epoch != self.view.epoch:
             return
-        news_from = run_state.schedule.matters_from(self.view.run_state.schedule)
+        before = self.view.run_state.schedule
         self.view.follow(run_state)
         self._relay.pass_down(run_state)
-        self._ranks.announce(news_from)
+        self._ranks.announce(before)
         self.pipelines.follow_run_state()
         self._replicas.collect()
         self._timestamps.drop_expired(run_state.schedule)

@@ -290,9 +290,12 @@ class Buffers:
         is_bound = position in self.reserved and not promise.allows(self.contract.largest)
         return position + 1 if is_bound or self._outdated else position
 
-    def stock(self) -> None:
-        """Gives the near steps their buffers. It also allocates those that every run needs, ahead of time."""
-        near = (self.reserved[step] for step in sorted(self.reserved)[:NEAR_STEPS])
+    def stock(self, unheard_steps: int = 1) -> None:
+        """Gives the near steps their buffers. It also allocates those that every run needs, ahead of time.
+
+        The steps that will be put before the rank next wakes are near.
+        """
+        near = (self.reserved[step] for step in sorted(self.reserved)[: max(NEAR_STEPS, unheard_steps + 1)])
         lacking = [reservation for reservation in near if not reservation.claims]
         while lacking and (self.pool.idle or self.pool.size_bytes >= LATE_BYTES):
             lacking.pop(0).claim_buffer()

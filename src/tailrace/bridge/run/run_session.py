@@ -26,6 +26,8 @@ FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
 Reports of every skipped step would take up a flooded worker's time. The first rank reports more often, so
 that the scheduler's offers stay ahead of the simulation.
 """
+AWAITED_STEPS = 2
+"""A simulation that has waited for the verdict of so recent a step is likely to wait again."""
 STATIC_BYTES = 4 << 20
 """No further piece of the static arrays is cut while this much is on its way to the primary."""
 
@@ -74,11 +76,28 @@ class RunSession:
         self._told_at = 0.0
         self.owes_report = False
         """Whether it has skipped steps that it has yet to report."""
+        self.wants_news = False
+        """Whether the simulation has asked how things stand since the latest schedule.
+
+        The primary then holds no schedule back.
+        """
+        self._may_stand = False
+        """Whether the latest schedule has yet to be followed by a standing vote."""
 
     @property
     def has_left(self) -> bool:
         """Whether two workers hold its end marker."""
         return self.sent_end_marker and not self._outbox.entries
+
+    @property
+    def unheard_steps(self) -> int:
+        """How many steps the rank expects to put before its next schedule."""
+        return 1 + (standing.stop - standing.start if (standing := self.voter.standing) else 0)
+
+    @property
+    def _is_up_to_date(self) -> bool:
+        assignment = self.assignment
+        return self.schedule.epoch == assignment.epoch and self._adopted[0] == assignment.revision
 
     @property
     def is_leg_over(self) -> bool:
@@ -96,8 +115,9 @@ class RunSession:
         if schedule.version <= self.schedule.version:
             return
         self._admitted_before = self._admitted_before.intersection(offer.step for offer in schedule.offers)
-        self.schedule = schedule
+        self.schedule, self._may_stand, self.wants_news = schedule, not self.wants_news, False
         self._outbox.judge(schedule)
+        self.voter.end_standing(schedule)
         self.voter.forget_decided(schedule, position)
         self.voter.expect(schedule.offers, position)
 
@@ -151,8 +171,13 @@ class RunSession:
         since = buffers.renew(solver.position, solver.promise)
         if since is not None and self._adopted[0] != self.assignment.revision:
             self._adopted = (self.assignment.revision, since)
+        if leaving or outbox.awaited >= solver.position - AWAITED_STEPS:
+            self.wants_news = True
+        elif self._may_stand and not (self.wants_news or self.voter.standing) and self._is_up_to_date:
+            self.voter.stand(self.schedule, solver.position, room)
+            self._may_stand = self.voter.owes_vote
         if not leaving:
-            buffers.stock()
+            buffers.stock(self.unheard_steps)
         if deferred_task := buffers.deferred_task:
             # A rank that leaves has no votes to miss, and at its exit could not start a thread.
             self._machine.delegate(deferred_task, is_long=buffers.is_task_long and not leaving)
@@ -275,6 +300,9 @@ class RunSession:
             self._admitted_before,
             self.buffers.slots if self.buffers.contract.largest.particles else MOST_STEPS,
             self._room_votes(solver.position),
+            self.voter.standing
+            if self._is_up_to_date and low == solver.position and not self.wants_news
+            else None,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)

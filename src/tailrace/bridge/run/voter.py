@@ -5,15 +5,24 @@ without that promise is the no. Neither is ever taken back while the run lasts.
 
 A step has one buffer, which each further offer of that step enlarges. An offer that has to wait, say for a
 slot, holds up only the later offers of its own step. Those are for lower priorities.
+
+A rank with room to spare also promises some steps beyond the offers, by a `StandingVote`. The next schedule
+shows which of those the primary has voted for, and frees the others.
 """
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tailrace.bridge.arrays.buffers import SMALL_STEPS, Buffers, Promise
+from tailrace.bridge.arrays.buffers import LATE_BYTES, SMALL_STEPS, Buffers, Promise
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.run_state import Offer, Schedule
+from tailrace.protocol.wire.messages import StandingVote
+
+MOST_STANDING = 7
+"""Each step of a standing vote takes a further buffer, and later ones would save little more."""
+UNHEARD_STEPS = 4
+"""A standing vote is this much shorter than the row of offers, so it ends before the rank needs a verdict."""
 
 
 class RoomLeft(NamedTuple):
@@ -32,6 +41,8 @@ class Voter:
         self._buffers, self._outbox = buffers, outbox
         self._promised: dict[int, frozenset[int]] = {}
         """By step: the readers of the offers that it has voted for. An entry outlasts the step's put."""
+        self.standing: StandingVote | None = None
+        """It binds the rank until the next schedule, even if the rank no longer tells the primary of it."""
 
     def has_promised(self, step: int) -> bool:
         return step in self._promised
@@ -82,6 +93,47 @@ class Voter:
         self.owes_vote = bool(waiting)
         return RoomLeft(steps, slots)
 
+    def stand(self, schedule: Schedule, position: int, room: RoomLeft) -> None:
+        """Promises some steps beyond the offers, if it has been offered an unbroken row and can spare the room."""
+        buffers, start = self._buffers, schedule.after_promised
+        most = min(MOST_STANDING, start - position - UNHEARD_STEPS, room.steps - 1, room.slots - 1)
+        if most < 1 or self.owes_vote or buffers.pool.size_bytes >= LATE_BYTES or buffers.declares_particles:
+            return
+        if schedule.declined or schedule.stalled or any(offer.gives_way for offer in schedule.offers):
+            return
+        if not all(self._is_promised_to_all(step) for step in (position, start - 1)):
+            return
+        if len(buffers.reserved) != start - position:
+            return
+        stop, end = (
+            start,
+            start + most - (start + most) % (most + 1),
+        )  # Like ranks then wake on the same step.
+        while stop < end and buffers.reserve(stop, readers := self._asking(stop)):
+            self._promised[stop] = readers
+            stop += 1
+        if stop > start:
+            unadmitted = set(range(position, start + 1)).difference(schedule.admitted)
+            admitted_before = min(unadmitted.union(offer.step for offer in schedule.offers))
+            self.standing = StandingVote(schedule.serial, buffers.revision, admitted_before, start, stop)
+
+    def end_standing(self, schedule: Schedule) -> None:
+        """Keeps the promises that the primary may have voted with, and takes the others back."""
+        if (standing := self.standing) is None:
+            return
+        self.standing, offered = None, dict[int, set[int]]()
+        for offer in schedule.offers:
+            if offer.revision <= standing.revision:
+                offered.setdefault(offer.step, set()).update(offer.readers)
+        for step in range(standing.start, standing.stop):
+            readers = offered.get(step, set()).union(schedule.declined.get(step, ()))
+            is_whole = step in offered and readers >= self._promised[step]
+            if is_whole or step in schedule.admitted or step < schedule.unknown_before:
+                self._promised[step] |= offered.get(step, set())
+            else:
+                del self._promised[step]
+                self._buffers.release(step)
+
     def votes(self, offers: Sequence[Offer], position: int) -> tuple[frozenset[int], frozenset[int]]:
         """The ids that it says yes to, and those that it says no to."""
         unvoted = [offer for offer in offers if not self._has_voted_for(offer)]
@@ -97,6 +149,12 @@ class Voter:
 
     def _has_voted_for(self, offer: Offer) -> bool:
         return offer.step in self._promised and self._promised[offer.step].issuperset(offer.readers)
+
+    def _asking(self, step: int) -> frozenset[int]:
+        return frozenset(clause.pipeline for clause in self._buffers.clauses if step in clause.steps)
+
+    def _is_promised_to_all(self, step: int) -> bool:
+        return step in self._promised and self._promised[step] >= self._asking(step)
 
     def _holding(self) -> list[OutboxEntry]:
         """The entries of the steps that have a buffer for elements."""

@@ -1,6 +1,6 @@
 """What a primary knows of each of its ranks, and the progress report that it makes of that."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import reduce
 from math import inf
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import endings, room_votes
 from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
+from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.control.progress_report import (
     NO_REVISION,
     ContractSummary,
@@ -18,7 +19,7 @@ from tailrace.protocol.control.progress_report import (
     some_ranks,
 )
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
-from tailrace.protocol.control.run_state import RunState, Schedule
+from tailrace.protocol.control.run_state import Offer, RunState, Schedule
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -53,6 +54,12 @@ class RankSession:
     """The open offers that its replicated copies show it to have voted for. They count if it cannot speak."""
     unheard_from: int = FOREVER
     """The first step for which the rank needs a later schedule than it has been sent."""
+    told_serial: int = -1
+    """That of the latest schedule of this epoch that the rank has been sent."""
+    cast: frozenset[int] = frozenset()
+    """The offers that its standing vote has been cast for, since a status last showed that it knows of all."""
+    held_since: int | None = None
+    """The tick since which its standing vote has kept a schedule from it."""
     to_replicate: set[m.Key] = field(default_factory=set)
     received: list[m.Key] = field(default_factory=list)
     """The copies that are yet to be confirmed. Their `Got` goes with the next message, to save a wake-up."""
@@ -68,6 +75,37 @@ class RankSession:
     @property
     def has_left(self) -> bool:
         return self.end_marker is not None or self.gone
+
+    @property
+    def standing(self) -> m.StandingVote | None:
+        """Its standing vote, unless a later schedule has ended that."""
+        vote = self.status and self.status.standing
+        return vote if vote and vote.serial == self.told_serial else None
+
+    @property
+    def low(self) -> int:
+        """As in its status. A rank with a standing vote sends none while it puts the steps that it knows of."""
+        assert self.status
+        vote = self.status.standing
+        return max(self.status.low, min(self.reached, vote.admitted_before) if vote else 0)
+
+    def take(self, status: m.RankStatus) -> None:
+        """A status may have crossed the schedule that tells of the votes cast in the rank's name."""
+        self.cast -= status.yes
+        self.status = replace(status, yes=status.yes | self.cast) if self.cast else status
+
+    def cast_standing_vote(self, offers: Sequence[Offer], revision: int) -> bool:
+        """Votes for these new offers if the standing vote covers them all. Returns whether it does."""
+        if (vote := self.standing) is None or vote.revision != revision or self.link is None:
+            return False
+        if offers:
+            if not vote.start <= offers[0].step <= offers[-1].step < vote.stop:
+                return False
+            assert self.status
+            ids = frozenset(offer.id for offer in offers)
+            self.cast, self.status = self.cast | ids, replace(self.status, yes=self.status.yes | ids)
+        self.unheard_from = min(self.unheard_from, vote.admitted_before)
+        return True
 
     @property
     def is_bulk_silent(self) -> bool:
@@ -90,6 +128,8 @@ class RankSession:
     def may_put_off_got(self, schedule: Schedule) -> bool:
         """Whether the rank waits for no `Got`. One heartbeat then goes alone, which wakes no Python there."""
         status = self.status
+        if self.held_since is not None:
+            return True
         if not (status and self.received) or self.is_got_put_off or status.phase is not m.RankPhase.PUTTING:
             return False
         has_voted = all(offer.id in status.yes for offer in schedule.offers)
@@ -130,6 +170,28 @@ def is_news(sessions: dict[int, RankSession], before: m.RankStatus | None, statu
         if not (unopposed := unopposed & other.yes):
             break
     return bool(unopposed)
+
+
+def routine_offers(before: Schedule, after: Schedule, pipelines: Sequence[Pipeline]) -> list[Offer] | None:
+    """The new offers, if a rank with a standing vote need not hear of the change. Otherwise it is None.
+
+    That is so if steps have only been offered to all that ask for them, admitted, reached and committed.
+    """
+    if after.declined or after.stalled or after.provisional or after.preparing or after.aborted:
+        return None
+    if (before.epoch, before.unknown_before) != (after.epoch, after.unknown_before):
+        return None
+    known, still_open = set(before.offers), set(after.offers)
+    if any(offer.step not in after.admitted for offer in known - still_open):
+        return None
+    offers, start = [offer for offer in after.offers if offer not in known], before.after_promised
+    if [offer for offer in offers if offer.gives_way or offer.step < start]:
+        return None
+    for step in {offer.step for offer in offers}:
+        readers = {reader for offer in offers if offer.step == step for reader in offer.readers}
+        if readers != {pipeline.id for pipeline in pipelines if step in pipeline.steps}:
+            return None
+    return offers
 
 
 def _count_room_votes(sessions: Mapping[int, RankSession], run_state: RunState) -> RoomVotes:
@@ -189,7 +251,7 @@ def count_votes(
     slots = min({session.status.slots for session in missing.values() if session.status}, default=MOST_STEPS)
     return ProgressReport(
         reached=max([0, *positions, *(marker.key.step for marker in markers)]),
-        low=0 if is_any_unheard else min([FOREVER, *{status.low for status in voters}]),
+        low=0 if is_any_unheard else min([FOREVER, *{session.low for session in active if session.status}]),
         votes=Votes(yes, no & offers, admitted),
         room=_count_room_votes(sessions, run_state),
         contracts=ContractSummary(

@@ -6,13 +6,14 @@ control link and no worker has another, or once the run state says that ranks li
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Set
+from math import inf
 
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.progress_report import PipelineSummary, ProgressReport
 from tailrace.protocol.control.room_votes import NOT_OFFERED
-from tailrace.protocol.control.run_state import GivenUp
+from tailrace.protocol.control.run_state import GivenUp, Schedule
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
@@ -20,7 +21,7 @@ from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.tiles import Clause
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.excess import Excess
-from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news
+from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news, routine_offers
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import View
 
@@ -158,9 +159,10 @@ class Ranks:
             case _ if session.gone or self._outlives_run(message):
                 self._dismiss(session)
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
-                before, session.status = session.status, message
+                before = session.status
+                session.take(message)
                 self.has_changed = True
-                self.has_news = self.has_news or is_news(self._sessions, before, message)
+                self.has_news = self.has_news or is_news(self._sessions, before, session.status or message)
                 if message.room and not (
                     before and before.room and before.room.measured_before > NOT_OFFERED
                 ):
@@ -229,12 +231,20 @@ class Ranks:
         if session := self._sessions.get(key.partition):
             self._replicate(session, {key})
 
-    def announce(self, news_from: int) -> None:
-        """Follows a new run state, whose schedule matters to the ranks from the step `news_from` on."""
+    def announce(self, before: Schedule) -> None:
+        """Follows a new run state, given the schedule of the one before it."""
         self._excess.follow_run_state()
+        schedule, revision = self._view.run_state.schedule, self._view.placement.revision
+        news_from = schedule.matters_from(before)
+        offers = routine_offers(before, schedule, [analysis.pipeline for analysis in self._view.fed])
         for rank, session in self._sessions.items():
             if not session.gone:
-                session.unheard_from = min(session.unheard_from, news_from)
+                is_routine = offers is not None and (rank or schedule.steering == before.steering)
+                if is_routine and session.cast_standing_vote(offers or (), revision):
+                    session.held_since = session.held_since or self._machine.ticks
+                    self.has_news |= bool(offers)
+                else:
+                    session.unheard_from = 0 if session.standing else min(session.unheard_from, news_from)
                 self._send_schedule_if_due(rank, session)
                 self._replicate(session, session.to_replicate)
 
@@ -358,6 +368,8 @@ class Ranks:
         awake = (rank for rank, session in self._sessions.items() if session.silent_ticks < TIMEOUTS.failover)
         envoy = min(awake, default=0)
         for rank, session in self._sessions.items():
+            if self._machine.ticks - (session.held_since or inf) >= TIMEOUTS.held_schedule:
+                self._send_schedule(rank, session)
             is_queued = session.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable
             if (rank in self._heard or is_queued) and not session.is_bulk_silent:
                 should_ask = stale and (rank <= envoy or self._control_links.is_superseded)
@@ -421,15 +433,22 @@ class Ranks:
                 self._dismiss(session)
             else:
                 self._tell(session, self._assignment(rank))
-                self._tell(session, self._view.run_state.schedule.for_rank(rank))
+                self._send_schedule(rank, session)
 
     def _send_schedule_if_due(self, rank: int, session: RankSession) -> None:
         if session.unheard_from == FOREVER:
             return
         position = max(session.reached, session.status.position) if session.status else FOREVER
-        if session.unheard_from < position + NOTICE_STEPS:
-            session.unheard_from = FOREVER
-            self._tell(session, self._view.run_state.schedule.for_rank(rank))
+        is_asked_for = session.held_since is not None and not session.standing
+        if is_asked_for or session.unheard_from < position + NOTICE_STEPS:
+            self._send_schedule(rank, session)
+
+    def _send_schedule(self, rank: int, session: RankSession) -> None:
+        schedule = self._view.run_state.schedule
+        session.unheard_from, session.held_since = FOREVER, None
+        session.told_serial = schedule.serial if schedule.epoch == self._view.epoch else -1
+        session.cast = session.cast and session.cast.intersection(offer.id for offer in schedule.offers)
+        self._tell(session, schedule.for_rank(rank))
 
     def _assignment(self, rank: int) -> m.Assignment:
         view = self._view

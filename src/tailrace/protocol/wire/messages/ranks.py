@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import MOST_STEPS
@@ -91,6 +91,23 @@ class RankPhase(IntEnum):
     """It has been closing for long enough. Open offers should go, or it would wait for another's vote."""
 
 
+class StandingVote(Struct, frozen=True, array_like=True):
+    """A yes to offers that have yet to be made, so that the rank need not hear of them one by one.
+
+    It is for the steps from `start` up to `stop`, and for offers that give a step to all pipelines that ask for
+    it. The primary casts it, and holds the rank's schedules back meanwhile. It ends with the next schedule that
+    the rank is sent, which therefore lists all that it was cast for.
+    """
+
+    serial: int
+    """That of the latest schedule that the rank has heard."""
+    revision: int
+    admitted_before: Step
+    """The rank knows that it is to send all its coming steps before this one."""
+    start: Step
+    stop: Step
+
+
 class RankStatus(Message):
     """A rank's whole state. `ProgressReport` explains the fields that the two have in common."""
 
@@ -110,6 +127,7 @@ class RankStatus(Message):
     slots: Annotated[int, Meta(ge=1)] = MOST_STEPS
     room: RoomVotes | None = None
     """None if the rank declares no particles."""
+    standing: StandingVote | None = None
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -117,6 +135,8 @@ class RankStatus(Message):
         A vote that drops out of the sets after its verdict does not count as a change.
         """
         if self.yes - told.yes or self.no - told.no or self.admitted - told.admitted:
+            return True
+        if told.standing and not self.standing:
             return True
         return any(
             getattr(self, name) != getattr(told, name)
