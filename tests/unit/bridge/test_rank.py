@@ -868,3 +868,40 @@ def test_an_old_link_counts_until_a_newer_one_to_the_same_holder_is_heard(driven
     driven.rank.deliver(old_link, m.Assignment(1, 2, [CORNER]), b"")
     assert driven.rank.session.buffers.clauses == [CORNER]
     assert driven.rank.session.links.primary == old_link
+
+
+def standing_rank():
+    """It has been offered the steps up to 11, and its vote stands for some from 12 on."""
+    driven = Driven(clauses=(WHOLE, PEAK), offers=range(2))
+    driven.hear("old", admitted(0, 1))
+    driven.put(), driven.put(), driven.flush()
+    driven.hear("old", admitted(0, 1, offers=range(2, 12), reached=2))
+    *_, status = driven.sent(m.RankStatus)
+    assert (status.standing.start, status.standing.stop) == (12, 14)
+    return driven
+
+
+@pytest.mark.parametrize(
+    ("offers", "declined", "kept"),
+    [
+        ([], {}, None),
+        ([Offer(12, 12, (3,))], {}, {3}),
+        ([Offer(12, 12, (3,)), Offer(13, 12, (1, 7))], {}, {1, 3}),
+        ([Offer(12, 12, (3,))], {12: [1]}, {1, 3}),
+    ],
+)
+def test_the_next_schedule_frees_what_a_standing_vote_cannot_have_been_cast_for(offers, declined, kept):
+    driven = standing_rank()
+    driven.rank.ask_for_news()
+    driven.hear("old", admitted(*range(12), offers=offers, declined=declined, reached=2))
+    driven.flush()
+    held = driven.rank.session.buffers.reserved.get(12)
+    assert (held and held.readers) == kept and 13 not in driven.rank.session.buffers.reserved
+
+
+def test_a_step_that_only_a_standing_vote_has_promised_is_not_sent_before_its_offer():
+    driven = standing_rank()
+    for _ in range(2, 13):
+        driven.put()
+    driven.rank.prepare_for_pause()
+    assert max(sent.message.key.step for sent in driven.flush()) == 11

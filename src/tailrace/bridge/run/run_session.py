@@ -112,6 +112,9 @@ class RunSession:
                 self.buffers.release(promised)
 
     def hear(self, schedule: Schedule, position: int) -> None:
+        if schedule.version == self.schedule.version:
+            self._may_stand = False
+            self.voter.end_standing(schedule)
         if schedule.version <= self.schedule.version:
             return
         self._admitted_before = self._admitted_before.intersection(offer.step for offer in schedule.offers)

@@ -56,6 +56,7 @@ class RankSession:
     """The first step for which the rank needs a later schedule than it has been sent."""
     told_serial: int = -1
     """That of the latest schedule of this epoch that the rank has been sent."""
+    is_told_twice: bool = False
     cast: frozenset[int] = frozenset()
     """The offers that its standing vote has been cast for, since a status last showed that it knows of all."""
     held_since: int | None = None
@@ -80,7 +81,7 @@ class RankSession:
     def standing(self) -> m.StandingVote | None:
         """Its standing vote, unless a later schedule has ended that."""
         vote = self.status and self.status.standing
-        return vote if vote and vote.serial == self.told_serial else None
+        return vote if vote and vote.serial == self.told_serial and not self.is_told_twice else None
 
     @property
     def low(self) -> int:
@@ -93,6 +94,8 @@ class RankSession:
         """A status may have crossed the schedule that tells of the votes cast in the rank's name."""
         self.cast -= status.yes
         self.status = replace(status, yes=status.yes | self.cast) if self.cast else status
+        if vote := self.standing:  # If no offers come, it must hear so before it copies those steps.
+            self.unheard_from = min(self.unheard_from, vote.start)
 
     def cast_standing_vote(self, offers: Sequence[Offer], revision: int) -> bool:
         """Votes for these new offers if the standing vote covers them all. Returns whether it does."""

@@ -446,7 +446,8 @@ class Ranks:
     def _send_schedule(self, rank: int, session: RankSession) -> None:
         schedule = self._view.run_state.schedule
         session.unheard_from, session.held_since = FOREVER, None
-        session.told_serial = schedule.serial if schedule.epoch == self._view.epoch else -1
+        serial = schedule.serial if schedule.epoch == self._view.epoch else -1
+        session.told_serial, session.is_told_twice = serial, serial == session.told_serial
         session.cast = session.cast and session.cast.intersection(offer.id for offer in schedule.offers)
         self._tell(session, schedule.for_rank(rank))
 
