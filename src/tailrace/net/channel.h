@@ -45,7 +45,7 @@ typedef struct Channel {
     size_t mail_bytes, mail_capacity;
     int ending;     /* -1 while it is open. Then the errno, or 0 for the end of the stream. */
     bool has_news;  /* It is on the list of those that Python should look at. */
-    bool is_read;   /* The thread waits for its socket to be readable. */
+    uint32_t events; /* What the thread waits for on its socket. It is 0 while nothing is to be read. */
     bool is_quiet;  /* Python is resting, and will take its confirmed buffers back when it wakes anyway. */
     Rest rest;
 } Channel;

@@ -47,15 +47,27 @@ static bool has_work(const Queue *queue) {
     return !(queue->closed || queue->error || queue->writing) && queue->unwritten && !awaits_grant(queue);
 }
 
+/* Whether only confirmations are likely to come. Those are not worth a waking, and are read with the next heartbeat. */
+static bool expects_nothing(const Channel *channel) {
+    const Incoming *incoming = &channel->incoming;
+    return channel->is_quiet && incoming->latest.granted == UINT64_MAX && !incoming->damaged && !incoming->latest.damaged;
+}
+
 /* Has the thread read a channel's socket, or leave it alone, as the channel now needs. */
 static void choose_reading(Queue *queue) {
     Channel *channel = queue->channel;
     bool is_read = !queue->closed && channel->ending < 0 && channel->mail_bytes < MAIL_BYTES;
-    if (queue->fd < 0 || is_read == channel->is_read) return;
-    struct epoll_event event = {.events = EPOLLIN, .data.ptr = queue};
-    if (epoll_ctl(wakers[READABLE], is_read ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, queue->fd, &event) < 0 && is_read)
-        return end_channel(queue, errno);
-    channel->is_read = is_read;
+    struct epoll_event event = {.events = !is_read ? 0 : expects_nothing(channel) ? EPOLLRDHUP : EPOLLIN, .data.ptr = queue};
+    if (queue->fd < 0 || event.events == channel->events) return;
+    int change = !is_read ? EPOLL_CTL_DEL : channel->events ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+    if (epoll_ctl(wakers[READABLE], change, queue->fd, &event) < 0 && is_read) return end_channel(queue, errno);
+    channel->events = event.events;
+}
+
+/* Reads what has come on the other channels of a rest, if the thread has not been waiting for that. */
+static void read_others(const Rest *rest) {
+    for (int i = 0; rest->terms && i < MOST_OTHERS && rest->others[i]; i++)
+        if (rest->others[i]->channel->events == EPOLLRDHUP) read_some(rest->others[i]), choose_reading(rest->others[i]);
 }
 
 /* Gives up whatever the queue no longer needs. It may free the queue. */
@@ -140,8 +152,10 @@ static bool write_some(Queue *queue, bool has_gil) {
 static void read_channels(void) {
     struct epoll_event events[READS_PER_TURN];
     for (int i = 0, count = epoll_wait(wakers[READABLE], events, READS_PER_TURN, 0); i < count; i++) {
-        read_some(events[i].data.ptr);
-        choose_reading(events[i].data.ptr);
+        Queue *queue = events[i].data.ptr;
+        read_some(queue);
+        choose_reading(queue);
+        read_others(&queue->channel->rest);
     }
 }
 
@@ -310,12 +324,18 @@ static void unlock_and_release(void) {
     release_items(items);
 }
 
+static void set_quiet(const Rest *rest, bool is_quiet) {
+    for (int i = 0; i < MOST_OTHERS && rest->others[i]; i++)
+        rest->others[i]->channel->is_quiet = is_quiet, choose_reading(rest->others[i]);
+}
+
 /* Returns the terms of the rest, if there was one, for the caller to let go of without the mutex. */
 static PyObject *end_rest(Channel *channel) {
     PyObject *terms = channel ? channel->rest.terms : NULL;
     if (!terms) return NULL;
+    read_others(&channel->rest);
+    set_quiet(&channel->rest, false);
     channel->rest.terms = NULL;
-    for (int i = 0; i < MOST_OTHERS && channel->rest.others[i]; i++) channel->rest.others[i]->channel->is_quiet = false;
     return terms;
 }
 
@@ -550,7 +570,7 @@ static PyObject *rest(PyObject *Py_UNUSED(module), PyObject *terms) {
     lock();
     if (queue->channel->mail_bytes) own.mail_ns = now_ns();
     queue->channel->rest = own;
-    for (int i = 0; i < MOST_OTHERS && own.others[i]; i++) own.others[i]->channel->is_quiet = true;
+    set_quiet(&own, true);
     unlock_and_release();
     Py_RETURN_NONE;
 }

@@ -194,6 +194,22 @@ def test_the_thread_answers_the_same_heartbeat_until_there_is_mail():
     os.close(alarm)
 
 
+def test_a_quiet_bulk_link_is_read_with_the_next_heartbeat_and_its_end_at_once():
+    control, bulk, alarm = Pair(), Pair(), _copy.timer()
+    bulk.say(b"first")
+    bulk.until(lambda: bulk.mail == b"first")
+    rest(control, (bulk.queue,), alarm)
+    bulk.say(b"second")
+    bulk.turn(0.05)
+    assert bulk.mail == b"first"
+    control.say(b"well?")
+    bulk.until(lambda: bulk.mail == b"firstsecond")
+    bulk.socket.shutdown(socket.SHUT_WR)
+    eventually(lambda: _sender.collect(bulk.queue)[1] == 0)
+    _sender.wake(control.queue)
+    os.close(alarm)
+
+
 def test_the_thread_answers_only_so_many_heartbeats_for_a_python_that_never_wakes():
     control, alarm = Pair(), _copy.timer()
     rest(control, alarm=alarm)
