@@ -1,4 +1,4 @@
-"""A rank's vote stands for a run of steps, so that it hears few schedules and still copies every admitted step."""
+"""A rank's vote stands for a run of steps, so it hears few schedules and still copies every admitted step."""
 
 import pytest
 

@@ -94,7 +94,7 @@ class Voter:
         return RoomLeft(steps, slots)
 
     def stand(self, schedule: Schedule, position: int, room: RoomLeft) -> None:
-        """Promises some steps beyond the offers, if it has been offered an unbroken row and can spare the room."""
+        """Promises some steps beyond the offers, if those are an unbroken row and it can spare the room."""
         buffers, start = self._buffers, schedule.after_promised
         most = min(MOST_STANDING, start - position - UNHEARD_STEPS, room.steps - 1, room.slots - 1)
         if most < 1 or self.owes_vote or buffers.pool.size_bytes >= LATE_BYTES or buffers.declares_particles:

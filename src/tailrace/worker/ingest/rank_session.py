@@ -58,7 +58,7 @@ class RankSession:
     """That of the latest schedule of this epoch that the rank has been sent."""
     is_told_twice: bool = False
     cast: frozenset[int] = frozenset()
-    """The offers that its standing vote has been cast for, since a status last showed that it knows of all."""
+    """The offers that its standing vote has been cast for, and that its own statuses have yet to name."""
     held_since: int | None = None
     """The tick since which its standing vote has kept a schedule from it."""
     to_replicate: set[m.Key] = field(default_factory=set)
@@ -85,7 +85,7 @@ class RankSession:
 
     @property
     def low(self) -> int:
-        """As in its status. A rank with a standing vote sends none while it puts the steps that it knows of."""
+        """As in its status. A rank with a standing vote sends none while it puts steps that it knows of."""
         assert self.status
         vote = self.status.standing
         return max(self.status.low, min(self.reached, vote.admitted_before) if vote else 0)

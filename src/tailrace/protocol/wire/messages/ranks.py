@@ -95,8 +95,8 @@ class StandingVote(Struct, frozen=True, array_like=True):
     """A yes to offers that have yet to be made, so that the rank need not hear of them one by one.
 
     It is for the steps from `start` up to `stop`, and for offers that give a step to all pipelines that ask
-    for it. The primary casts it, and holds the rank's schedules back meanwhile. It ends with the next schedule
-    that the rank is sent, even if that is the same again, and so that lists all that it was cast for.
+    for it. The primary casts it, and holds the rank's schedules back meanwhile. It ends with the next
+    schedule that the rank is sent, even the same one again. So that lists all that it was cast for.
     """
 
     serial: int
