@@ -35,6 +35,7 @@ from benchmarks.workload import Field, ten_jobs
 from tailrace.net import loops
 from tests.promises.harness import faults
 from tests.promises.harness.network import Network
+from tests.promises.harness.processes import paused
 from tests.promises.harness.site import Site
 from tests.system import eventually
 
@@ -42,9 +43,19 @@ FAULTS = {
     "worker-killed": faults.kill,
     "worker-paused": faults.pause,
     "machine-killed": faults.kill_machine,
+    "machine-paused": lambda site, victim: paused(
+        [pid for number in site.neighbours(victim) for pid in site.workers[number].pids]
+    ),
     "machine-cut": lambda site, victim: faults.split(site, {site.machines[victim]}),
     "scheduler-killed": faults.restart_scheduler,
     "scheduler-paused": faults.FAULTS["scheduler-paused"],
+    "scheduler-machine-paused": lambda site, _: paused(
+        [
+            pid
+            for process in (site.scheduler, *(site.workers[n] for n in site.neighbours(0)))
+            for pid in process.pids
+        ]
+    ),
     "scheduler-machine-cut": lambda site, _: faults.split(site, {site.scheduler_host}),
 }
 

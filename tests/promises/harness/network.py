@@ -22,9 +22,6 @@ class Network(ExitStack):
     def __enter__(self):
         self._add_namespace(self._name)
         _run(f"ip -n {self._name} link add name switch up type bridge")
-        self._nft("add table bridge cuts")
-        for chain in "forward", "waking":
-            self._nft(f"add chain bridge cuts {chain} {{ type filter hook forward priority 0 ; }}")
         return self
 
     def _add_namespace(self, name: str) -> None:
@@ -32,7 +29,10 @@ class Network(ExitStack):
         self.callback(_run, f"ip netns delete {name}")
 
     def _nft(self, command: str) -> None:
-        _run(f"ip netns exec {self._name} nft {command}")
+        """Only cuts need the kernel's filter for bridges. Adding what is there already changes nothing."""
+        hook = "{ type filter hook forward priority 0 ; }"
+        chains = " ".join(f"add chain bridge cuts {chain} {hook} ;" for chain in ("forward", "waking"))
+        _run(f"ip netns exec {self._name} nft add table bridge cuts ; {chains} {command}")
 
     def on(self, host: str) -> list[str]:
         """The words that run a command on `host`, which comes into being at its first mention."""
