@@ -1,5 +1,7 @@
 # How is a silent fault noticed in 0.4 s, without evicting a busy worker?
 
+[Excuses](excuses.md) have since ended the cascades that this entry tells of.
+
 ## The problem
 
 A paused worker or a cut machine made the alert 1.8 to 2.9 s late. In a small cluster, nine tenths of that was two timeouts: 1.5 s of silence, and 0.3 s for the report on the seal.

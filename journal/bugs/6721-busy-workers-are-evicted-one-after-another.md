@@ -2,6 +2,8 @@
 
 State: fixed. Harm: stops. Found by the author of the pulses, and traced by the failover tester.
 
+The fix below has been replaced by [excuses](../excuses.md), and its test by those of 6722.
+
 ## How it showed
 
 The study's `growth.py` ran 4,096 ranks and eight workers on four shared cores, without a fault. In 70 s it never began, and healthy workers lost their work 15 times. In 0.7.0 it did not begin either, and they did 19 times.

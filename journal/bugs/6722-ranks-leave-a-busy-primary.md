@@ -1,6 +1,6 @@
 # 6722: Ranks leave a primary that is only busy
 
-State: open. Harm: stops. Found by the author of the pulses, and traced by the failover tester.
+State: fixed. Harm: stops. Found by the author of the pulses, and traced by the failover tester.
 
 ## How it showed
 
@@ -9,20 +9,20 @@ The author once saw it with 512 ranks in two processes. Two more runs of that di
 
 ## Cause
 
-A primary sends its ranks a heartbeat on every fourth tick, however long its ticks take. A rank that has missed them for 7.5 s complains firmly, and the scheduler then moves it whatever the primary has measured.
-A move wakes every rank, which takes more of the same cores. We logged one firm complaint that was upheld. We did not trace the other moves, some of which came by another path.
+A rank that has missed its primary's heartbeats for 7.5 s complains firmly, and the scheduler moved it whatever the primary had measured. A complaint made in a lobby never reached the primary at all.
+A move wakes every rank, which takes more of the same cores. With hundreds of bridges in one process, the heartbeats had come and were not read: that is [6960](6960-a-rank-ticks-while-its-mail-lies-unread.md).
 
 ## Fix
 
-None yet. A primary could time those heartbeats by the clock. Ranks that are awake would also have to become cheaper.
+Every complaint goes to the primary. One that has lately left out heartbeats upholds it only if it misses those ranks too, by its own ticks. See [the design](../excuses.md).
 
 ## Test
 
-`test_pulses.py::test_a_busy_worker_keeps_its_ranks_however_late_its_heartbeats_to_them_are` is an expected failure.
+`test_pulses.py::test_busy_workers_keep_their_work_and_their_ranks_however_late_their_heartbeats_are`, and `test_ranks_that_are_cut_off_from_a_busy_primary_get_another`.
 
 ## Cost
 
-Steps are late or skipped until the cores have room.
+A complaint made in a lobby takes up to 0.4 s longer. While a primary's turns take over a second, a path that fails only towards its ranks is not avoided.
 
 ## What did not work
 

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 36
+## Open: 35
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -39,7 +39,6 @@ This page is generated. [The README](README.md) explains it.
 | [6022](6022-replacement-waits-after-a-loss-of-power.md) | After a whole cluster has lost power, its replacement waits for a person | stops | open |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6240](6240-open.md) | After a step without waiting, `wait_for_analysis` does not wait for a higher recipe | promise | open |
-| [6722](6722-ranks-leave-a-busy-primary.md) | Ranks leave a primary that is only busy | stops | open |
 | [6761](6761-compiling-executors-pass-the-planned-limit.md) | Executors that compile pass the planned limit | promise | open |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
 
@@ -59,7 +58,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1178
+## Fixed: 1180
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1233,6 +1232,7 @@ This page is generated. [The README](README.md) explains it.
 | [6701](6701-a-damaged-grant-stalls-a-link.md) | A damaged grant stalls a rank's bulk link | promise | fixed |
 | [6720](6720-a-joined-step-goes-back-to-its-old-price.md) | A step that a new job has joined goes back to its old price | promise | fixed |
 | [6721](6721-busy-workers-are-evicted-one-after-another.md) | Busy workers are evicted one after another | stops | fixed |
+| [6722](6722-ranks-leave-a-busy-primary.md) | Ranks leave a primary that is only busy | stops | fixed |
 | [6740](6740-dropped-legs-make-a-second-candidate.md) | A restart starts afresh, since a crashed run's old legs were dropped | promise | fixed |
 | [6760](6760-a-single-element-is-read-before-it-lands.md) | A single element is read before it has landed | wrong | fixed |
 | [6820](6820-waiting-analysis-blamed-for-a-hang.md) | An analysis that waited for workers is blamed for a hang | promise | fixed |
@@ -1241,3 +1241,4 @@ This page is generated. [The README](README.md) explains it.
 | [6835](6835-a-scheduler-that-was-cut-off-ends-a-stream.md) | A scheduler that was cut off takes a stream's reader for gone | promise | fixed |
 | [6836](6836-an-invariant-counts-a-finished-pipeline.md) | The invariant of priorities counts a pipeline that has finished its run | promise | fixed |
 | [6837](6837-the-judge-expects-a-wait-for-a-joining-recipe.md) | The judge expects ranks to wait for a recipe that joins their run | promise | fixed |
+| [6960](6960-a-rank-ticks-while-its-mail-lies-unread.md) | A rank ticks while its mail lies unread | stops | fixed |

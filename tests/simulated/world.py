@@ -38,7 +38,7 @@ from tailrace.protocol.state_machine import (
     Send,
     Use,
 )
-from tailrace.protocol.timeouts import PULSES_PER_TICK, TIMEOUTS
+from tailrace.protocol.timeouts import EXCUSED_TICKS, PULSES_PER_TICK, TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.messages import (
     Assignment,
@@ -94,9 +94,9 @@ class Node:
         self.world, self.name, self.machine, self.host = world, name, machine, host
         self.alive, self.paused, self.powered = True, False, True
         self.ends, self.heard, self.accepted = {}, set(), count(1)
-        self.pulses = Counter()
+        self.pulses, self.excuses = Counter(), Counter()
         self.is_busy = False
-        """Whether a pause holds only its event loop, so that its pulses go on."""
+        """Whether a pause holds only its event loop, so that its pulses go on, and it sends excuses."""
         self.flush_due = False
         self.skew_s = 0.0
         """How far its monotonic clock is ahead of the world's."""
@@ -492,21 +492,36 @@ class World:
                 self._send_pulses(node)
             if not node.paused:
                 self.tick(node)
+            elif isinstance(node.machine, Store):
+                node.machine.phase_ticks += 1
+                if node.is_busy and node.machine.phase_ticks % EXCUSED_TICKS == 0:
+                    self._send_excuse(node)
 
     def tick(self, node):
         if isinstance(node.machine, Store) and node.machine.ticks % round(1 / TICK_S) == 0:
             self._probe_ranks(node)
         heard, node.heard = node.heard, set()
-        if isinstance(node.machine, Store):
+        if isinstance(node.machine, Store | Scheduler):
             node.machine.pulse_counts, node.pulses = node.pulses, Counter()
+            node.machine.excuses, node.excuses = node.excuses, Counter()
         node.machine.tick(heard)
         self.flush(node)
 
     def _send_pulses(self, node):
         """A whole tick's pulses arrive at once, or are lost."""
-        for watcher in filter(None, map(self.nodes.get, node.machine.pulse.addresses)):
-            if not (_between(self.cuts, node, watcher) or _between(self.lost_datagrams, node, watcher)):
-                watcher.pulses[node.machine.pulse.sender] += PULSES_PER_TICK
+        for watcher in self._in_datagram_reach(node, node.machine.pulse.addresses):
+            watcher.pulses[node.machine.pulse.sender] += PULSES_PER_TICK
+
+    def _send_excuse(self, node):
+        for other in self._in_datagram_reach(node, (*node.machine.pulse.excused_to, "scheduler")):
+            other.excuses[node.machine.pulse.sender] += EXCUSED_TICKS
+
+    def _in_datagram_reach(self, node, addresses):
+        return [
+            other
+            for other in filter(None, map(self.nodes.get, addresses))
+            if not (_between(self.cuts, node, other) or _between(self.lost_datagrams, node, other))
+        ]
 
     def _are_apart(self, one, other):
         return _between(self.cuts, one, other) or _between(self.cuts, other, one)

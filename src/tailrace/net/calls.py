@@ -19,6 +19,7 @@ from tailrace.protocol.wire.messages import Probe, Stop, WorkerStats
 
 M = TypeVar("M", bound=Message)
 PATIENCE_S = TIMEOUTS.suspect * TICK_S
+CHECKS = 3
 INFORMANTS = 3
 """How many workers at a time are asked where the scheduler is."""
 
@@ -55,6 +56,18 @@ class _Channel:
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
             asyncio.get_running_loop().create_future()
         )
+
+    async def await_answer(self, patience_s: float) -> None:
+        """It counts checks, since a loop that many bridges share may take seconds over one turn."""
+        connection = self.connection
+        while True:
+            bytes_before = connection.traffic.bytes_in
+            for _ in range(CHECKS):
+                if (await asyncio.wait([self.answer], timeout=patience_s / CHECKS))[0]:
+                    return
+            if not (connection.heard if connection.proven else connection.traffic.bytes_in > bytes_before):
+                self.lost(f"no answer came within {patience_s:g} s", Ending.UNKNOWN)
+            connection.heard = False
 
     def received(self, message: Message, payload: Payload) -> None:
         if isinstance(message, Stop):
@@ -208,10 +221,7 @@ class Caller:
             channel.allocate = allocate
             channel.connection.send(question, payload)
             channel.connection.drain()
-            while not (await asyncio.wait([channel.answer], timeout=patience_s))[0]:
-                if not channel.connection.heard:
-                    channel.lost(f"no answer came within {patience_s:g} s", Ending.UNKNOWN)
-                channel.connection.heard = False
+            await channel.await_answer(patience_s)
             answer = channel.answer.result()
             if isinstance(answer, str):
                 if channel.connection.proven:

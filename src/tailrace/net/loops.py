@@ -9,7 +9,6 @@ import resource
 import signal
 import socket
 import threading
-import time
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, InvalidStateError, wait
 from contextlib import contextmanager, suppress
@@ -39,13 +38,6 @@ def background() -> asyncio.AbstractEventLoop:
     """The loop that all bridges and clients of this process share."""
     with _starting:
         return _start(os.getpid())
-
-
-def awake_s() -> float:
-    """For how long this thread has run or has waited for a core. A pause of its process does not count."""
-    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
-        return sum(map(int, file.read(128).split()[:2])) / 1e9
-    return time.thread_time()
 
 
 def call(work: Coroutine[Any, Any, T]) -> T:

@@ -15,7 +15,7 @@ from tailrace.net import channel, connection, frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
-from tailrace.net.pulses import PulseSender
+from tailrace.net.pulses import PulseCounter, PulseSender
 from tailrace.net.pump import Pump
 from tailrace.net.stream import tls
 from tailrace.protocol.state_machine import (
@@ -30,6 +30,7 @@ from tailrace.protocol.state_machine import (
     Machine,
     Message,
     Payload,
+    Pulse,
     Send,
     Use,
 )
@@ -63,6 +64,8 @@ class Shell(Generic[M]):
         self.connections: dict[Link, Connection] = {}
         self.pump: Pump | None = None
         """Set it to have the links' large payloads received in threads."""
+        self.pulse_counter: PulseCounter | None = None
+        """Set it to have the machine told of the pulses and excuses that come."""
         self._scheduler = scheduler
         self._locator = Locator(scheduler, self.longest_pause_s)
         self._scheduler_link: Link | None = None
@@ -81,6 +84,7 @@ class Shell(Generic[M]):
         self._accepted = count(1)
         self._tasks: set[asyncio.Task[object]] = set()
         self._pulses = PulseSender()
+        self._pulse_aim: tuple[Pulse, Contact | None] | None = None
         self._flush_due = False
         self._timer: asyncio.TimerHandle | None = None
 
@@ -102,6 +106,8 @@ class Shell(Generic[M]):
             opened.close()
         self.connections.clear()
         self._pulses.close()
+        if self.pulse_counter:
+            self.pulse_counter.close()
 
     def accept(self) -> Connection:
         return self.connect(next(self._accepted), self.token, dialled=False)
@@ -239,11 +245,12 @@ class Shell(Generic[M]):
         heard = {link for link, connection in self.connections.items() if connection.heard}
         for link in heard:
             self.connections[link].heard = False
+        if self.pulse_counter:
+            self.machine.pulse_counts, self.machine.excuses = self.pulse_counter.take()
         with self._lock:
             self.machine.tick(heard)
-        if self.machine.pulse != self._pulses.pulse:
-            self._pulses.pulse = self.machine.pulse
-            self.spawn(self._pulses.follow())
+        if self.machine.pulse.sender:
+            self._keep_pulse()
         if self._unanswered and self.machine.ticks % TIMEOUTS.uneasy == 0:
             self._report_unanswered()
 
@@ -252,6 +259,14 @@ class Shell(Generic[M]):
 
     def tick_delay_s(self) -> float:
         return TICK_S
+
+    def _keep_pulse(self) -> None:
+        self._pulses.note_tick()
+        if self._pulse_aim != (aim := (self.machine.pulse, self._contact)):
+            pulse, scheduler = self._pulse_aim = aim
+            excused_to = (*pulse.excused_to, scheduler.address) if scheduler else pulse.excused_to
+            self._pulses.pulse = pulse._replace(excused_to=excused_to)
+            self.spawn(self._pulses.follow())
 
     def _close(self, link: Link) -> None:
         if closing := self.connections.pop(link, None):

@@ -7,7 +7,7 @@ or starved does not blame its peers for the silence.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Set
+from collections.abc import Callable, Mapping, Set
 from enum import Enum, auto
 from itertools import count
 from typing import NamedTuple, TypeAlias
@@ -64,6 +64,8 @@ class Pulse(NamedTuple):
 
     sender: str
     addresses: tuple[str, ...]
+    excused_to: tuple[str, ...] = ()
+    """These workers, and the sender's scheduler, are told of the ticks that it is too busy to run."""
 
 
 class Dial(NamedTuple):
@@ -98,6 +100,9 @@ class Machine(ABC):
         self.ticks = 0
         self.pulse = Pulse("", ())
         """The shell keeps sending it, also while the machine is busy."""
+        self.pulse_counts: Mapping[str, int] = {}
+        self.excuses: Mapping[str, int] = {}
+        """By sender: the pulses, and the excused ticks, since the last tick. The shell sets both."""
         self._actions: list[Action] = []
         self._hung_up: set[Link] = set()
         self._dialled = count(-1, -1)  # The shell numbers accepted links from 1 upwards.

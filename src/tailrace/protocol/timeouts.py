@@ -12,6 +12,13 @@ DOUBTFUL_PULSES = 6
 """The scheduler hears of a worker that has missed this many pulses in a row, and asks it for an echo."""
 STOPPED_PULSES = 11
 """A worker that has missed this many, and has sent no echo, loses its work."""
+EXCUSED_TICKS = 2
+"""A busy worker sends an excuse for every so many ticks that it falls behind."""
+
+
+def less_excused(silent_ticks: int, excused_ticks: int) -> int:
+    """A silence counts in the silent worker's own ticks. Its excuses earn nothing for a later one."""
+    return max(silent_ticks - excused_ticks, min(silent_ticks, 0))
 
 
 @dataclass(frozen=True)
@@ -69,7 +76,7 @@ class Timeouts:
     minority: int = 160
     """A side with less than half waits this long, by when a stand-in among the others would have led."""
     stuck: int = 200
-    """An analysis whose task has run or slept for this long may be suspended."""
+    """A task that has run or slept for this long may be suspended, and a store's turn gets no excuse."""
     abandon: int = 300
     """A closing rank that hears no worker gives up its pending steps."""
     late_report: int = 300

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state_machine import Link
-from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.timeouts import TIMEOUTS, less_excused
 from tailrace.protocol.wire.messages import Install, Report
 from tailrace.scheduler.flow.admission import Admission
 
@@ -24,6 +24,8 @@ class Running:
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
     stalled: set[Link] = field(default_factory=set)
     """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
+    complaints: dict[int, set[str]] = field(default_factory=dict)
+    """By primary: the machines whose ranks have just told a lobby that they do not reach it."""
     awaits_log: bool = False
     """Whether a planned change ends the epoch as soon as the log has shown that it can take the next."""
     is_taking_on_jobs: bool = False
@@ -35,6 +37,12 @@ class Running:
             self.deaf_ticks = 0
         self.deaf_ticks += 1
         self.lagging_ticks = self.lagging_ticks + 1 if is_lagging else 0
+
+    def excuse(self, root_ticks: int, any_ticks: int) -> None:
+        """The root, and the busiest worker, have lost these ticks. Answers pass through every worker."""
+        self.silent_ticks = less_excused(self.silent_ticks, root_ticks)
+        self.deaf_ticks = less_excused(self.deaf_ticks, any_ticks)
+        self.lagging_ticks = less_excused(self.lagging_ticks, any_ticks)
 
     def note_download(self, worker: Link) -> None:
         """The worker hears the scheduler, and a change of the jobs is on its way to it."""

@@ -16,6 +16,7 @@ from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import Contact
 from tailrace.net.gateway import Gateway
 from tailrace.net.locator import WATCH_S
+from tailrace.net.pulses import PulseCounter
 from tailrace.net.shell import Shell
 from tailrace.protocol import paths
 from tailrace.protocol.state_machine import (
@@ -152,6 +153,7 @@ class SchedulerShell(_LogShell[Scheduler]):
         machine = self.machine
         heartbeats = _RestingShell(Heartbeats(machine, machine.log, self._own.path), token=self.token)
         loops.background().call_soon_threadsafe(heartbeats.start)
+        self.pulse_counter = PulseCounter(listener)
         self.start()
         self.spawn(self._keep_contact_file())
         self.spawn(self._publish_workers())

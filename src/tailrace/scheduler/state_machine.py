@@ -159,6 +159,8 @@ class Scheduler(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self.absences.watch()
+        if self.excuses:
+            self._hear_excuses()
         if release := self._own_release:
             self._own_release = None
             self._release(*release)
@@ -175,6 +177,8 @@ class Scheduler(Machine):
                 self.balance.watch(self.placement, self.ticks)
                 is_lagging = self._request_handler.revision != self.placement.revision
                 phase.watch(heard, registry.admission, is_lagging=is_lagging)
+                if phase.complaints and self.ticks % TIMEOUTS.beat == 0:
+                    self._pass_on_complaints(phase)
                 if phase.awaits_log and self.ticks % TIMEOUTS.beat == 0:
                     self._reassure_leaving_workers()
                 if failure := self._failure(phase):
@@ -244,6 +248,24 @@ class Scheduler(Machine):
     def _seal_message(self) -> m.Seal:
         return m.Seal(self._epoch, self.placement.name, self._run_state.schedule.serial)
 
+    def _hear_excuses(self) -> None:
+        """No timeout runs against a worker in the ticks that it is too busy to run."""
+        excuses, members = self.excuses, self.placement.members
+        self.membership.excuse(excuses, self.ticks)
+        busy = filter(None, map(self.membership.find, excuses))
+        if isinstance(self.phase, Running):
+            most_ticks = max(excuses.get(member.id, 0) for member in members)
+            self.phase.excuse(excuses.get(members[self.placement.root].id, 0), most_ticks)
+        elif isinstance(self.phase, Sealing) and any(worker.report is None for worker in busy):
+            self.phase.note_delay()
+
+    def _pass_on_complaints(self, phase: Running) -> None:
+        """A primary returns those that it cannot explain."""
+        for primary, machines in phase.complaints.items():
+            if worker := self.membership.find(self.placement.members[primary].id):
+                self.send(worker.link, m.Unreachable(self._epoch, primary, sorted(machines), is_firm=True))
+        phase.complaints.clear()
+
     def _hear_reach(self, watcher: Worker, reach: m.Reach) -> None:
         """Asks a worker for an echo as soon as its pulse is missed, and seals once that has stopped."""
         for name in sorted(reach.missed_pulses.keys() - watcher.reach.missed_pulses.keys()):
@@ -274,7 +296,7 @@ class Scheduler(Machine):
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
                 sealing.hear(worker, report)
             case m.Downloading(), Sealing() as sealing if worker.report is None:
-                sealing.note_download()
+                sealing.note_delay()
             case m.Downloading(), Running() as running:
                 running.note_download(worker.link)
             case m.LobbyReport() as lobby_report, _:
@@ -303,9 +325,8 @@ class Scheduler(Machine):
                 is_firm
                 or not self.membership.allowance_ticks([self.placement.members[primary].id], self.ticks)
             ):
-                witness = next(
-                    (i for i, member in enumerate(self.placement.members) if member.id == name), None
-                )
+                members = enumerate(self.placement.members)
+                witness = next((i for i, member in members if member.id == name and i != primary), None)
                 for machine in machines:
                     self.membership.detours.add(self.placement, machine, primary, witness, self.ticks)
             case m.Drained() as drained, _:
@@ -400,8 +421,8 @@ class Scheduler(Machine):
 
         def directions_for(join: m.Join) -> m.Directions:
             directions = directions_to(primary := placement.primaries[join.rank])
-            if join.unreachable == directions.holders[0]:
-                self.membership.detours.add(placement, join.machine, primary, None, self.ticks)
+            if join.unreachable == directions.holders[0] and isinstance(self.phase, Running):
+                self.phase.complaints.setdefault(primary, set()).add(join.machine)
             return directions
 
         self._rendezvous.direct(run, workers, directions_for)

@@ -222,12 +222,10 @@ class _StoreShell(Shell[Store]):
         """What the executors' present shares of the CPU were worked out from."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
-        self._awake_s = 0.0
         self._has_stirred = True
         """Whether anything but heartbeats and polls has come since it last looked after the worker."""
         self.door = Door(self)
         self.run_stand_in: stand_in_process.Runner = stand_in_process.run
-        self.pulse_counter: PulseCounter | None = None
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
 
@@ -506,9 +504,6 @@ class _StoreShell(Shell[Store]):
         """Each tick finds the caches cold. So between steps, most of this waits for the next heartbeat."""
         self.door.tick()
         self.set_phase()
-        before_s, self._awake_s = self._awake_s, loops.awake_s()
-        self.machine.busy_ticks = int((self._awake_s - before_s) / TICK_S) if before_s else 0
-        self.machine.pulse_counts = self.pulse_counter.take() if self.pulse_counter else {}
         if (self.machine.ticks + 1) % TIMEOUTS.beat and self._is_idle:
             super().tick()
             return
@@ -550,8 +545,6 @@ class _StoreShell(Shell[Store]):
 
     def stop(self) -> None:
         self.door.close()
-        if self.pulse_counter:
-            self.pulse_counter.close()
         super().stop()
         self.pump.close()
         for executor in self._executors.values():

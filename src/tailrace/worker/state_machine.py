@@ -5,7 +5,7 @@ the new epoch does not build on, offers every item to its new holders, and resum
 committed state. A job comes or goes by `Amend`, which touches nothing of the other jobs.
 """
 
-from collections.abc import Mapping, Set
+from collections.abc import Set
 from typing import get_args
 
 from tailrace.protocol.control.jobs import JobSpec, Timestamp
@@ -72,7 +72,7 @@ class Store(Machine):
 
     def __init__(self, member: Member) -> None:
         super().__init__()
-        self.member = member
+        self.member, self.pulse = member, Pulse(member.id, ())
         self.view = View(Placement(), RunState(), member.id, {}, {})
         self.departure = Departure(self)
         self.stand_in = StandInLink(self, member)
@@ -82,10 +82,6 @@ class Store(Machine):
         """Added to `ticks`, it gives a count that all workers share. The shell sets it by the wall clock."""
         self.hopeless_links: Set[Link] = frozenset()
         """The links on which every try comes damaged. The shell sets it before each tick."""
-        self.pulse_counts: Mapping[str, int] = {}
-        """By sender: the pulses that have come since the last tick. The shell sets it likewise."""
-        self.busy_ticks = 0
-        """For how long work has kept it from this tick. The shell sets it likewise."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
@@ -280,7 +276,6 @@ class Store(Machine):
         self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks, missed_pulses)
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
-        self._reachability.note_busy(self.busy_ticks)
         self._peers.watch_damage(self.hopeless_links)
         for link in self._peers.watch(heard, has_piece=has_piece, has_rank_beat=bool(controls)):
             self.hangup(link)
@@ -367,6 +362,8 @@ class Store(Machine):
                 self._take_placement(message, payload)
             case m.Echo():
                 self._scheduler_link.tell(message)
+            case m.Unreachable(self.view.epoch) if (link := self._scheduler_link.link) is not None:
+                self._ranks.check_complaint(link, message)
             case m.LobbyAnswers():
                 self.lobby.hand_out(message)
             case m.Ping():
@@ -572,7 +569,8 @@ class Store(Machine):
         self.timings = TimingSummary()
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view)
-        self.pulse = Pulse(self.member.id, self._reachability.pulses.watchers)
+        others = tuple(worker.address for worker in view.workers if worker.id != self.member.id)
+        self.pulse = Pulse(self.member.id, self._reachability.pulses.watchers, others)
         is_root = view.me == placement.root and placement.schedulers
         self._scheduler_link.dial_reach_link(placement.schedulers[0] if is_root else None)
         self.departure.install(placement)

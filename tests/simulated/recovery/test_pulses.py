@@ -191,31 +191,63 @@ def test_a_reader_follows_its_coordinators_loss_within_a_second(with_scheduler):
     assert max(later - earlier for earlier, later in pairwise([*heard_at, world.now])) < 1
 
 
-@pytest.mark.parametrize(("busy_ticks", "for_s"), [(15, 0.1), (4, 0.4)])
-def test_a_worker_that_has_lately_been_busy_gets_longer_to_answer(busy_ticks, for_s):
+def keep_busy(story, nodes, turn_s, for_s):
+    """These workers get one tick after each turn of this length."""
+    for _ in range(round(for_s / (turn_s + 0.1))):
+        for node in nodes:
+            node.paused = node.is_busy = True
+        story.world.run(turn_s)
+        for node in nodes:
+            node.is_busy = False
+            story.world.resume(node)
+        story.world.run(0.1)
+
+
+@pytest.mark.parametrize("turn_s", [0.3, 1.9, 9])
+@pytest.mark.parametrize("busy", [[0], [1], [0, 1, 2]])
+def test_busy_workers_keep_their_work_and_their_ranks_however_late_their_heartbeats_are(busy, turn_s):
     story = settled_story(workers=3, machines=3)
-    busy = story.primary(0)
-    busy.machine.busy_ticks = busy_ticks
-    story.world.run(for_s)
-    busy.machine.busy_ticks, busy.paused = 0, True
-    story.world.run(3)
-    story.world.resume(busy)
-    story.world.run(35)
-    assert story.scheduler.membership.evictions == 0
-    busy.paused = True
-    assert goes_on_without(story, [busy], 0.5)
-    story.world.resume(busy)
+    epoch, workers = story.scheduler.placement.epoch, story.cluster.workers
+    keep_busy(story, [workers[number] for number in busy], turn_s, 20)
+    assert stays_in_its_epoch(story, 5) and story.scheduler.placement.epoch == epoch
+    workers[0].paused = True
+    assert goes_on_without(story, workers[:1], 0.5)
+    story.world.resume(workers[0])
     assert story.finish() == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 6722")
-def test_a_busy_worker_keeps_its_ranks_however_late_its_heartbeats_to_them_are():
+def test_a_seal_waits_for_a_busy_worker():
+    story = settled_story()
+    lost, busy, *_ = story.cluster.workers
+    story.world.kill(lost)
+    keep_busy(story, [busy], 3, 10)
+    assert goes_on_without(story, [lost], 1)
+    assert story.scheduler.membership.evictions == 0
+    assert story.finish() == []
+
+
+def test_a_worker_that_pauses_while_it_is_busy_loses_its_work_as_soon():
+    story = settled_story()
+    keep_busy(story, [busy := story.primary(0)], 1, 5)
+    busy.paused = True
+    assert goes_on_without(story, [busy], 0.6)
+
+
+def test_a_cut_between_busy_workers_is_found():
     story = settled_story(workers=3, machines=3)
-    busy, epoch = story.primary(0), story.scheduler.placement.epoch
-    busy.machine.busy_ticks = 20
-    for _ in range(10):  # Each tick takes 2 s, so a heartbeat takes 8.
-        story.world.run(0.1)
-        busy.paused = True
-        story.world.run(1.9)
-        story.world.resume(busy)
-    assert story.scheduler.placement.epoch == epoch
+    workers = story.cluster.workers
+    story.world.cuts |= both_ways(workers[:1], workers[1:2])
+    keep_busy(story, workers, 0.3, 12)
+    assert len(story.scheduler.placement.benched) == 1
+
+
+def test_ranks_that_are_cut_off_from_a_busy_primary_get_another():
+    story = settled_story(workers=3, machines=3)
+    busy = story.primary(0)
+    story.world.cuts |= both_ways([busy], story.simulation.nodes)
+    epoch = story.scheduler.placement.epoch
+    for _ in range(20):
+        keep_busy(story, [busy], 1.9, 2)
+        if story.scheduler.placement.epoch > epoch:
+            break
+    assert story.primary(0) is not busy

@@ -24,6 +24,7 @@ from tailrace.net import channel, connection, contact, frames, handshake, loops,
 from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
+from tailrace.net.stream import bulk
 from tailrace.net.stream.segments import BODY_START, OVERHEAD_BYTES, Segments
 from tailrace.net.system import pages
 from tailrace.net.system.pool import BufferPool
@@ -108,6 +109,20 @@ def watched(size_bytes):
 
 
 every_use = pytest.mark.parametrize("use", USES)
+
+
+def test_one_turn_of_the_loop_reads_the_mail_of_every_link():
+    """The native thread names only a few links at a time."""
+    links = {-number: mock.Mock() for number in range(1, 41)}
+    batches = [struct.pack("8l", *[*links][first : first + 8]) for first in range(0, len(links), 8)]
+
+    def one_turn():
+        with mock.patch.object(bulk, "collectors", links), mock.patch.object(bulk, "_sender") as sender:
+            sender.news.side_effect = [*batches, b""]
+            bulk.take_news()
+
+    on_loop(one_turn)
+    assert all(link.collect.call_count == 1 for link in links.values())
 
 
 @every_use

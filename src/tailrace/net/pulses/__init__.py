@@ -1,61 +1,56 @@
-"""Sending and counting pulses: datagrams that have only their sender's id. See `worker/cluster/pulses.py`.
+"""Pulses and excuses on sockets: datagrams with their sender's id. See `worker/cluster/pulses.py`.
 
-They are not authenticated, because a forged one can only leave a fault to the slower heartbeats.
-So can any error here, which is therefore ignored.
+They are not authenticated, because a forged one needs that id, and can only put off a failover.
+Any error here leaves faults to the heartbeats, and is therefore ignored.
 """
 
 import socket
 from collections import Counter
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 
 from tailrace.net import contact, loops
 from tailrace.net.pulses import _pulse
 from tailrace.protocol.state_machine import TICK_S, Pulse
-from tailrace.protocol.timeouts import PULSES_PER_TICK
+from tailrace.protocol.timeouts import EXCUSED_TICKS, PULSES_PER_TICK, TIMEOUTS
 
 MOST_BYTES = 256
 MOST_READS = 1024
 """A flood of datagrams takes no more of a tick than this many."""
+EXCUSE = "!"
+"""It follows the id in an excuse."""
 
 
 class PulseSender:
     def __init__(self) -> None:
         self.pulse = Pulse("", ())
-        self._lifeline: socket.socket | None = None
-        """The thread ends when this closes."""
+        self._thread: _pulse.Handle | None = None
+        self._numeric_hosts: dict[str, str] = {}
 
     async def follow(self) -> None:
-        """Sends `pulse` from now on, in place of the one before."""
-        pulse, targets = self.pulse, []
-        for host, port in map(contact.split, pulse.addresses):
+        """Sends `pulse` from now on, in place of the one before. It speaks for the loop that calls this."""
+        pulse, numeric_hosts = self.pulse, {}
+        for host in {contact.split(address)[0] for address in pulse.addresses + pulse.excused_to}:
             with suppress(OSError):
-                targets.append(((await loops.resolve(host))[0], port))
-        if pulse is self.pulse:
-            with suppress(OSError):
-                self._start(pulse.sender, targets)
+                numeric_hosts[host] = self._numeric_hosts.get(host) or (await loops.resolve(host))[0]
+        if pulse is not self.pulse:
+            return
+        self._thread, self._numeric_hosts = None, numeric_hosts
+        pulsed = pulse.sender.encode(), self._targets(pulse.addresses)
+        excused = (pulse.sender + EXCUSE).encode(), self._targets(pulse.excused_to)
+        times_s = TICK_S / PULSES_PER_TICK, EXCUSED_TICKS * TICK_S, TIMEOUTS.stuck * TICK_S
+        with suppress(OSError):
+            self._thread = _pulse.start(pulsed, excused, *times_s) if numeric_hosts else None
+
+    def note_tick(self) -> None:
+        if self._thread:
+            _pulse.note_tick(self._thread, TICK_S)
 
     def close(self) -> None:
-        self.pulse = Pulse("", ())
-        self._start("", [])
+        self.pulse, self._thread = Pulse("", ()), None
 
-    def _start(self, name: str, targets: list[tuple[str, int]]) -> None:
-        with ExitStack() as closing:
-            if self._lifeline:
-                closing.enter_context(self._lifeline)
-            if not targets:
-                return
-            sockets = []
-            for host, port in targets:
-                family = socket.AF_INET6 if ":" in host else socket.AF_INET
-                sockets.append(closing.enter_context(socket.socket(family, socket.SOCK_DGRAM)))
-                with suppress(OSError):
-                    sockets[-1].connect((host, port))
-            self._lifeline, its_end = socket.socketpair()
-            closing.enter_context(its_end)
-            interval_ms = round(1000 * TICK_S / PULSES_PER_TICK)
-            _pulse.start([sock.fileno() for sock in sockets], name.encode(), interval_ms, its_end.fileno())
-            for sock in (*sockets, its_end):
-                sock.detach()
+    def _targets(self, addresses: tuple[str, ...]) -> list[tuple[str, str]]:
+        known = self._numeric_hosts
+        return [(known[host], str(port)) for host, port in map(contact.split, addresses) if host in known]
 
 
 class PulseCounter:
@@ -67,13 +62,14 @@ class PulseCounter:
         with suppress(OSError):
             self._socket.bind(listener.getsockname())
 
-    def take(self) -> Counter[str]:
-        """By their senders' ids, the pulses that have come since the last call."""
-        counts = Counter[str]()
+    def take(self) -> tuple[Counter[str], Counter[str]]:
+        """What has come since the last call, by its senders' ids: the pulses, and the excused ticks."""
+        pulses, excuses = Counter[str](), Counter[str]()
         with suppress(OSError):
-            for _ in range(MOST_READS):
-                counts[self._socket.recv(MOST_BYTES).decode("latin-1")] += 1
-        return counts
+            for _read in range(MOST_READS):
+                sender, is_excuse, _ = self._socket.recv(MOST_BYTES).decode("latin-1").partition(EXCUSE)
+                (excuses if is_excuse else pulses)[sender] += EXCUSED_TICKS if is_excuse else 1
+        return pulses, excuses
 
     def close(self) -> None:
         self._socket.close()

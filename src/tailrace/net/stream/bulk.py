@@ -57,7 +57,7 @@ def start_thread() -> None:
     """Starts it if need be, and has the running loop take its news."""
     openssl.functions()
     try:
-        asyncio.get_running_loop().add_reader(_sender.start(), _take_news)
+        asyncio.get_running_loop().add_reader(_sender.start(), take_news)
     except OSError as error:
         raise ClusterError(f"this process cannot start sending: {error.strerror}") from None
 
@@ -82,7 +82,11 @@ def retire(lent: Iterable[Payload]) -> None:
             mapping.is_retired = True
 
 
-def _take_news() -> None:
-    for name in memoryview(_sender.news()).cast("l"):
+def take_news() -> None:
+    """Takes all there is. A rank that ticks while its mail lies unread would blame its primary for that."""
+    names: dict[int, None] = {}
+    while batch := _sender.news():
+        names |= dict.fromkeys(memoryview(batch).cast("l"))
+    for name in names:
         if collector := collectors.get(name):
             collector.collect()

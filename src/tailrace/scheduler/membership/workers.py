@@ -5,14 +5,14 @@ both ends are known.
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from tailrace.protocol.control.failure_groups import groups_by_id
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Link
-from tailrace.protocol.timeouts import PULSES_PER_TICK, ROUND_TRIPS, TIMEOUTS
+from tailrace.protocol.timeouts import EXCUSED_TICKS, PULSES_PER_TICK, ROUND_TRIPS, TIMEOUTS
 from tailrace.protocol.wire.messages import Reach, Report
 from tailrace.scheduler.membership.damaged_paths import DamagedPaths
 from tailrace.scheduler.membership.detours import Detours
@@ -37,8 +37,10 @@ class Worker:
     reach: Reach = field(default_factory=Reach)
     reach_at: int = 0
     """The tick at which `reach` came. Its silences go on until the worker says that they have ended."""
+    excused_ticks: int = 0
+    """For how many of the ticks since then it, or a peer that it misses, was too busy to end a silence."""
     answered_at: int = -FOREVER
-    """The tick of its latest echo or report."""
+    """The tick of its latest echo or report, or the first that its latest excuse stood for."""
 
 
 class Membership:
@@ -86,13 +88,21 @@ class Membership:
 
     def note(self, worker: Worker, reach: Reach, ticks: int) -> None:
         if reach.measured_at >= worker.reach.measured_at:
-            worker.reach, worker.reach_at = reach, ticks
+            worker.reach, worker.reach_at, worker.excused_ticks = reach, ticks, 0
             self.able_stand_ins.discard(worker.member.id)
             if reach.has_able_stand_in:
                 self.able_stand_ins.add(worker.member.id)
             self._troubled.pop(worker.member.id, None)
             if reach.silent or reach.missed_pulses or reach.round_trip_ticks or reach.install_ticks:
                 self._troubled[worker.member.id] = worker
+
+    def excuse(self, excuses: Mapping[str, int], ticks: int) -> None:
+        """Takes note of the ticks that busy workers have lost, by their ids."""
+        for worker in filter(None, map(self.find, excuses)):
+            worker.answered_at = max(worker.answered_at, ticks - EXCUSED_TICKS)
+        for name, worker in self._troubled.items():
+            lost_ticks = max(excuses.get(party, 0) for party in (name, *worker.reach.silent))
+            worker.excused_ticks = min(worker.excused_ticks + lost_ticks, ticks - worker.reach_at)
 
     def find(self, member_id: str) -> Worker | None:
         return self._by_id.get(member_id)
@@ -138,9 +148,8 @@ class Membership:
         cuts = self.broken | self._damaged_paths.cuts(members, ticks)
         for name, worker in self._troubled.items():
             for peer, silent_ticks in worker.reach.silent.items():
-                late_ticks = (
-                    silent_ticks + ticks - worker.reach_at - self.allowance_ticks((name, peer), ticks)
-                )
+                since_ticks = ticks - worker.reach_at - worker.excused_ticks
+                late_ticks = silent_ticks + since_ticks - self.allowance_ticks((name, peer), ticks)
                 if (
                     name not in serving
                     or peer not in serving

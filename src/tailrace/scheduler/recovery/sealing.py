@@ -82,8 +82,8 @@ class Sealing:
         self._membership.unreported.discard(worker.link)
         self._absences.found(worker.member.id)
 
-    def note_download(self) -> None:
-        """A worker is not silent, but its seal waits behind a large message."""
+    def note_delay(self) -> None:
+        """A worker is not silent, but its seal waits behind a large message or other work."""
         if self._machine.ticks - self._began_at < TIMEOUTS.late_report:
             self._reported_at = self._machine.ticks
 

@@ -12,7 +12,7 @@ The other channels close, since they may have a long queue of void data.
 from collections.abc import Iterable, Iterator, Set
 
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
-from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
+from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS, less_excused
 from tailrace.protocol.wire.messages import Beat, Goodbye, Hello, PeerChannel
 from tailrace.worker.cluster.reachability import Reachability
 from tailrace.worker.view import View
@@ -127,6 +127,8 @@ class Peers:
         ticks, view, reachability = self._machine.ticks, self._view, self._reachability
         self._silent = {link: 0 if link in heard else count + 1 for link, count in self._silent.items()}
         peers = {link: view.workers[worker] for link, worker in self.workers.items()}
+        for link, peer in peers.items() if (excuses := self._machine.excuses) else ():
+            self._silent[link] = less_excused(self._silent[link], excuses.get(peer.id, 0))
         heard = peers.keys() & heard
         reachability.watch({peer.id for peer in peers.values()}, {peers[link].id for link in heard})
         has_data = has_piece or not heard <= self._clocks.keys()

@@ -10,7 +10,7 @@ from collections.abc import Set
 
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Link, Machine
-from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
+from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS, less_excused
 from tailrace.protocol.wire.messages import Echo, Reach
 from tailrace.worker.cluster.pulses import Pulses
 from tailrace.worker.view import View
@@ -48,8 +48,6 @@ class Reachability:
         """By other machine: the latest of this worker's ticks that has come back from there in this epoch."""
         self._round_trips = deque([0], maxlen=TIMEOUTS.abandon)
         """For each recent tick: the round trip that ended in it, if any."""
-        self._overruns = deque([0], maxlen=TIMEOUTS.beat)
-        """For each tick of the latest heartbeat: by how many ticks work has made it late."""
         self._busy_ticks = 0
         """For how long data has been pouring in without a break."""
         self._catching_up_until = 0
@@ -109,7 +107,12 @@ class Reachability:
         if len(self._far) > 1 and not heard.isdisjoint(self._far) and self._is_deaf(TIMEOUTS.uneasy):
             self._catching_up_until = self._machine.ticks + TIMEOUTS.uneasy
         self._silent_ticks = {n: 0 if n in heard else ticks + 1 for n, ticks in self._silent_ticks.items()}
+        for name, excused_ticks in (excuses := self._machine.excuses).items():
+            if name in self._silent_ticks:
+                self._silent_ticks[name] = less_excused(self._silent_ticks[name], excused_ticks)
         for name, ticks in list(self._silent_ticks.items()):
+            if name in excuses:
+                continue
             if name in linked and ticks == TIMEOUTS.witness:
                 self._call_witnesses(self._peers[name])
             elif ticks % TIMEOUTS.report == 0 and ticks >= 0 and not (name in linked and name in self._met):
@@ -147,14 +150,6 @@ class Reachability:
         if sent_at >= max([self._cut_off_at, *self._echoes.values()]):
             self._round_trips[-1] = max(0, self._machine.ticks - sent_at - CLOCK_ERROR_TICKS)
         self._echoes[peer.machine] = max(sent_at, self._echoes.get(peer.machine, 0))
-
-    def note_busy(self, busy_ticks: int) -> None:
-        """The time by which work delays this worker's own heartbeat counts as a round trip.
-
-        No echo shows it, since a busy worker's ticks are as late as its messages.
-        """
-        self._overruns.append(max(0, busy_ticks - 1))
-        self._round_trips[-1] = max(self._round_trips[-1], sum(self._overruns) - CLOCK_ERROR_TICKS)
 
     def answered(self, probe: Link) -> None:
         self._machine.hangup(probe)

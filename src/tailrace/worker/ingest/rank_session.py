@@ -115,6 +115,10 @@ class RankSession:
         """It goes by the rank's own clock, which stands still while a solver holds the GIL."""
         return max(self.unmatched_beats.values()) * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
 
+    @property
+    def is_silent(self) -> bool:
+        return self.silent_ticks >= TIMEOUTS.suspect or self.is_bulk_silent
+
     def is_delivering(self, ticks: int) -> bool:
         return ticks - self.delivered_at < TIMEOUTS.failover and self.silent_ticks < TIMEOUTS.uneasy
 

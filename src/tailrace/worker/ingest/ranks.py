@@ -69,6 +69,8 @@ class Ranks:
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
         self._beat_number = 0
+        self._late_until = 0
+        """Until this tick, ranks may complain only because this worker has left out heartbeats."""
         self._delivered = frozenset[int]()
         """The `delivered_steps` when the epoch began."""
 
@@ -264,6 +266,8 @@ class Ranks:
         for rank, session in self._sessions.items():
             session.silent_ticks = 0 if rank in heard_now else session.silent_ticks + 1
         if (beat_number := common_ticks // TIMEOUTS.beat) != self._beat_number:
+            if self._beat_number and (beat_number - self._beat_number) * TIMEOUTS.beat > TIMEOUTS.uneasy:
+                self._late_until = self._machine.ticks + TIMEOUTS.failover
             self._beat_number = beat_number
             self._beat(stale)
         if not self._view.is_sealed:
@@ -316,16 +320,21 @@ class Ranks:
             if session.silent_ticks >= TIMEOUTS.silent_rank and not session.has_left
         }
 
-    def check_complaint(self, standby: Link, complaint: m.Unreachable) -> None:
-        """Returns the complaint for the machines from which no rank delivers.
+    def check_complaint(self, link: Link, complaint: m.Unreachable) -> None:
+        """Returns the complaint for the machines that a move could help.
 
-        The others reach this worker. Their ranks that do not are queued on a full link, which a move would
-        only fill further.
+        If some rank of a machine delivers, the others are queued on a full link, which a move would only fill
+        further. And if this worker's own heartbeats have been late, the ranks' silence must show here too.
         """
         machines, ticks = self._view.run.machines if self._view.run else [], self._machine.ticks
-        delivering = {machines[rank] for rank, own in self._sessions.items() if own.is_delivering(ticks)}
-        if cut_off := [machine for machine in complaint.machines if machine not in delivering]:
-            self._machine.send(standby, replace(complaint, machines=cut_off))
+        sessions = self._sessions.items()
+        cut_off = set(complaint.machines) - {
+            machines[rank] for rank, own in sessions if own.is_delivering(ticks)
+        }
+        if ticks < self._late_until:
+            cut_off &= {machines[rank] for rank, own in sessions if own.is_silent}
+        if cut_off:
+            self._machine.send(link, replace(complaint, machines=sorted(cut_off)))
 
     def progress(self) -> ProgressReport:
         self.has_news = self.has_changed = False

@@ -160,9 +160,9 @@ class Broken(Message):
 
 
 class Unreachable(Message):
-    """From a standby: the ranks of these machines reach it, but not their primary.
+    """From a standby or the scheduler: the ranks of these machines reach it, but not their primary.
 
-    It first goes to the primary, which takes out the machines that still deliver, and sends it back.
+    It first goes to the primary, which takes out the machines that no move would help, and sends it back.
     """
 
     epoch: int
