@@ -304,6 +304,11 @@ def test_an_executor_is_slow_from_its_second_bad_window_on(durations_s, expected
     assert timings[-1].is_hung == (inf in durations_s)
 
 
+def test_one_step_is_no_timing_however_long_the_executor_then_waits_for_the_next():
+    """The first step after a move is often slow, and would then call for one move after another."""
+    assert list(Tasks([4]).timings(4)) == 4 * [None]
+
+
 def test_a_task_that_is_no_longer_than_an_earlier_one_does_not_hang():
     hung = [bool(timing and timing.is_hung) for timing in Tasks([14, 14, 14]).timings(9)]
     assert hung == [False, True] + 7 * [False]

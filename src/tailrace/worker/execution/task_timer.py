@@ -38,6 +38,7 @@ class TaskTimer:
         self._work, self._unfinished_s = work, 0.0 if self._busy_since is None else now - self._busy_since
 
     def close_window(self) -> None:
+        """A window without work says nothing, or a single step would be judged as if it were two."""
         earlier = self._windows[-1] if self._windows else (0.0, 0.0)
         if self._steps:
             self._windows.append(median_low(self._steps))
@@ -47,8 +48,6 @@ class TaskTimer:
             so_far = self._unfinished_s, max(self._unfinished_s, earlier[1])
             self._windows.extend([so_far, so_far] if has_filled_both else [so_far])
             self._is_yardstick = False
-        elif self._windows:
-            self._windows.append(earlier)
 
     def timing(
         self, worker: int, speed: float, size_bytes: int, period_s: float, overrunning_s: float = 0.0
