@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from functools import partial
+from functools import cache, partial
 
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.progress_report import Overrun, PipelineSummary
@@ -31,9 +31,13 @@ class Pipelines:
         self._services, self._results, self._view = services, results, view
         self.seated: dict[Link, dict[int, TaskDriver]] = {}
         """The drivers by the links to their executors, and by their seats there."""
+        self._by_state: dict[int, list[TaskDriver]] = {}
+        """The drivers by the pipeline whose state their steps start from."""
+        self._with_new_states: set[int] = set()
+        """The pipelines of which a state has come, or has reached its second worker, since `carry_states`."""
 
     def seal(self) -> None:
-        self.coordinators, self._trees = {}, {}
+        self.coordinators, self._trees, self._with_new_states = {}, {}, set()
 
     def start(self, view: View, *, afresh: bool) -> None:
         """Gives each running pipeline its coordinator and task driver. A new epoch starts them `afresh`."""
@@ -72,8 +76,9 @@ class Pipelines:
         self._list_seats()
 
     def _list_seats(self) -> None:
-        self.seated = {}
+        self.seated, self._by_state = {}, {}
         for driver in self.drivers.values():
+            self._by_state.setdefault(driver.state_pipeline, []).append(driver)
             self.seated.setdefault(driver.link, {})[driver.seat] = driver
 
     def _keep_driver(
@@ -135,9 +140,8 @@ class Pipelines:
                 if receiver := self.drivers.get(-pipeline if is_for_caller else pipeline):
                     receiver.value(step, payload)
             case m.NextState():
-                for driver in self.drivers.values():
-                    if driver.state_pipeline == message.pipeline:
-                        driver.start_from(message.watermark)
+                for driver in self._by_state.get(message.pipeline, ()):
+                    driver.start_from(message.watermark)
             case m.StepEnded() if message.pipeline in self.coordinators:
                 self.coordinators[message.pipeline].receive(message, payload)
 
@@ -168,8 +172,16 @@ class Pipelines:
         for pipeline in self.coordinators.keys() & view.analyses.keys() & view.run_state.cursors.keys():
             if self._services.programs.is_lost(view.analyses[pipeline]):
                 self.coordinators[pipeline].error = LOST
+        can_all_supply = cache(self._services.ranks.can_all_supply)
         for driver in self.drivers.values():
-            driver.report_losses()
+            driver.report_losses(can_all_supply)
+
+    def carry_states(self) -> None:
+        """Starts the steps whose states have come. Those come by the dozen, so this runs once for all."""
+        pipelines, self._with_new_states = sorted(self._with_new_states), set()
+        for pipeline in pipelines:
+            for driver in self._by_state.get(pipeline, ()):
+                driver.carry()
 
     def commit(self, pipelines: Iterable[int]) -> bool:
         """Advances these pipelines' coordinators. Returns whether any has something new to report."""
@@ -196,10 +208,11 @@ class Pipelines:
         if isinstance(item.copy, m.TileCopy) and key.step >= 0:
             for link, arrived in self.arrivals(item.copy, len(item.payload)).items():
                 self._services.machine.send(link, arrived, item.payload)
-            return
-        for driver in self.drivers.values():
-            if driver.state_pipeline == key.pipeline or key.step < 0:
-                driver.added(item)
+        elif isinstance(item.copy, m.TileCopy):
+            for driver in self.drivers.values():
+                driver.give_tile(item)
+        elif key.kind is m.Kind.STATE:
+            self._with_new_states.add(key.pipeline)
 
     def arrivals(self, copy: m.TileCopy, size_bytes: int) -> dict[Link, tasks.Arrived]:
         """One message for each executor, however many of its pipelines read the tile."""
@@ -214,9 +227,7 @@ class Pipelines:
         """A state or a shard is now on two workers."""
         if key.pipeline in self._trees:
             self._trees[key.pipeline].note_replicated(key)
-        for driver in self.drivers.values():
-            if driver.state_pipeline == key.pipeline:
-                driver.replicated()
+        self._with_new_states.add(key.pipeline)
 
     def bytes_by_rank(self) -> Counter[int]:
         """What each of this worker's ranks has lately sent for a step."""

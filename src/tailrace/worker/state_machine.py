@@ -301,6 +301,7 @@ class Store(Machine):
             self._scheduler_link.dial_if_due(self._registration())
         self.lobby.report()
         self._takes.answer(self.view)
+        self.pipelines.carry_states()
         if self._needs_review or (self._stirred and not self._is_steady):
             self._review()
         elif self._relay and (self._stirred or self._ranks.has_news or not self._relay.is_merged):
@@ -315,6 +316,7 @@ class Store(Machine):
         self._replicas.announce_more()
         if self.running:
             self._helpers.advance(self._scheduler_link.link)
+            self.pipelines.carry_states()
         self.pipelines.commit(self.pipelines.coordinators)
         self._needs_review, self._stirred = False, set()
         if self._relay:

@@ -2,10 +2,15 @@
 
 It times the link and each pipeline in windows of whole steps. Each reports the better of its last two
 windows, so one bad step counts for nothing.
+
+An engine is timed as a whole. A pipeline's own time there depends mostly on its place in the engine's rounds,
+which differs from worker to worker.
 """
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.control.step_timings import LINK, StageSummary, Timing, TimingSummary, WorkerLoad
@@ -91,14 +96,31 @@ class StepTimer:
     def _task_timings(self, view: View) -> dict[int, Timing | None]:
         """Where a pipeline has a caller too, the timing with the least headroom stands for both."""
         timings: dict[int, Timing | None] = {}
-        for driver, timer in self._timers.values():
+        for driver, own in self._by_driver(view):
             pipeline = driver.analysis.pipeline
-            period_s = max(self._periods_s) * pipeline.steps.stride * driver.turns
-            size_bytes = sum(driver.tile_bytes.values())
-            own = timer.timing(view.me, view.speed, size_bytes, period_s, driver.overrunning_s)
             timings[pipeline.id] = max(
                 filter(None, (own, timings.get(pipeline.id))),
                 key=lambda timing: (timing.is_hung, timing.is_full, timing.size_bytes),
                 default=None,
             )
         return timings
+
+    def _by_driver(self, view: View) -> Iterator[tuple[TaskDriver, Timing | None]]:
+        """The pipelines of one executor and stride share the slowest one's timing, for all their bytes."""
+        together: dict[tuple[Link, int], list[tuple[TaskDriver, Timing]]] = {}
+        for driver, timer in self._timers.values():
+            stride, size_bytes = driver.analysis.pipeline.steps.stride, sum(driver.tile_bytes.values())
+            period_s = max(self._periods_s) * stride * driver.turns
+            own = timer.timing(view.me, view.speed, size_bytes, period_s, driver.overrunning_s)
+            if own is None or own.is_hung:
+                yield driver, own
+            else:
+                together.setdefault((driver.link, stride), []).append((driver, own))
+        for seats in together.values():
+            timings = [timing for _, timing in seats]
+            common = replace(
+                max(timings, key=lambda timing: timing.took_s),
+                size_bytes=sum(timing.size_bytes for timing in timings),
+                latest_s=max(timing.latest_s for timing in timings),
+            )
+            yield from ((driver, common) for driver, _ in seats)

@@ -3,8 +3,7 @@
 All of a store's parts read it. Only the store itself changes it, by `follow`, `commit`, `amend` and `seal`.
 """
 
-from collections.abc import Mapping
-from itertools import compress
+from collections.abc import Iterable, Mapping
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -17,7 +16,8 @@ from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
 from tailrace.protocol.wire.messages import Key, Kind
 
-_ALL_BUT_PARTITION = attrgetter("kind", "step", "pipeline", "readers")
+form_of = attrgetter("kind", "step", "pipeline", "readers")
+"""Items whose keys have one form differ only in their partition, so the same leases cover them."""
 
 
 class Analysis(NamedTuple):
@@ -147,9 +147,10 @@ class View:
         return self.epoch if self.run_state.complete and not self.is_sealed else 0
 
     def holders(self, key: Key) -> list[int]:
-        owners = [key.pipeline]
-        if key.kind is Kind.PIECE:  # A job's static piece is named after its first pipeline.
-            owners = [*key.readers] if key.step >= 0 else [-key.step]
+        if key.kind is not Kind.PIECE:
+            return self.placement.holders(key.partition, self.pipelines.get(key.pipeline))
+        # A job's static piece is named after its first pipeline.
+        owners = key.readers if key.step >= 0 else [-key.step]
         return self.placement.holders(
             key.partition, next(filter(None, map(self.pipelines.get, owners)), None)
         )
@@ -206,18 +207,16 @@ class View:
         is_of_step = key.kind in (Kind.PIECE, Kind.TIMESTAMP) and key.step >= 0 and not self.is_draining(key)
         return is_of_step and key.step not in self.run_state.schedule.admitted
 
-    def obsolete(self, keys: list[Key]) -> list[Key]:
+    def obsolete(self, keys: Iterable[Key]) -> list[Key]:
         """Returns the keys that no lease covers."""
-        alike = [*map(_ALL_BUT_PARTITION, keys)]
-        expired = {form for form, key in dict(zip(alike, keys, strict=True)).items() if self.is_obsolete(key)}
-        return [*compress(keys, map(expired.__contains__, alike))] if expired else []
+        return [*filter(self.is_obsolete, keys)]
 
     def is_obsolete(self, key: Key) -> bool:
         """Whether no lease covers the item. Its partition makes no difference, so a step is judged once.
 
         Once true it stays true, so a worker with an older run state only errs towards keeping.
         """
-        if (verdict := self._verdicts.get(form := _ALL_BUT_PARTITION(key))) is None:
+        if (verdict := self._verdicts.get(form := form_of(key))) is None:
             verdict = self._verdicts[form] = self._has_no_lease(key)
         return verdict
 

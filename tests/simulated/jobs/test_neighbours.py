@@ -133,5 +133,5 @@ def test_looking_for_losses_goes_through_a_backlog_once():
     with mock.patch.object(
         Replicas, "pieces_coming", autospec=True, side_effect=Replicas.pieces_coming
     ) as scan:
-        store.pipelines.drivers[200].report_losses()
+        store.pipelines.drivers[200].report_losses(store._ranks.can_all_supply)
     assert scan.call_count == 1

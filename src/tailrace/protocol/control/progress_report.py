@@ -221,7 +221,7 @@ class ProgressReport(Message):
     pipelines: PipelineSummary = PipelineSummary()
     crowding: Crowding = Crowding()
     timings: TimingSummary = TimingSummary()
-    """The workers' measured step times. The root leaves them out while they are unchanged."""
+    """The workers' measured step times. They are left out while unchanged, so the relay merges them."""
     clock: Clock | None = None
     """The run's checkpoints and times. Only the root reports them."""
     serial: int = FOREVER
@@ -247,7 +247,7 @@ class ProgressReport(Message):
             contracts=self.contracts.merge(other.contracts),
             pipelines=self.pipelines.merge(other.pipelines),
             crowding=self.crowding.merge(other.crowding),
-            timings=self.timings.merge(other.timings),
+            timings=self.timings,
             clock=self.clock or other.clock,
             serial=min(self.serial, other.serial),
         )

@@ -4,6 +4,7 @@ A run state is a whole snapshot, so the latest one makes up for any that were lo
 analyses and their backlog, and not on the number of ranks or workers.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
@@ -46,7 +47,7 @@ class Cursor(Struct, frozen=True, array_like=True):
     watermark: Watermark
     """How far it has committed."""
     leased: list[int] = []
-    """The admitted steps whose pieces it needs: those it has yet to commit, and those it lags to."""
+    """In order, the admitted steps whose pieces it needs: those it lags to, or has yet to commit."""
     end: int = FOREVER
     """The step from which it gets nothing, because its job is replaced or cancelled."""
     skips: list[Skip] = []
@@ -69,8 +70,7 @@ class Cursor(Struct, frozen=True, array_like=True):
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""
-        start = (watermark or self.watermark).step
-        return [step for step in self.leased if step >= start]
+        return self.leased[bisect_left(self.leased, (watermark or self.watermark).step) :]
 
 
 class Offer(Struct, frozen=True, array_like=True, gc=False):

@@ -1,5 +1,6 @@
 """The relay tree: run states and timestamps go down it, and progress reports are merged on their way up."""
 
+from collections import defaultdict
 from functools import reduce
 from operator import is_not
 
@@ -38,17 +39,26 @@ class Relay:
         self._sent_at = 0
         self._weighed: tuple[object, ...] = (None,)
         """What `_is_news` has last gone by."""
+        self._timings: dict[int, TimingSummary] = {}
+        """This worker's and its children's. They change seldom, so a report has them only when they do."""
+        self._merged_timings: TimingSummary | None = None
+        self._sent_timings = TimingSummary()
 
     def pass_down(self, message: Message) -> None:
         for link in self._children.values():
             self._machine.send(link, message)
 
     def hear(self, child: int, progress: ProgressReport) -> None:
-        self._progress_reports[child], self.is_merged = progress, False
+        self._progress_reports[child], self.is_merged = self._without_timings(child, progress), False
 
     def report(self, own: ProgressReport) -> None:
-        if own != self.own:
+        if (own := self._without_timings(self._view.me, own)) != self.own:
             self.own, self.is_merged = own, False
+
+    def _without_timings(self, worker: int, progress: ProgressReport) -> ProgressReport:
+        if progress.timings.stages and progress.timings is not self._timings.get(worker):
+            self._timings[worker], self._merged_timings = progress.timings, None
+        return replace(progress, timings=TimingSummary())
 
     def pass_up(self, scheduler: Link | None) -> None:
         if not self.is_merged and self.own and len(self._progress_reports) == len(self._children):
@@ -58,16 +68,26 @@ class Relay:
         if link is None:
             return
         quiet_ticks = self._machine.ticks - self._sent_at
-        if self.merged and self.merged != self._sent and self._is_due(self.merged, quiet_ticks):
-            known = self._parent is None and self._sent and self._sent.timings == self.merged.timings
+        timings = self._new_timings() if quiet_ticks >= TIMEOUTS.beat else None
+        if self.merged and (
+            timings or (self.merged != self._sent and self._is_due(self.merged, quiet_ticks))
+        ):
             self._sent, self._sent_at = self.merged, self._machine.ticks
             if yes := self.merged.votes.yes:
                 self.voted_before = max(self.voted_before, max(yes) + 1)
-            self._machine.send(link, replace(self.merged, timings=TimingSummary()) if known else self.merged)
+            timings = self._new_timings()
+            self._sent_timings = timings or self._sent_timings
+            self._machine.send(link, replace(self.merged, timings=timings) if timings else self.merged)
         elif self._parent is None and quiet_ticks >= TIMEOUTS.root_beat:
             # Other workers watch the root too, so the scheduler can do with fewer heartbeats than they.
             self._sent_at = self._machine.ticks
             self._machine.send(link, Beat())
+
+    def _new_timings(self) -> TimingSummary | None:
+        if self._merged_timings is None:
+            merged = reduce(TimingSummary.merge, self._timings.values(), TimingSummary())
+            self._merged_timings = self._sent_timings if merged == self._sent_timings else merged
+        return None if self._merged_timings is self._sent_timings else self._merged_timings
 
     def _is_due(self, progress: ProgressReport, quiet_ticks: int) -> bool:
         if quiet_ticks >= TIMEOUTS.beat or self._sent is None:
@@ -76,27 +96,26 @@ class Relay:
         return any(map(is_not, before, self._weighed)) and self._is_news(progress, self._sent)
 
     def _is_news(self, progress: ProgressReport, sent: ProgressReport) -> bool:
-        """Whether to send the report now. The root delays commits that nobody awaits until a heartbeat."""
+        """Whether to send the report now. Commits that nobody awaits are left to a heartbeat."""
         if progress.adds_to(sent):
             return True
         if progress.pipelines.watermarks == sent.pipelines.watermarks:
             return False
-        return self._parent is not None or self._awaited(progress) != self._awaited(sent)
+        return self._awaited(progress) != self._awaited(sent)
 
-    def _awaited(self, progress: ProgressReport) -> set[tuple[str, int, int]]:
+    def _awaited(self, progress: ProgressReport) -> dict[tuple[str, int], set[int]]:
         """The commits that the scheduler waits for.
 
         These are a step's last commit in each priority level, and every commit of a pipeline that is
         suspended or has room for few steps.
         """
-        run_state, awaited = self._view.run_state, set()
-        for pipeline, _, _, _, priority in self._view.analyses.values():
-            if (cursor := run_state.cursors.get(pipeline.id)) and (
-                watermark := progress.pipelines.watermarks.get(pipeline.id)
-            ):
-                alone = cursor.suspended or pipeline.waits_for_commits
-                group = ("pipeline", pipeline.id) if alone else ("level", priority)
-                awaited |= {(*group, step) for step in cursor.uncommitted(watermark)}
-                if watermark.step < (end := run_state.end_of(pipeline)):
-                    awaited.add((*group, end))
-        return awaited
+        run_state, analyses = self._view.run_state, self._view.analyses
+        awaited = defaultdict[tuple[str, int], set[int]](set)
+        for number, watermark in progress.pipelines.watermarks.items():
+            if (cursor := run_state.cursors.get(number)) and (analysis := analyses.get(number)):
+                alone = cursor.suspended or analysis.pipeline.waits_for_commits
+                steps = awaited[("pipeline", number) if alone else ("level", analysis.priority)]
+                steps.update(cursor.uncommitted(watermark))
+                if watermark.step < (end := run_state.end_of(analysis.pipeline)):
+                    steps.add(end)
+        return {group: steps for group, steps in awaited.items() if steps}

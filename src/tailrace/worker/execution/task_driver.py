@@ -174,8 +174,8 @@ class TaskDriver:
                 self._send(Timestamp(turn.step, turn.time))
             for timestamp in self._timestamps.values():
                 self.on_timestamp(timestamp)
-            for item in self._replicas.items.values():
-                self.added(item)
+            for item in self._replicas.tiles_for(pipeline.id):
+                self.give_tile(item)
         if (pins := run_state.watermark_of(pipeline).imports) != self._pins:
             self._pins = pins
             self._send(tasks.Pins(pins))
@@ -202,7 +202,7 @@ class TaskDriver:
                 del self.overruns[step]
             elif step <= self._view.run_state.overdue.get(pipeline.id, -1):
                 self._end(step, "failed", self.overruns.pop(step))
-        self._carry()
+        self.carry()
 
     def takes(self, copy: m.TileCopy, size_bytes: int) -> bool:
         """Whether the executor is to get this tile, which is for this pipeline. Notes its size if so."""
@@ -222,37 +222,32 @@ class TaskDriver:
             self.excess_bytes[key.partition, copy.tile] = copy.excess_bytes
         return True
 
-    def added(self, item: Item) -> None:
+    def give_tile(self, item: Item) -> None:
+        """Passes the tile to the executor, if that reads it."""
         copy, key, pipeline = item.copy, item.copy.key, self._pipeline.id
-        if isinstance(copy, m.TileCopy):
-            if key.step == self.analysis.static_step and key.partition in self._reads:
-                self._send(tasks.Arrived(key.step, key.partition, copy.parts), item.payload)
-            elif key.step >= 0 and pipeline in key.readers and self.takes(copy, len(item.payload)):
-                tiles = copy.counts[key.readers.index(pipeline)]
-                self._send(tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles), item.payload)
-        elif key.kind is m.Kind.STATE and key.pipeline == self.state_pipeline:
-            self._carry()
+        assert isinstance(copy, m.TileCopy)
+        if key.step == self.analysis.static_step and key.partition in self._reads:
+            self._send(tasks.Arrived(key.step, key.partition, copy.parts), item.payload)
+        elif key.step >= 0 and self.takes(copy, len(item.payload)):
+            tiles = copy.counts[key.readers.index(pipeline)]
+            self._send(tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles), item.payload)
 
     def on_timestamp(self, timestamp: Timestamp) -> None:
         """Passes the timestamp to the executor, unless it is another run's or its step is not used."""
         if self._timestamps.get(timestamp.step) is timestamp and self._uses(timestamp.step):
             self._send(timestamp)
             if self.analysis.spec.states.follows_clock:
-                self._carry()
+                self.carry()
 
     def value(self, step: int, payload: Payload) -> None:
         if step >= self._retained.first and step not in self._finished:
             self._values.setdefault(step, []).append(payload)
             self._send(tasks.Value(self._view.epoch, step, self._view.me), payload)
 
-    def replicated(self) -> None:
-        """Tries to start the next step, now that some state has reached its second worker."""
-        self._carry()
-
     def start_from(self, watermark: Watermark) -> None:
         """Takes the coordinator's word on which state the next step starts from."""
         self._starts_from = max(self._starts_from, watermark, key=lambda mark: mark.step)
-        self._carry()
+        self.carry()
         self._report_lost_state()
 
     def receive(self, message: tasks.Output, payload: Payload) -> None:
@@ -345,23 +340,32 @@ class TaskDriver:
         elif self.fetching:
             self._load()
 
-    def report_losses(self) -> None:
-        """Ends each step for which an input will never come."""
-        self.lacks_data = False
-        reached = self._run_state.schedule.reached
-        if steps := [step for step in self._windows if step < reached]:
-            pieces = cache(partial(self._replicas.pieces_coming, self._pipeline.id))
-            why_missing = cache(partial(self._why_missing, pieces))
-            for step in steps:
-                reasons = map(why_missing, self._inputs(step))
-                if reason := next(filter(None, reasons), ""):
-                    self._end(step, "lost", reason)
+    def report_losses(self, can_all_supply: Callable[[int], bool]) -> None:
+        """Ends each step for which an input will never come, up to the first that it can still work on.
+
+        Steps are settled in order, so a later loss holds nothing up until then.
+        """
+        self.lacks_data, reached, why_missing = False, self._run_state.schedule.reached, None
+        for step in sorted(step for step in self._windows if step < reached):
+            reason = ""
+            if self._pipeline.draining or not all(map(can_all_supply, [step, *self._windows[step]])):
+                why_missing = why_missing or self._loss_finder()
+                reason = next(filter(None, map(why_missing, self._inputs(step))), "")
+            if reason:
+                self._end(step, "lost", reason)
+            elif step not in self._finished:
+                break
         self._report_lost_state()
+
+    def _loss_finder(self) -> Callable[[m.Key], str]:
+        pieces = cache(partial(self._replicas.pieces_coming, self._pipeline.id))
+        return cache(partial(self._why_missing, pieces))
 
     def _report_lost_state(self) -> None:
         run_state, due = self._run_state, self._due()
         if (
             due is not None
+            and due != self._carried
             and not self._helpers.is_resuming(self.state_pipeline)
             and due < run_state.schedule.reached
             and not all(map(self._replicas.is_coming, self._states(due)))
@@ -508,7 +512,7 @@ class TaskDriver:
             ]
         )
 
-    def _carry(self) -> None:
+    def carry(self) -> None:
         """Gives the executor the state that the next step starts from, once all of it is here."""
         step = self._due() if self._state_partitions else None
         if step is None or step == self._carried or step in self._finished:

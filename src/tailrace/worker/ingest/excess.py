@@ -162,7 +162,7 @@ class Excess:
 
     def follow_run_state(self) -> None:
         for sizes in self._held, self._refused:
-            for key in self._view.obsolete([*sizes]):
+            for key in self._view.obsolete(sizes):
                 del sizes[key]
         self.admit()
 

@@ -306,6 +306,10 @@ class Ranks:
         end_marker, run = self._sessions[rank].end_marker, self._view.run
         return end_marker is not None and run is not None and max(step, run.first_step) >= end_marker.key.step
 
+    def can_all_supply(self, step: int) -> bool:
+        """Whether no rank has left, and each still has the step or has yet to put it."""
+        return not any(session.cannot_supply(step) for session in self._sessions.values())
+
     def cannot_supply(self, rank: int, step: int) -> bool:
         return self._sessions[rank].cannot_supply(step)
 

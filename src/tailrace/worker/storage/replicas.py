@@ -11,10 +11,11 @@ primary offers the tile to the new one as a leftover, in case the rank can no lo
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from itertools import compress
 from weakref import WeakValueDictionary
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import Part
@@ -35,7 +36,7 @@ from tailrace.protocol.wire.messages import (
 )
 from tailrace.protocol.wire.states import Blobs, PackedState
 from tailrace.worker.cluster.peers import Peers, channel_for
-from tailrace.worker.view import View
+from tailrace.worker.view import View, form_of
 
 FEW_PARTS = 8
 """A part takes about 400 bytes, which no plan counts. So tiles with more than this share equal lists."""
@@ -43,15 +44,16 @@ BATCH_KEYS = 128
 MADE_BY_STEPS = (Kind.STATE, Kind.SHARD, Kind.RESULT)
 
 
-@dataclass(slots=True)
-class Item:
+class Item(Struct, eq=False, gc=False):
+    """A store makes thousands for each step, so the garbage collector is spared them."""
+
     copy: ItemCopy
     payload: Payload
     shared: bool
     """Whether it belongs on both holders. False while only its rank is known to have had another copy."""
-    waiting: set[int] = field(default_factory=set)
+    waiting: frozenset[int] = frozenset()
     """The holders that have yet to confirm it in this epoch."""
-    blobs: Blobs = field(default_factory=dict)
+    blobs: Blobs = {}
     twin: str = ""
     """The id of a worker that has had it too. A new epoch leaves it alone if the two stay its holders."""
 
@@ -76,6 +78,12 @@ class _Parts(list[Part]):
     """A list that tiles can share through a weak reference."""
 
 
+@lru_cache(1024)
+def _others(worker: int, *workers: int) -> frozenset[int]:
+    """Items share these sets."""
+    return frozenset(workers) - {worker}
+
+
 class Replicas:
     def __init__(
         self,
@@ -89,6 +97,8 @@ class Replicas:
         self.items: dict[Key, Item] = {}
         """Every item except the results, which are kept apart because they are many and long-lived."""
         self.results: dict[Key, Item] = {}
+        self._alike: dict[object, dict[Key, Item]] = {}
+        """The same as `items`, by the forms of their keys, of which there are far fewer."""
         self._machine, self._peers, self._view = machine, peers, view
         self._added, self._replicated = added, replicated
         self._blobs: dict[tuple[int, int], dict[Key, Blobs]] = {}
@@ -112,9 +122,18 @@ class Replicas:
         """Whether it is here, or on its way."""
         return key in self._table(key) or key in self._expected
 
+    def tiles_for(self, pipeline: int) -> list[Item]:
+        """The tiles that the pipeline reads, and those of all jobs' static arrays."""
+        return [
+            item
+            for alike in self._alike.values()
+            if (key := next(iter(alike))).kind is Kind.PIECE and (key.step < 0 or pipeline in key.readers)
+            for item in alike.values()
+        ]
+
     def pieces_coming(self, pipeline: int) -> set[tuple[int, int]]:
         """The steps and ranks whose tiles for the pipeline are all here, or partly on their way."""
-        copies = (item.copy for key, item in self.items.items() if pipeline in key.readers)
+        copies = (item.copy for item in self.tiles_for(pipeline) if pipeline in item.copy.key.readers)
         here = [copy for copy in copies if isinstance(copy, TileCopy)]
         # A tile of particles may be here twice: as it was before a `Split`, and after.
         counts = Counter(
@@ -200,14 +219,16 @@ class Replicas:
 
         A `fresh` item was made on this worker, so it is sent to the other holder without asking first.
         """
-        key, expected = copy.key, self._stop_expecting(copy.key)
-        if key not in self._table(key) and not self._view.is_obsolete(key):
+        key, expected = copy.key, self._stop_expecting(copy.key) if self._expected else None
+        if key not in (table := self._table(key)) and not self._view.is_obsolete(key):
             if isinstance(copy, TileCopy) and len(copy.parts) > FEW_PARTS:
                 copy = replace(copy, parts=self._parts.setdefault(tuple(copy.parts), _Parts(copy.parts)))
-            self._table(key)[key] = Item(copy, payload, False, blobs=blobs or {})
+            item = table[key] = Item(copy, payload, False, blobs=blobs or {})
+            if table is self.items:
+                self._alike.setdefault(form_of(key), {})[key] = item
             if blobs:
                 self._blobs.setdefault((key.partition, key.pipeline), {})[key] = blobs
-            self._added(self._table(key)[key])
+            self._added(item)
         if fresh:
             self.share(key, fresh=True)
         elif shared or (expected and expected.shared):
@@ -256,7 +277,7 @@ class Replicas:
     def _await_other_holder(self, item: Item) -> Link | None:
         """Makes the item a shared one. Returns the link to its other holder, if that is to hear of it now."""
         key, item.shared = item.copy.key, True
-        item.waiting = set(self._view.holders(key)) - {self._view.me}
+        item.waiting = _others(self._view.me, *self._view.holders(key))
         if not item.waiting:
             self._replicated(key)
         elif not self._view.is_sealed:
@@ -297,7 +318,7 @@ class Replicas:
         for key in keys:
             item = self.get(key)
             if item and worker in item.waiting:
-                item.waiting.remove(worker)
+                item.waiting = _others(worker, *item.waiting)
                 item.twin = self._view.workers[worker].id
                 if not item.waiting:
                     self._moving.discard(key)
@@ -340,16 +361,23 @@ class Replicas:
 
     def collect(self) -> None:
         """Drops what the latest run state has made obsolete."""
-        for key in self._view.obsolete([*self.items, *self._expected]):
+        is_obsolete = self._view.is_obsolete
+        expired = [key for alike in self._alike.values() if is_obsolete(next(iter(alike))) for key in alike]
+        for key in expired + self._view.obsolete(self._expected):
             self.drop(key)
 
     def drop(self, key: Key) -> None:
-        if (item := self._table(key).pop(key, None)) and item.blobs:
+        if (item := self._table(key).pop(key, None)) and key.kind is not Kind.RESULT:
+            del (alike := self._alike[form := form_of(key)])[key]
+            if not alike:
+                del self._alike[form]
+        if item and item.blobs:
             del self._blobs[key.partition, key.pipeline][key]
             if not self._blobs[key.partition, key.pipeline]:
                 del self._blobs[key.partition, key.pipeline]
-        self._moving.discard(key)
-        self._stop_expecting(key)
+        if self._moving or self._expected:
+            self._moving.discard(key)
+            self._stop_expecting(key)
 
     def _ask(self, key: Key) -> None:
         self._expected[key].is_asked = True
@@ -388,7 +416,7 @@ class Replicas:
         keys: dict[tuple[Link, bool], list[Key]] = {}
         for item in items:
             key = item.copy.key
-            item.waiting = set(self._keepers(item)) - {self._view.me}
+            item.waiting = _others(self._view.me, *self._keepers(item))
             for worker in sorted(item.waiting):
                 self._moving.add(key)
                 keys.setdefault((self._link_for(item, worker), item.shared), []).append(key)
