@@ -46,6 +46,18 @@ A new cluster id would have fenced the old workers with no new code. But the sch
 It first seemed that no fence was needed, since the newer placement wins anyway. That fails if the new cluster has had no job, or has died too. The old workers would then bring back a run that the same ranks still match.
 The model finds this with the planted error "no fence". With the fence it finds no state in which a result passes from one cluster into the other, with two machines, two schedulers and four entries.
 
+## Both holders of a state are dead
+
+In 0.7.0 the analysis started afresh beside a good checkpoint. Now its coordinator writes the lost step with the state version `RECALLING`, and writes nothing more. A helper process lists the directory, and the next epoch gives the pipeline the last saved state of its line as an origin, exactly as at a restart. The admitted steps wait, so only one is lost.
+
+| Other design | Why not |
+|---|---|
+| Compile the recipe again, as its own replacement. | A version has one program in a leg. Under a new id, `job.results` would end. The promised steps would also go to the fresh state, and be thrown away. |
+| Let the analysis go on afresh, and exchange its state at the next epoch. | The scheduler's watermark lags behind the coordinator's, so there is no one step at which to exchange it. A pipeline that stands still has one. |
+| Keep the last saved state's description in the placement. | Each save would then send a message to every worker, against the fifth promise. |
+
+A state that is lost before it has taken a step starts afresh, so a damaged file is tried only once.
+
 ## Test
 
 `tests/cluster/test_replacement.py` runs one simulation through four clusters: the first has SIGTERM, the second is killed, and the third is frozen and later woken. Each rank's block is 1 at the step's number, so a sum over time shows exactly which steps it has.

@@ -1,19 +1,22 @@
 """A whole cluster is replaced under a running simulation, and nobody submits or reads anew."""
 
 import re
+import shutil
 import signal
 import threading
 from contextlib import ExitStack
 
 import numpy as np
+import psutil
 import pytest
 
 import tailrace
 from tailrace.campaign import files
 from tailrace.dashboard.monitor import Monitor
 from tailrace.net import contact
+from tailrace.protocol.control.jobs import COORDINATOR
 from tests.cluster.commands import Command, run
-from tests.promises.harness.processes import send
+from tests.promises.harness.processes import paused, send
 from tests.system import PATIENCE_S, eventually
 
 RANKS, MOST_STEPS, CHECKPOINT_EVERY = 2, 4096, 10
@@ -23,7 +26,7 @@ import tailrace
 def analyses(arrays):
     u = arrays["u"]
     counts = tailrace.scan(lambda n, step: (n + step, n + step), lambda step: step * 0, u)
-    return {"counts": counts, "at": u.sum(axis=1)}
+    return {"counts": counts, "at": u.sum(axis=1), "mean": tailrace.time_average(u * 1.0)}
 """
 
 
@@ -128,6 +131,16 @@ def check_reader(reader):
     return covered
 
 
+def check_rows(directory):
+    """Returns the last row that has a value."""
+    rows = tailrace.open_results(directory)["counts"]
+    assert rows.step.values.tolist() == list(range(int(rows.step[-1]) + 1))
+    skipped = rows.step.values[rows.status.isin(["skipped", "lost"])]
+    for row in (rows.sel(step=step) for step in rows.step.values[rows.status == "ok"]):
+        check_coverage(int(row.step), row.value.values, int(row.since), row.reason.item(), skipped)
+    return row
+
+
 def has_recipes(path):
     return any(contact.log_folder(path).glob("recipes-*"))
 
@@ -191,12 +204,7 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
     assert recorder.wait() == 0
     assert len(reader.values_by_run()) == 4
     check_reader(reader)
-    rows = tailrace.open_results(kept)["counts"]
-    assert rows.step.values.tolist() == list(range(int(rows.step[-1]) + 1))
-    assert rows.step[rows.status == "ok"][-1] == simulation.steps("accepted")[-1]
-    skipped = rows.step.values[rows.status == "skipped"]
-    for row in (rows.sel(step=step) for step in rows.step.values[rows.status == "ok"]):
-        check_coverage(int(row.step), row.value.values, int(row.since), row.reason.item(), skipped)
+    assert check_rows(kept).step == simulation.steps("accepted")[-1]
 
 
 def test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_submit(stack, path, tmp_path):
@@ -236,3 +244,45 @@ def test_no_recipe_comes_back_that_somebody_has_ended(stack, path, ending):
     with tailrace.Client(path) as client:
         assert client.jobs() == []
     eventually(lambda: not has_recipes(path))
+
+
+@pytest.mark.parametrize("lost", ["a rank's holders", "the coordinators", "a rank's holders and the files"])
+def test_a_state_whose_holders_are_both_killed_goes_on_from_its_last_save(stack, path, tmp_path, lost):
+    cluster = stack.enter_context(tailrace.LocalCluster(workers=4))
+    client, kept = stack.enter_context(tailrace.Client(cluster.address)), tmp_path / "kept"
+    recorder = stack.enter_context(Command("submit", cluster.address, tmp_path / "edge.py", "--keep", kept))
+    recorder.line("Recording job")
+    with Simulation(cluster.address) as simulation:
+        eventually(lambda: last_save(kept) >= 0)
+        client.jobs()
+        placement = client.directory.placement
+        pipeline = placement.running()[0].by_name()["counts"]
+        holders = placement.holders(COORDINATOR if "coordinators" in lost else 1, pipeline)
+        ports = {contact.split(placement.members[n].address)[1] for n in holders}
+        pids = [pid for worker in cluster.workers if listens_on(worker.pids[0], ports) for pid in worker.pids]
+        with paused([recorder.process.pid]):
+            if "files" in lost:
+                for folder in (kept / "states").glob("step-*"):
+                    shutil.rmtree(folder)
+            send(signal.SIGSTOP, pids)
+            send(signal.SIGKILL, pids)
+            saved, killed_at = last_save(kept), len(simulation.receipts)
+            eventually(lambda: max(simulation.steps("accepted")) > killed_at + 20)
+        eventually(lambda: last_save(kept) > killed_at + 20)
+    assert recorder.wait() == 0
+    last = check_rows(kept)
+    if "files" in lost:
+        assert last.since > saved
+    else:
+        assert (last.since, last.value[0, saved]) == (0, 1)
+        assert "the value lacks step" in last.reason.item()
+    mean = tailrace.open_results(kept)["mean"].sel(step=last.step)
+    skipped = tailrace.open_results(kept)["mean"].status.isin(["skipped", "lost"]).values.nonzero()[0]
+    check_coverage(int(mean.step), mean.value.values > 0, int(mean.since), mean.reason.item(), skipped)
+    np.testing.assert_allclose(mean.value.values.sum(axis=1), 1)
+
+
+def listens_on(pid, ports):
+    return any(
+        own.status == "LISTEN" and own.laddr.port in ports for own in psutil.Process(pid).net_connections()
+    )

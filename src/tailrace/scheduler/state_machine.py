@@ -313,6 +313,9 @@ class Scheduler(Machine):
                 self._broadcast.answer(worker.link, pull)
             case campaign_messages.Compiled() as compiled, _:
                 self._supervisor.note_compiled(compiled, payload, name, self.placement.epoch)
+            case campaign_messages.Recalled() as recalled, Running() as running:
+                self._supervisor.origins.recalled[recalled.pipeline] = recalled
+                self._plan_seal(running)
             case campaign_messages.Unreadable(pipeline, error), Running():
                 self._supervisor.origins.note_unreadable(pipeline, error)
             case m.Broken(self._epoch, peers), Running():
@@ -571,6 +574,7 @@ class Scheduler(Machine):
             is_replacing |= self._restore_recipes(entry.epoch)
             before = self.balance.apply(self.placement, reports.values(), self.ticks)
             takeover.conclude(before, reports, phase)
+            self._supervisor.origins.fall_back()
             self.phase = self._regrouping.prepare(before, reports, self.log)
             entry = entry.installing(self.phase.install.placement, installed_epochs(reports))
             self.log.append(entry.fencing() if is_replacing else entry)

@@ -259,6 +259,11 @@ class View:
                 )
         return False
 
+    def directory_of(self, pipeline: Pipeline) -> str:
+        """Where the states of the pipeline's job were last saved, if anywhere."""
+        version = self.placement.job_version(self.placement.job_with(pipeline).version)
+        return version.saved if version else ""
+
     def is_of_transcript(self, key: Key) -> bool:
         """Whether a program's fragment outlives its job, because later legs are compiled from it."""
         return key.pipeline in self.pipelines and (key.pipeline, key.step) in self._transcripts

@@ -53,6 +53,8 @@ FORFEIT = -1
 """The state version of an analysis whose state must not be built on. No worker holds it."""
 RESUMED = -2
 """The state version of an analysis that goes on from `RestoreSource.origin`, until a step changes it."""
+RECALLING = -3
+"""That of an analysis whose state is lost. It stands still until an epoch gives it a saved state, or none."""
 
 
 class Checkpoint(NamedTuple):

@@ -168,6 +168,23 @@ class Resume(Message):
     """These two are as in `RestoreSource`."""
 
 
+class Recall(Message):
+    """Looks up which states of an analysis its job's directory has, since the workers have lost theirs."""
+
+    job: int
+    pipeline: int
+    analysis: str
+    saved: str
+
+
+class Recalled(Message):
+    """From the helper process, and on to the scheduler. It has no states if the directory cannot be read."""
+
+    pipeline: int
+    saved: History = History()
+    error: str = ""
+
+
 class Unreadable(Message):
     """To the scheduler: a pipeline cannot start, since its saved state cannot be read."""
 
@@ -216,7 +233,7 @@ class Done(Message):
     is_disk_fault: bool = False
 
 
-Order: TypeAlias = Compile | Resume | Dump
+Order: TypeAlias = Compile | Resume | Recall | Dump
 Wire: TypeAlias = (
     Propose
     | Pin
@@ -230,6 +247,7 @@ Wire: TypeAlias = (
     | Order
     | Fragment
     | Compiled
+    | Recalled
     | Unreadable
     | AskState
     | GiveState

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import JobEntry, Placement
+from tailrace.protocol.control.placement import JobEntry, Placement, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import GivenUp, RunState, Schedule
 from tailrace.protocol.control.steering import Numbers
@@ -111,6 +111,11 @@ class Admission:
     def declare_overdue(self, steps: dict[int, int]) -> None:
         if steps != self.run_state.overdue:
             self._run_state = replace(self.run_state, overdue=steps)
+
+    def put_watermark(self, pipeline: int, watermark: Watermark) -> None:
+        """Gives a pipeline another state at the same step."""
+        cursor = replace(self.run_state.cursors[pipeline], watermark=watermark)
+        self._run_state = replace(self.run_state, cursors=self.run_state.cursors | {pipeline: cursor})
 
     def doubt_offers(self, before: int) -> None:
         doubted_before = max(self.run_state.doubted_before, min(before, self.run_state.next_offer))

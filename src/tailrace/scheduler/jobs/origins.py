@@ -11,11 +11,13 @@ from msgspec.structs import replace
 from tailrace.protocol.control import job_records
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
+from tailrace.protocol.control.placement import RECALLING, RESUMED, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import FIRST_STEP, FIRST_TIME, History, RestoreSource, Snapshot
 from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.campaign_messages import Recalled
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -37,6 +39,8 @@ def _begins_at(pipeline: Pipeline, analysis: AnalysisSpec, due: int) -> int:
 class Origins:
     def __init__(self, registry: JobRegistry, histories: Histories) -> None:
         self._registry, self._histories = registry, histories
+        self.recalled: dict[int, Recalled] = {}
+        """By pipeline that has lost its state: what its job's directory has."""
 
     def possible_sources(
         self, version: JobVersion, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
@@ -95,6 +99,49 @@ class Origins:
                     )
                     pipelines = [fresh if other is pipeline else other for other in job.pipelines]
                     self._registry.table.put(replace(job, pipelines=pipelines), is_new=True)
+
+    def fall_back(self) -> None:
+        """Gives each pipeline that has lost its state the last saved one. Call it between two epochs."""
+        recalled, self.recalled, table = self.recalled, {}, self._registry.table
+        for job in list(self._registry.unfinished()) if recalled else ():
+            pipelines = [
+                self._fallen_back(job, pipeline, recalled[pipeline.id])
+                if pipeline.id in recalled and self._histories.watermark(pipeline).state_version == RECALLING
+                else pipeline
+                for pipeline in job.pipelines
+            ]
+            table.put_pipelines(job.id, pipelines)
+
+    def _fallen_back(self, job: JobEntry, pipeline: Pipeline, recalled: Recalled) -> Pipeline:
+        """The pipeline has stood still since the loss, so its watermark is the same everywhere."""
+        assert pipeline.past
+        table, watermark = self._registry.table, self._histories.watermark(pipeline)
+        segments = lineage.merged_segments(
+            recalled.saved, table.history(table.versions[job.version]).segments
+        )
+        count = next((n + 1 for n, segment in enumerate(segments) if segment.run == job.run), 0)
+        own = (state for state in recalled.saved.snapshots if state.line == pipeline.past.line)
+        history = History(segments[:count], [replace(n, held=False) for n in own if n.step < watermark.step])
+        analysis = self._analysis(job, pipeline)
+        past = (
+            restore_sources.restore_source_of(pipeline.id, analysis, history, None, watermark.step)
+            if count
+            else None
+        )
+        if past and past.origin:
+            # A checkpoint that was the earlier origin must not pass for the new one.
+            checkpoints = tuple(own for own in watermark.checkpoints if own.state_version != RESUMED)
+            watermark = replace(
+                watermark, state_version=RESUMED, remark="", coverage=Coverage(), checkpoints=checkpoints
+            )
+            pipeline = replace(pipeline, past=past)
+        else:
+            remark = watermark.remark + (
+                recalled.error and f", and its directory cannot be read: {recalled.error}"
+            )
+            watermark = replace(watermark, state_version=None, remark=remark, coverage=Coverage())
+        self._registry.admission.put_watermark(pipeline.id, watermark)
+        return replace(pipeline, resume=watermark)
 
     def _restore_sources(
         self, version: JobVersion, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]

@@ -7,12 +7,13 @@ the placement and the run state, and an analyst whose save was disturbed asks ag
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from dataclasses import KW_ONLY, dataclass, field
 from itertools import chain
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import RESUMED, JobEntry, Placement
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
+from tailrace.protocol.control.placement import RECALLING, RESUMED, JobEntry, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import changes
 from tailrace.protocol.state.snapshots import RestoreSource, Snapshot
@@ -31,17 +32,18 @@ SMALL_STATE_BYTES = 1 << 20
 """A worker resumes up to this much of a state in less time than it takes to start a process."""
 ABANDONED_SAVE_TICKS = 300
 """A save is ended and forgotten once no analyst has asked about it for this long."""
+_Outcome: TypeAlias = cm.Done | cm.Compiled | cm.Recalled
 
 
 @dataclass
 class _HelperProcess:
-    """What the three kinds below have in common."""
+    """One that recalls saved states, or what the three kinds below have in common."""
 
     link: Link
     order: cm.Order
     _: KW_ONLY
     tries: int = 1
-    outcome: tuple[cm.Done | cm.Compiled, Payload] | None = None
+    outcome: tuple[_Outcome, Payload] | None = None
     told_on: tuple[int, Link | None] = (0, None)
     """The epoch and the link on which the scheduler was told its outcome."""
 
@@ -81,7 +83,7 @@ class HelperManager:
     ) -> None:
         self._machine, self._replicas, self._view, self._tell = machine, replicas, view, tell
         self._documents: Mapping[str, Payload] = {}
-        self._helpers: dict[Hashable, _Compiling | _Resuming] = {}
+        self._helpers: dict[Hashable, _HelperProcess] = {}
         self._saves: dict[str, _Saving] = {}
         """By the analyst's name for the attempt."""
         self._askers: dict[Link, str] = {}
@@ -127,7 +129,7 @@ class HelperManager:
 
         Call it only while the epoch runs.
         """
-        orders = dict(self._compilations()) | dict(self._resumptions())
+        orders = dict(self._compilations()) | dict(self._resumptions()) | dict(self._recalls())
         for attempt, save in list(self._saves.items()):
             if self._machine.ticks - save.asked_at > ABANDONED_SAVE_TICKS:
                 self._end(self._saves.pop(attempt))
@@ -142,20 +144,21 @@ class HelperManager:
                 continue
             elif helper.outcome and scheduler is not None and helper.told_on != (self._view.epoch, scheduler):
                 helper.told_on = (self._view.epoch, scheduler)
-                if isinstance(helper, _Compiling):
+                if not isinstance(helper, _Resuming):
                     self._machine.send(scheduler, *helper.outcome)
                 elif not self._has_lost_state(helper):
                     self._machine.send(
                         scheduler, cm.Unreadable(helper.order.pipeline, helper.outcome[0].error)
                     )
         for key, order in orders.items():
-            if key not in self._helpers and (isinstance(order, cm.Compile) or self._has_room_for(order)):
-                link = self._launch(order)
-                self._helpers[key] = (
-                    _Compiling(link, order)
-                    if isinstance(order, cm.Compile)
-                    else _Resuming(link, order, self._queue_of(order))
-                )
+            if key in self._helpers:
+                continue
+            if isinstance(order, cm.Compile):
+                self._helpers[key] = _Compiling(self._launch(order), order)
+            elif isinstance(order, cm.Recall):
+                self._helpers[key] = _HelperProcess(self._launch(order), order)
+            elif self._has_room_for(order):
+                self._helpers[key] = _Resuming(self._launch(order), order, self._queue_of(order))
 
     def watch(self) -> None:
         for link, attempt in list(self._askers.items()):
@@ -206,7 +209,7 @@ class HelperManager:
             case cm.Seed(partition), _Resuming() as resumer:
                 resumer.seeds[partition] = payload
                 self._hand_over(resumer)
-            case cm.Done() | cm.Compiled() as outcome, _:
+            case cm.Done() | cm.Compiled() | cm.Recalled() as outcome, _:
                 self._finish(helper, outcome, payload)
             case m.Died() as death, _ if helper.tries < _most_tries(helper.order, death):
                 self._machine.hangup(link)
@@ -215,6 +218,8 @@ class HelperManager:
                     helper.fragments = {}
             case m.Died(cause=cause), _Compiling(order=cm.Compile(campaign=campaign, run=run)):
                 self._finish(helper, cm.Compiled(campaign, run, error=f"compiling the recipe {cause}"), b"")
+            case m.Died(cause=cause), _HelperProcess(order=cm.Recall(pipeline=pipeline)):
+                self._finish(helper, cm.Recalled(pipeline, error=f"the process that read it {cause}"), b"")
             case m.Died(cause=cause), _:
                 self._finish(helper, cm.Done(f"the process that had the state {cause}"), b"")
 
@@ -295,7 +300,7 @@ class HelperManager:
         if not helper.outcome:
             self._machine.hangup(helper.link)
 
-    def _finish(self, helper: _HelperProcess, outcome: cm.Done | cm.Compiled, payload: Payload) -> None:
+    def _finish(self, helper: _HelperProcess, outcome: _Outcome, payload: Payload) -> None:
         helper.outcome = (outcome, payload)
         if outcome.error or not (isinstance(helper, _Resuming) and self._pass_on(helper)):
             self._machine.hangup(helper.link)
@@ -406,6 +411,18 @@ class HelperManager:
                 yield (version.id, placement.run), order
             elif run_state.complete or run_state.awaits_workers:  # As in `_resumptions`.
                 yield (version.id, placement.run, placement.epoch, run_state.complete), order
+
+    def _recalls(self) -> Iterator[tuple[Hashable, cm.Recall]]:
+        """Yields an order for each pipeline that this worker coordinates, and that has lost its state."""
+        view = self._view
+        for number, cursor in view.run_state.cursors.items():
+            if cursor.watermark.state_version == RECALLING and (analysis := view.analyses.get(number)):
+                pipeline = analysis.pipeline
+                if view.primary(COORDINATOR, pipeline) == view.me:
+                    order = cm.Recall(
+                        -analysis.static_step, number, pipeline.name, view.directory_of(pipeline)
+                    )
+                    yield (number, cursor.watermark.step), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:
         """Yields an order for each pipeline that has to resume from an earlier state.

@@ -32,7 +32,7 @@ def priority_of(order: cm.Order, placement: Placement) -> int:
     match order:
         case cm.Compile():
             owners = [order.campaign]
-        case cm.Resume():
+        case cm.Resume() | cm.Recall():
             owners = [order.job]
         case cm.Dump():
             owners = [snapshot.job for snapshot in order.snapshots]

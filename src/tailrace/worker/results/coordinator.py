@@ -17,6 +17,7 @@ from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import (
     FORFEIT,
+    RECALLING,
     RESUMED,
     Checkpoint,
     Placement,
@@ -162,6 +163,8 @@ class Coordinator:
         schedule, end = run_state.schedule, run_state.end_of(self._pipeline)
         if watermark.step >= end or self._pipeline.silent_coordinators or self._view.is_tentative:
             return False
+        if watermark.state_version == RECALLING:
+            return False
         asked = self._pipeline.steps.between(watermark.step, end)
         if not asked:
             self._write(replace(watermark, step=end), "skipped")
@@ -210,7 +213,7 @@ class Coordinator:
             run_state, forfeited = self._run_state, self._pipeline.forfeited
             unsure_before = max(min(forfeited, run_state.rerouted), run_state.schedule.unknown_before)
             unsure = forfeited > 0 and step < unsure_before
-            state_version = None if ended.restart and not unsure else state_version
+            state_version = self._version_after_loss() if ended.restart and not unsure else state_version
         else:
             return False
         capture_index, reason = self._index_capture(ended)
@@ -253,6 +256,11 @@ class Coordinator:
         self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None, shift)
         self._services.tell(self._view.me, m.NextState(self._pipeline.id, self._written), b"")
         return True
+
+    def _version_after_loss(self) -> int | None:
+        """A state that is lost before its first step may be a damaged file, which is not tried again."""
+        may_recall = self._has_scans and self._past and self._written.state_version != RESUMED
+        return RECALLING if may_recall and self._view.directory_of(self._pipeline) else None
 
     def _known_copies(self, cursor: Cursor, behind_step: fresh_copies.Copies) -> fresh_copies.Copies:
         """Those before the step. An earlier job may still be at work, so a doubt is weighed again."""
@@ -329,7 +337,7 @@ class Coordinator:
         if not self._has_scans or state_version == watermark.state_version:
             return replace(watermark, state_version=state_version)
         watermark = replace(watermark, state_version=state_version)
-        if state_version is None:
+        if state_version in (None, RECALLING):
             return replace(watermark, since=None, remark=AFTER_LOSS, times=Times(), coverage=Coverage())
         time = time if time is not None and isfinite(time) else None
         if watermark.since is None:
@@ -370,7 +378,7 @@ class Coordinator:
         """
         places = self._view.pipelines[self._pipeline.id].checkpoint_places
         state_version, noted = watermark.state_version, watermark.checkpoints
-        if not places or state_version is None or state_version == FORFEIT:
+        if not places or state_version is None or state_version in (FORFEIT, RECALLING):
             return watermark
         first = max(state_version, noted[-1].step if noted else 0)
         named = self._timestamps[step].checkpoints if step in self._timestamps else ()
