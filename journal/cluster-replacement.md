@@ -46,6 +46,20 @@ A new cluster id would have fenced the old workers with no new code. But the sch
 It first seemed that no fence was needed, since the newer placement wins anyway. That fails if the new cluster has had no job, or has died too. The old workers would then bring back a run that the same ranks still match.
 The model finds this with the planted error "no fence". With the fence it finds no state in which a result passes from one cluster into the other, with two machines, two schedulers and four entries.
 
+## The steps that ranks still hold
+
+A rank copies the steps that it has promised, even once its cluster is gone. On the new cluster it reports the first of those as its position. When an offer comes, it looks for the new cut's tiles among the old ones, by their parts, and votes and puts at once.
+The scheduler and the workers see only a rank that is quick, and then skips a stretch. So admission needed no change, and no byte is copied again.
+
+| Which steps | Why not |
+|---|---|
+| All that are pending | A quick analysis may have published and saved steps that were pending for a slow one. The new run would supersede those, fire its alerts again, and go back behind its saved state. |
+| Those that the primary has not confirmed | That was built first. But a primary now holds its confirmations back for up to eight steps. |
+| **Those put after the primary's link had closed, or had been silent for 1.5 s** | Chosen. Only a cluster that hears the ranks while they do not hear it can have published them, and the new run then supersedes those results. |
+
+In one run with ten steps a second, 64 steps were pending after a kill, and the new cluster accepted 58 of them.
+The simulation's own puts are skipped while a rank catches up. That takes a few round trips, so with a solver that holds the GIL it may cost as many steps as it saves. That was not measured.
+
 ## Both holders of a state are dead
 
 In 0.7.0 the analysis started afresh beside a good checkpoint. Now its coordinator writes the lost step with the state version `RECALLING`, and writes nothing more. A helper process lists the directory, and the next epoch gives the pipeline the last saved state of its line as an origin, exactly as at a restart. The admitted steps wait, so only one is lost.

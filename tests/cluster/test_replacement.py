@@ -5,6 +5,7 @@ import shutil
 import signal
 import threading
 from contextlib import ExitStack
+from itertools import pairwise
 
 import numpy as np
 import psutil
@@ -76,6 +77,15 @@ class Simulation(threading.Thread):
     def steps(self, status):
         return [step for step, own in enumerate(self.receipts) if any(n.status == status for n in own)]
 
+    def await_skip(self):
+        """Waits until it has skipped ten steps in a row, and so has put all that it had promised."""
+        first = len(self.receipts)
+        eventually(
+            lambda: (
+                len(self.receipts) > first + 10 and all(n.status == "skipped" for n, _ in self.receipts[-10:])
+            )
+        )
+
     def __enter__(self):
         assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in self.bridges)
         self.start()
@@ -125,6 +135,7 @@ def check_coverage(step, value, since, reason, skipped):
 
 def check_reader(reader):
     skipped = [result.step for result in reader.results if result.status == "skipped"]
+    assert all(one.step < other.step for one, other in pairwise(reader.results))
     assert {result.status for result in reader.results} <= {"ok", "skipped"}
     for result in (result for own in reader.values_by_run() for result in own):
         covered = check_coverage(result.step, result.value, result.since, result.reason, skipped)
@@ -158,9 +169,8 @@ def path(tmp_path):
 
 
 def last_save(directory):
-    return max(
-        (state.state_version for state in files.read_history(directory / "states").snapshots), default=-1
-    )
+    states = files.read_history(directory / "states").snapshots
+    return max((state.state_version for state in states if state.analysis == "counts"), default=-1)
 
 
 @pytest.mark.slow
@@ -176,8 +186,7 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
         reader.await_values(runs=1)
 
         cluster.send(signal.SIGTERM)
-        ended_at = len(simulation.receipts)
-        eventually(lambda: max(simulation.steps("skipped"), default=0) > ended_at + 10)
+        simulation.await_skip()
         eventually(
             lambda: not simulation.steps("pending") and last_save(kept) == simulation.steps("accepted")[-1]
         )
@@ -190,10 +199,14 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
         for runs, end in enumerate([Allocation.kill, lambda own: own.send(signal.SIGSTOP)], 3):
             eventually(lambda first=first: last_save(kept) > first.step)
             end(powerless := cluster)
+            simulation.await_skip()
+            replaced_at = max(simulation.steps("pending"))
             cluster = stack.enter_context(Allocation(path))
             saved, first = last_save(kept), reader.await_values(runs)[0]
             assert (first.since, first.value[0, saved]) == (0, 1)
-            assert f"steps from {saved + 1} to " in first.reason
+            # The ranks had promised steps beyond the cluster's end, and have given those to the new one.
+            assert first.step < replaced_at
+            eventually(lambda first=first: first.step in simulation.steps("accepted"))
 
         powerless.send(signal.SIGCONT)
         powerless.workers.line("starts again, empty")
@@ -210,13 +223,17 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
 def test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_submit(stack, path, tmp_path):
     cluster, client = stack.enter_context(Allocation(path)), stack.enter_context(tailrace.Client(path))
     assert run("submit", path, tmp_path / "edge.py", "--priority", 3)[0] == 0
-    with Simulation(path):
+    with Simulation(path) as simulation:
         reader = Reader(client.job("edge"), "counts")
         before = reader.await_values(runs=1)
         eventually(lambda: has_recipes(path))
+        eventually(lambda: len(simulation.receipts) > 20)
         cluster.kill()
+        simulation.await_skip()
+        held = simulation.steps("pending")
         stack.enter_context(Allocation(path))
         first = reader.await_values(runs=2)[0]
+        eventually(lambda: held[-1] in simulation.steps("accepted"))
         assert first.since == first.step > before[-1].step
         assert "starts afresh" in first.reason
         assert [(own.name, own.priority) for own in client.status().jobs] == [("edge", 3)]

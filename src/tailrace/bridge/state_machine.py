@@ -346,6 +346,7 @@ class Rank(Machine):
     def leave_now(self) -> None:
         """`close` has waited long enough. What is still pending stays so."""
         if self.session:
+            self.session.stop_catching_up()
             self.session.leave_now(self._solver_state)
             self._break_promises(self.session)
         self._forget_parked()
@@ -531,6 +532,10 @@ class Rank(Machine):
                 )
                 if self.parked and self.parked.run.is_same_run(directions.run):
                     self.session.schedule = Schedule(steering=self.parked.schedule.steering)
+                elif self.parked and self.parked.assignment.epoch < directions.fence:  # It cannot return.
+                    self._break_promises(self.parked)
+                    self.session.catch_up_from(self.parked)
+                    self.parked = None
                 if directions.redistributions < self.join.redistributions:  # The leg is outdated already.
                     self.session.end_leg(self.blocks_since[directions.redistributions + 1])
         self.session.links.directed(directions)
@@ -557,6 +562,7 @@ class Rank(Machine):
 
     def _leave_run(self, *, may_return: bool) -> None:
         if session := self.session:
+            session.stop_catching_up()
             if session.leg_end is None:
                 session.links.hang_up()
             else:
@@ -573,7 +579,7 @@ class Rank(Machine):
     def _forget_parked(self) -> None:
         if self.parked:
             self._break_promises(self.parked)
-        self.outbox.abandon_parked()
+            self.outbox.abandon_parked()
         self.parked = None
 
     def _break_promises(self, session: RunSession) -> None:

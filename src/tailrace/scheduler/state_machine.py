@@ -420,7 +420,8 @@ class Scheduler(Machine):
         @cache
         def directions_to(primary: int) -> m.Directions:
             holders = [placement.members[worker].address for worker in placement.pair(primary)]
-            return m.Directions(placement.run, placement.epoch, holders, run.redistributions, run.launch)
+            of_run = run.redistributions, run.launch
+            return m.Directions(placement.run, placement.epoch, holders, *of_run, self.log.head.fence)
 
         def directions_for(join: m.Join) -> m.Directions:
             directions = directions_to(primary := placement.primaries[join.rank])

@@ -1,7 +1,7 @@
 """Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from functools import partial
 from itertools import compress
 from math import prod
@@ -20,8 +20,9 @@ from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
 from tailrace.protocol.arrays.summaries import SummarySpec, native_reduction
 from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.jobs import Part, Read
+from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents, pushdown, tiles
-from tailrace.protocol.wire.messages import Key, Kind, TileCopy
+from tailrace.protocol.wire.messages import ItemCopy, Key, Kind, TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
@@ -174,6 +175,22 @@ class Cut:
             key = Key(Kind.PIECE, step, rank, readers=readers)
             filled.append((TileCopy(key, parts, number, counts), piece[start:stop]))
         return filled
+
+    def tiles_among(
+        self, copies: Iterable[tuple[ItemCopy, Payload]], step: int, rank: int
+    ) -> list[tuple[ItemCopy, Payload]] | None:
+        """Its tiles, from those that another cut has made of the step. None if any is missing there."""
+        made = [(copy.parts, payload) for copy, payload in copies if isinstance(copy, TileCopy)]
+        in_c = [[replace(part, order="C") for part in parts] for parts, _ in made]
+        found: list[tuple[ItemCopy, Payload]] = []
+        for number, (readers, counts, _, _, moves) in self._extents.items():
+            if (wanted := [move.in_c for move in moves]) not in in_c:
+                return None
+            parts, payload = made[in_c.index(wanted)]
+            found.append(
+                (TileCopy(Key(Kind.PIECE, step, rank, readers=readers), parts, number, counts), payload)
+            )
+        return None if self.particles else found
 
     def _lay_out(
         self, reads: list[Read], start: int, declared: Declaration, lists: index_lists.Table

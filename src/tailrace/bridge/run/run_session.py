@@ -10,6 +10,7 @@ from tailrace.bridge.arrays.buffers import Buffers, Promise, Reservation
 from tailrace.bridge.arrays.cutting import Cut
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
+from tailrace.bridge.run.catch_up import next_held_step
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
 from tailrace.protocol.control.jobs import MOST_STEPS
@@ -18,6 +19,7 @@ from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import Link, Machine, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 
 FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
@@ -56,6 +58,10 @@ class RunSession:
         self.sent_end_marker = False
         self.leg_end: int | None = None
         """The step from which the rank holds other blocks. To this leg of the run, it has stopped there."""
+        self.lost_from: int | None = None
+        """While it does not hear its primary: the first step that it has put since."""
+        self.catches_up_until = 0
+        """While it offers the steps that it holds from an earlier cluster: the tick at which it gives up."""
         self._machine, self._rank, self._outbox, self._statics = machine, rank, outbox, statics
         self._admitted_before = frozenset[int]()
         """The steps on offer that an earlier epoch admitted."""
@@ -111,6 +117,24 @@ class RunSession:
             for promised in list(self.buffers.reserved):
                 self.buffers.release(promised)
 
+    def catch_up_from(self, earlier: "RunSession") -> None:
+        """Takes over the parked steps that the earlier session cannot have sent, and the memory of those."""
+        outbox, first = self._outbox, earlier.lost_from
+        if first is None or earlier.leg_end is not None or earlier.buffers.declares_particles:
+            outbox.abandon_parked()
+        else:
+            outbox.abandon_parked(
+                [step for step, held in outbox.parked.items() if step < first or not held.is_pending]
+            )
+        if outbox.parked:
+            self.buffers.pool, self.buffers.lent = earlier.buffers.pool, earlier.buffers.lent
+            self.catches_up_until = self._machine.ticks + TIMEOUTS.abandon
+
+    def stop_catching_up(self) -> None:
+        if self.catches_up_until:
+            self.catches_up_until = 0
+            self._outbox.abandon_parked()
+
     def hear(self, schedule: Schedule, position: int) -> None:
         if schedule.version == self.schedule.version:
             self._may_stand = False
@@ -158,6 +182,12 @@ class RunSession:
             if solver.position > self.leg_end and not is_ending:
                 self._give_way()
             solver = solver._replace(position=self.leg_end)
+        if leaving or self._machine.ticks >= self.catches_up_until:
+            self.stop_catching_up()
+        if self.links.primary is not None and self.links.silent_ticks < TIMEOUTS.suspect:
+            self.lost_from = None
+        elif self.lost_from is None:
+            self.lost_from = solver.position
         if buffers.clauses and self.is_leg_over:
             self.assign(self.assignment)
         buffers.adopt_contract()
@@ -170,11 +200,17 @@ class RunSession:
         if buffers.is_current:
             buffers.revision = self.assignment.revision
         buffers.particles.follow_steps()
-        room = self.voter.vote([] if leaving else self.schedule.offers, solver.position, solver.promise)
+        if self.catches_up_until:
+            if (held := next_held_step(self.schedule, outbox, buffers, self.voter, self._rank)) is None:
+                self.stop_catching_up()
+            else:
+                solver = solver._replace(position=held)
+        offers = [] if leaving or self.catches_up_until else self.schedule.offers
+        room = self.voter.vote(offers, solver.position, solver.promise)
         since = buffers.renew(solver.position, solver.promise)
         if since is not None and self._adopted[0] != self.assignment.revision:
             self._adopted = (self.assignment.revision, since)
-        if leaving or outbox.awaited >= solver.position - AWAITED_STEPS:
+        if leaving or self.catches_up_until or outbox.awaited >= solver.position - AWAITED_STEPS:
             self.wants_news = True
         elif self._may_stand and not (self.wants_news or self.voter.standing) and self._is_up_to_date:
             self.voter.stand(self.schedule, solver.position, room)

@@ -47,6 +47,10 @@ class Voter:
     def has_promised(self, step: int) -> bool:
         return step in self._promised
 
+    def promise(self, step: int, readers: frozenset[int]) -> None:
+        """Votes for a step that has been copied already."""
+        self._promised[step] = readers
+
     def expect(self, offers: Sequence[Offer], position: int) -> None:
         """Notes new offers at once, since `wait_for_analysis` may look before the next vote."""
         self.is_busy = any(offer.step == position and not self._has_voted_for(offer) for offer in offers)

@@ -408,7 +408,13 @@ class Supervisor:
         """Tells admission which jobs the leg's first steps should wait for."""
         registry, admission, starting = self._registry, self._registry.admission, self._starting_versions()
         # Jobs that ran together in the leg before go on together, even if the ranks do not wait for them.
-        may_wait &= run.id.is_later or admission.run_state.schedule.reached <= run.first_step
+        # So do those that have come to a new cluster together, until it has had a step.
+        is_new_cluster = not admission.run_state.accepted and any(version.restored_in for version in starting)
+        may_wait &= (
+            run.id.is_later
+            or (run.is_sequel and is_new_cluster)
+            or admission.run_state.schedule.reached <= run.first_step
+        )
         compiling = [version.priority for version in self._awaiting() if version.joined != run.id]
         is_any_on_its_way = may_wait and any(
             verdicts.is_on_its_way(registry, version) for version in starting if version.joined != run.id

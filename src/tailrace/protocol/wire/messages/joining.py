@@ -74,6 +74,8 @@ class Directions(Message):
     """As in the run's document. It tells the rank which of its declarations the run has."""
     launch: str = ""
     """As in the run's document. The rank gives it to the simulation as `Bridge.id`."""
+    fence: int = 0
+    """As in the log's latest entry. No run of an earlier epoch comes back."""
 
 
 class Wait(Message):

@@ -1,0 +1,67 @@
+"""Ranks offer a new cluster the steps that they have copied for the one that it has replaced."""
+
+from itertools import accumulate
+
+from tests.simulated import users
+from tests.simulated.scenario import LONG_S
+from tests.simulated.story import SIZE, Story
+
+
+def in_a_new_cluster(analysis="total"):
+    """Returns the story once its ranks have formed a new run, and the steps that are pending then."""
+    story = Story(analysis=analysis)
+    world, cluster = story.world, story.cluster
+    world.run(5)
+    for node in [cluster.scheduler, *cluster.workers]:
+        world.lose_power(node)
+    cluster.restart_scheduler()
+    cluster.add_worker()
+    cluster.add_worker()
+    assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)
+    return story, steps_with(story, "pending")
+
+
+def steps_with(story, status):
+    """Every rank must have the same steps."""
+    (steps,) = {tuple(n.step for n, _ in own if n.status == status) for own in story.simulation.receipts}
+    return steps
+
+
+def values_until_live(story, analysis):
+    results, position = story.submit(200, analysis).reading.results, story.simulation.position
+    assert story.world.run(LONG_S, lambda: any(got.status == "ok" and got.step > position for got in results))
+    story.simulation.last_step = story.simulation.position + 3
+    assert story.world.run(LONG_S, lambda: all(story.simulation.closed))
+    return {got.step: got.value for got in results if got.status == "ok"}
+
+
+def test_the_steps_that_were_put_after_the_loss_are_analysed_and_none_is_published_twice():
+    story, pending = in_a_new_cluster()
+    values = values_until_live(story, "total")
+    late = [step for step in pending if step in values]
+    assert late == list(range(late[0], pending[-1] + 1))
+    assert len(late) > len(pending) / 2
+    assert min(values) > max(got.step for got in story.results)
+    assert [*values.values()] == [*accumulate(users.total(SIZE, step) for step in values)]
+    assert set(late) <= set(steps_with(story, "accepted"))
+    assert steps_with(story, "pending") == pending[: -len(late)]
+
+
+def test_a_job_that_reads_other_elements_gets_none_of_them_and_goes_on_with_the_live_steps():
+    story, pending = in_a_new_cluster("corner")
+    assert min(values_until_live(story, "total")) > pending[-1]
+    assert not set(pending) & set(steps_with(story, "accepted"))
+
+
+def test_a_job_that_comes_late_begins_with_the_live_steps():
+    story, pending = in_a_new_cluster()
+    story.world.run(LONG_S)
+    assert min(values_until_live(story, "total")) > pending[-1]
+    assert steps_with(story, "pending") == pending
+
+
+def test_ranks_that_close_meanwhile_do_not_wait():
+    story, pending = in_a_new_cluster()
+    story.simulation.last_step = story.simulation.position + 3
+    assert story.world.run(5, lambda: all(story.simulation.closed))
+    assert steps_with(story, "pending") == pending
