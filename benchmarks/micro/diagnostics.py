@@ -1,6 +1,6 @@
 """What varied diagnostics cost an executor: `python -m benchmarks.micro.diagnostics`.
 
-They are those of `benchmarks.wide`, and twice as many others on the same fields. One runner in this process
+They are those of `benchmarks.wide`, and many others on the same fields. One runner in this process
 computes each in turn, so nothing is sent. Figures are the median CPU ms of a step, and that of the first,
 which includes compiling. Every answer is checked against NumPy.
 """
@@ -47,6 +47,30 @@ def moments(a):
     return (abs(density) + abs(flow) + abs(pressure)).mean(axis=ANGLES)
 
 
+def vorticity(a):
+    along_r, along_theta = (np.gradient(a["phi"], axis=axis) for axis in (1, 2))
+    return np.gradient(along_r, axis=1) + np.gradient(along_theta, axis=2)
+
+
+def structure_function(a):
+    return (abs(np.roll(a["n"], 4, axis=3) - a["n"]) ** 3).mean(axis=ANGLES)
+
+
+def mode_amplitude(a):
+    theta, zeta = np.ix_(*[np.linspace(0, 2 * np.pi, n, endpoint=False) for n in a["phi"].shape[2:]])
+    return abs((a["phi"] * np.exp(1j * (3 * theta - 2 * zeta))).mean(axis=ANGLES))
+
+
+def shells(a):
+    power = abs(a["phi_k"]) ** 2
+    k = np.sqrt(sum(index**2 for index in np.ix_(*[np.linspace(0, 1, n) for n in power.shape[1:]])))
+    return np.histogram(k * np.ones_like(power), bins=32, range=(0, 2), weights=power)[0]
+
+
+def profile(a):
+    return np.linspace(1, 2, a["n"].shape[2] * a["n"].shape[3]).reshape(a["n"].shape[2:])
+
+
 OTHERS = {
     "reynolds": lambda a: (fluctuation(a["n"]) * fluctuation(a["phi"])).mean(axis=ANGLES),
     "enstrophy": lambda a: (laplacian(a["phi"]) ** 2).sum(axis=SPACE),
@@ -66,6 +90,26 @@ OTHERS = {
     "peak": lambda a: abs(a["f"]).max(axis=(1, 2, 3, 4, 5)),
     "pdf": lambda a: np.histogram(a["n"] * a["T"], bins=100, range=(2, 10), weights=a["n"])[0],
     "joint": lambda a: joint(a["n"], a["phi"]),
+    "vorticity": lambda a: (vorticity(a) ** 2).mean(axis=SPACE),
+    "shear": lambda a: radial_velocity(a).std(axis=ANGLES),
+    "bursts": lambda a: np.histogram(a["n"] * radial_velocity(a), bins=50, range=(-40, 40))[0],
+    "structure": structure_function,
+    "skewness": lambda a: (fluctuation(a["T"]) ** 3).mean(axis=ANGLES) / a["T"].std(axis=ANGLES) ** 3,
+    "boltzmann": lambda a: (a["n"] * np.exp(a["phi"] / a["T"]) * a["jacobian"]).sum(axis=ANGLES),
+    "collisions": lambda a: (a["n"] * a["T"] ** -1.5).mean(axis=ANGLES),
+    "sound": lambda a: np.sqrt(a["T"] / a["n"]).max(axis=SPACE),
+    "angle": lambda a: np.angle(a["phi_k"]).mean(axis=ANGLES),
+    "mode": mode_amplitude,
+    "shells": shells,
+    "shaped": lambda a: (a["n"] * a["T"] * profile(a)).sum(axis=ANGLES),
+    "hottest": lambda a: a["T"].argmax(axis=3).sum(axis=2),
+    "plane": lambda a: (a["n"] * a["T"])[..., 0],
+    "poloidal": lambda a: (abs(np.fft.fft(a["phi"], axis=2)) ** 2).mean(axis=(1, 3)),
+    "integral": lambda a: np.cumsum((a["n"] * a["jacobian"]).sum(axis=ANGLES), axis=1),
+    "flow": lambda a: np.einsum("trpzvm,vm->trpz", a["f"], QUADRATURE * V_PARALLEL).real.mean(axis=ANGLES),
+    "masked": lambda a: np.nanmean(np.where(a["n"] > 2, a["T"], np.nan), axis=ANGLES),
+    "norm": lambda a: np.linalg.norm(a["phi"], axis=ANGLES),
+    "rms": lambda a: np.sqrt(((a["n"] / a["n"].mean(axis=3, keepdims=True) - 1) ** 2).mean(axis=ANGLES)),
 }
 CASES = {name: diagnostic for name, diagnostic in DIAGNOSTICS.items() if name != "alert"} | OTHERS
 
