@@ -5,10 +5,11 @@ countdown for each task: of its inputs, and of the one arrival (a piece, a times
 need. Ready tasks run last in, first out, so one piece's intermediate values are gone before the next
 piece is begun. A piece that can be read in place needs no turn of its own: its view is made on arrival.
 Nor does a task that is one native pass over such views, which waits for a scan (see `engine.scan`).
+Native code does the counting and makes those views (see `engine.flow`).
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass, field, replace
@@ -20,10 +21,11 @@ import numpy as np
 
 from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
 from tailrace.executor.copies.opened import Opened
-from tailrace.executor.engine import scan
+from tailrace.executor.engine import _flow, scan
+from tailrace.executor.engine.flow import Tables, ViewRule, Wiring
 from tailrace.executor.engine.landings import Starts
 from tailrace.executor.kernels.reducers import contiguous
-from tailrace.executor.kernels.scanning import Pending
+from tailrace.executor.kernels.scanning import Pending, Scannable
 from tailrace.executor.kernels.summaries import Summed
 from tailrace.executor.own_code import noise
 from tailrace.executor.own_code.changes import CopyWatcher
@@ -74,6 +76,8 @@ BATCH_BYTES = 4 << 20
 """One call of `work` stops at either limit, so that its caller soon hears of earlier steps' inputs."""
 LEAST_IN_PLACE = 0.75
 """A task waits for a scan only if this share of its inputs' bytes lies in the store's memory."""
+RIM_BYTES = 64 << 10
+"""What a neighbour reads of a piece is copied as it arrives, if it is no larger."""
 KEPT_VALUE_BYTES = 16 << 10
 """No plan counts the values that are kept from step to step, so they must be small."""
 UNPLANNED_BYTES = 4 << 20
@@ -103,9 +107,9 @@ LEAST_SPENT_TICKS = 0.1
 """Less is not worth sending."""
 
 Emitted: TypeAlias = list[tuple[Output, Payload]]
-_Arrival: TypeAlias = tuple[int, int, int]
-"""PIECE, a step and a rank; TIMESTAMP, a step and 0; or RECALL, a step and a partition."""
-_Need: TypeAlias = tuple[int, int | None, int]
+_Arrival: TypeAlias = tuple[int, int]
+"""PIECE, TIMESTAMP or RECALL, and a step. One of those comes for each rank, for 0, or for each partition."""
+_Need: TypeAlias = tuple[int, int | None]
 """The same, with a lag in place of the step. That of a static piece is None."""
 
 
@@ -120,10 +124,12 @@ class Stopwatch(Protocol):
 @dataclass(slots=True)
 class _Task:
     number: int
+    slot: int
     partition: int
     kind: int
     details: tuple[Any, ...]
     inputs: tuple[int, ...]
+    """Their slots."""
     nbytes: int
     """The estimated size of its value, and of the pieces that it reads."""
     leaves_partition: bool
@@ -136,22 +142,31 @@ class _Task:
     is_light: bool = False
     """Whether it takes no time, whatever its size."""
     need: _Need | None = None
-    static_view: Any = None
     static_value: Any = None
     """Of a pass over static pieces alone, which gives the same on every step."""
 
 
 @dataclass(slots=True)
+class _Takers:
+    """The tasks that need the same arrival, and what `_flow.supply` does for them."""
+
+    tasks: list[_Task]
+    rules: list[tuple[Any, ...]] = field(default_factory=list)
+    parts: pieces.PartIndex | None = None
+    """Those of the pieces for which the rules hold."""
+    others: Sequence[_Task] = ()
+    """The tasks that have no rule, since they read a summary, a sum or a column."""
+
+
+@dataclass(slots=True)
 class _Step:
     number: int
-    missing: dict[int, int]
-    uses: dict[int, int]
-    unfinished: int
+    tables: Tables
+    counts: memoryview
+    ready: list[_Task]
     state_uses: dict[int, int]
     passes: scan.Passes[_Task]
     window: list[int] | None = None
-    ready: list[_Task] = field(default_factory=list)
-    values: dict[int, Any] = field(default_factory=dict)
     inbox: list[Payload] = field(default_factory=list)
     awaited: int = 0
     """How many pieces it still waits for."""
@@ -177,6 +192,14 @@ class _Step:
     """Those that other executors have called for it."""
     spent_ticks: float = 0
     """The longest chain of work that has led to here, on any workers. Waiting for inputs does not count."""
+
+    @property
+    def unfinished(self) -> int:
+        return self.counts[0]
+
+    @unfinished.setter
+    def unfinished(self, tasks: int) -> None:
+        self.counts[0] = tasks
 
     @property
     def is_outbox_due(self) -> bool:
@@ -212,7 +235,7 @@ class Runner:
                 self._add_tile(message, payload)
             case Timestamp(step, time):
                 self._times[step] = time
-                self._arrive((TIMESTAMP, step, 0), message)
+                self._arrive((TIMESTAMP, step), 0, message)
             case wire_states.Blob():
                 self._incoming.add(message, payload)
             case Carry():
@@ -278,21 +301,24 @@ class Runner:
 
         Python reads a pass' single numbers before it begins, so none of those may lie in the tile.
         """
-        arrival, index, starts = (PIECE, tile.step, tile.rank), self._parts.get(tile.rank), Starts()
-        held = sorted((self._tiles.get(arrival, {}) | {tile.tile: (tile.parts, payload)}).items())
+        arrival, index, starts = (PIECE, tile.step), self._parts.get(tile.rank), Starts()
+        if tile.rank in self._arrivals.get(arrival, ()):
+            return starts
+        others = self._tiles.get(arrival, {}).get(tile.rank, {})
+        held = sorted((others | {tile.tile: (tile.parts, payload)}).items())
         if len(held) < tiles or not index or index.tiles != [parts for _, (parts, _) in held]:
             return starts
         payloads = [data for _, (_, data) in held]
-        for number, tasks in self._waiting.get(arrival, ()):
-            if (step := self._steps.get(number)) is None:
+        for number, by_rank in self._waiting.get(arrival, ()):
+            if (step := self._steps.get(number)) is None or (takers := by_rank.get(tile.rank)) is None:
                 continue
-            views = {task.number: task.details[0].view(index, payloads) for task in tasks}
-            for user in [user for piece in views for user in self._users.get(piece, ())]:
-                if user.function is contiguous and user.number in self._in_place:
-                    views[user.number] = views[user.inputs[0]]
-            users = {user.number: user for piece in views for user in self._users.get(piece, ())}
+            views = {task.slot: task.details[0].view(index, payloads) for task in takers.tasks}
+            for user in [user for slot in views for user in self._users(slot)]:
+                if user.function is contiguous and user.slot in self._in_place:
+                    views[user.slot] = views[user.inputs[0]]
+            users = {user.slot: user for slot in views for user in self._users(slot)}
             for user in users.values():
-                inputs = [views[n] if n in views else step.values.get(n) for n in user.inputs]
+                inputs = [views[slot] if slot in views else step.tables.values[slot] for slot in user.inputs]
                 if (
                     user.binding
                     and user.waits_for_scan
@@ -309,9 +335,13 @@ class Runner:
             if value is scan.REDO:
                 step.ready.append(replace(task, function=None, binding=None))
                 continue
-            if self._static.issuperset(task.inputs) and task.inputs and _is_small(value):
-                task.static_value = value.copy("K")
-            self._finish(step, task, value)
+            if task.inputs:  # A pending value's task has taken them.
+                _flow.take_inputs(step.tables, task.slot)
+                if self._static.issuperset(task.inputs) and _is_small(value):
+                    task.static_value = value.copy("K")
+                    stays = not task.workers and value.flags.forc
+                    self._wiring.rules[task.slot] = task.static_value if stays else None
+            self._hand_on(step, task, value)
         step.passes.done, step.passes.spent_ns = [], 0
         if not (step.needs_turn or step.passes.waiting):
             self._runnable.remove(number)
@@ -351,17 +381,17 @@ class Runner:
         self._usable = False
         self._copies: list[Opened] = []
         self._changes = CopyWatcher()
-        self._external: dict[_Need, list[_Task]] = {}
+        self._external: dict[_Need, dict[int, _Takers]] = {}
         self._sources: list[_Task] = []
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
         self._turns = count()
         self._static: set[int] = set()
         self._in_place: set[int] = set()
-        """The tasks whose values have been views of the store's memory, and so cost none while they wait."""
-        self._users: dict[int, list[_Task]] = defaultdict(list)
-        self._missing: dict[int, int] = {}
-        self._uses: dict[int, int] = {}
+        """The slots whose values have been views of the store's memory, and so cost none while they wait."""
+        self._wiring = Wiring[_Task]([], [], [])
+        self._slots: dict[int, int] = {}
+        """By the number of the task that makes the value."""
         self._state_uses: dict[int, int] = {}
         self._last_state: dict[int, tuple[int, PackedState, dict[int, Any]]] = {}
         """By partition: the latest step that saved, its state without the new blobs, and the caches."""
@@ -373,12 +403,12 @@ class Runner:
         self._unplanned: dict[int, int] = {}
         """For each step that is not known to be committed: its part of `UNPLANNED_BYTES`."""
         self._unplanned_bytes = 0
-        self._arrivals: dict[_Arrival, Any] = {}
-        self._tiles: dict[_Arrival, dict[int, tuple[list[Part], Payload]]] = {}
-        """By number, the tiles of each piece that is not whole yet."""
+        self._arrivals: dict[_Arrival, dict[int, Any]] = {}
+        self._tiles: dict[_Arrival, dict[int, dict[int, tuple[list[Part], Payload]]]] = {}
+        """By rank and number, the tiles of each piece that is not whole yet."""
         self._parts: dict[int, pieces.PartIndex] = {}
         """By rank: those of its latest piece. Readers know by the same object that nothing has changed."""
-        self._waiting: dict[_Arrival, list[tuple[int, list[_Task]]]] = {}
+        self._waiting: dict[_Arrival, list[tuple[int, dict[int, _Takers]]]] = {}
         self._retained = Retain(0, [])
 
     def _take_load(self, load: Load, payload: Payload) -> None:
@@ -401,7 +431,7 @@ class Runner:
                     details = pieces.reader(*details[:-1]), details[-1]
                 is_observed = program.has_bit(load.observed_tasks, number)
                 tasks[number] = _Task(
-                    number, partition, kind, details, inputs, nbytes, bool(targets), workers, is_observed
+                    number, -1, partition, kind, details, inputs, nbytes, bool(targets), workers, is_observed
                 )
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, failures.explain(error)))
@@ -409,30 +439,34 @@ class Runner:
         if load.callers:
             self._remote = {n: task for n, task in tasks.items() if remote_calls.most_callers(task.details)}
         if load.is_caller:
-            tasks = {}
-            for task in self._remote.values():
+            tasks = self._remote
+            for task in tasks.values():
                 task.leaves_partition, task.workers = True, {primaries[COORDINATOR]}
+        self._slots = slots = {number: slot for slot, number in enumerate(tasks)}
+        functions: dict[Any, Any] = {}
         for task in tasks.values():
             if task.kind == CALL and task.inputs and task.number not in self._remote:
-                task.function = _sole_function(task.details)
+                task.function = _sole_function(task.details, functions)
             task.is_light = task.kind == RECALL or (task.kind == CALL and program.is_light(task.details[0]))
-            for number in task.inputs:
-                self._users[number].append(task)
-                if number in tasks and tasks[number].kind == PIECE:
-                    task.nbytes += tasks[number].nbytes
-            external = task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, SHARD)
-            self._missing[task.number] = len(task.inputs) + external
-            if external:
+            task.nbytes += sum(tasks[n].nbytes for n in task.inputs if n in tasks and tasks[n].kind == PIECE)
+            task.slot, task.inputs = (
+                slots[task.number],
+                tuple([slots.setdefault(n, len(slots)) for n in task.inputs]),
+            )
+            if task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, SHARD):
                 task.need = _need_of(task)
-                self._external.setdefault(task.need, []).append(task)
+                by_origin = self._external.setdefault(task.need, {})
+                by_origin.setdefault(_origin_of(task), _Takers([])).tasks.append(task)
             elif not task.inputs:
                 self._sources.append(task)
-        self._uses = dict(Counter(number for task in tasks.values() for number in task.inputs))
+        listed = [*tasks.values()]
+        arrivals = [bool(task.need) or load.is_caller for task in listed]  # A caller's wait for requests.
+        self._wiring = Wiring(listed, [task.inputs for task in listed], arrivals)
         self._state_uses = dict(
             Counter(task.partition for task in tasks.values() if task.kind in (RECALL, SAVE))
         )
         self._saving_ranks = sum(task.kind == SAVE and task.partition >= 0 for task in tasks.values())
-        self._static = {task.number for task in tasks.values() if task.need and task.need[1] is None}
+        self._static = {task.slot for task in listed if task.need and task.need[1] is None}
         self._usable = True
         self._emit(Loaded(load.epoch))
 
@@ -440,8 +474,11 @@ class Runner:
         if not self._usable or number < self._retained.first or number in self._finished:
             return None
         if number not in self._steps:
-            counts = self._missing.copy(), self._uses.copy(), len(self._missing), self._state_uses.copy()
-            self._steps[number] = _Step(number, *counts, scan.Passes(number))
+            tables = self._wiring.tables()
+            counts, passes = memoryview(tables.counts).cast("i"), scan.Passes[_Task](number, tables)
+            self._steps[number] = _Step(number, tables, counts, tables.ready, self._state_uses.copy(), passes)
+            if self._load.is_caller:
+                self._steps[number].unfinished = 0
         return self._steps[number]
 
     def _retain(self, first: int, lagged: list[int]) -> None:
@@ -457,9 +494,11 @@ class Runner:
         for table in (self._arrivals, self._tiles, self._waiting):
             for arrival in [key for key in table if key[1] < first and not self._is_kept(key)]:
                 del table[arrival]
+        for waiting in self._waiting.values():
+            waiting[:] = [pair for pair in waiting if pair[0] in self._steps]
 
     def _is_kept(self, arrival: _Arrival) -> bool:
-        kind, step, _ = arrival
+        kind, step = arrival
         if step >= self._retained.first:
             return True
         return kind != RECALL and (step in self._retained.lagged or step == self._load.static_step)
@@ -471,66 +510,96 @@ class Runner:
         for partition in last:
             _, emitted, caches = kept[partition] if carry.again else (0, given[partition], {})
             state = PackedState(emitted.packed, given[partition].blobs)
-            self._arrive((RECALL, carry.step, partition), (state, carry.afresh, caches))
+            self._arrive((RECALL, carry.step), partition, (state, carry.afresh, caches))
+
+    def _users(self, slot: int) -> list[_Task]:
+        return [self._wiring.tasks[user] for user in self._wiring.users[slot]]
 
     def _add_tile(self, message: Arrived, payload: Payload) -> None:
-        arrival, parts, payloads = (PIECE, message.step, message.rank), [message.parts], [payload]
-        if arrival in self._arrivals or not (message.step >= self._retained.first or self._is_kept(arrival)):
+        arrival, rank = (PIECE, message.step), message.rank
+        if rank in self._arrivals.get(arrival, ()):
             return
+        if message.step < self._retained.first and not self._is_kept(arrival):
+            return
+        if type(payload) is not memoryview or not payload.readonly:
+            payload = memoryview(payload).toreadonly()
+        parts = [message.parts]
+        payloads: list[Payload] = [payload]
         if message.tiles > 1:
-            tiles = self._tiles.setdefault(arrival, {})
+            tiles = self._tiles.setdefault(arrival, {}).setdefault(rank, {})
             tiles.setdefault(message.tile, (message.parts, payload))
             if len(tiles) < message.tiles:
                 return
             parts, payloads = [], []
-            for tile in sorted(self._tiles.pop(arrival)):
+            for tile in sorted(self._tiles[arrival].pop(rank)):
                 parts.append(tiles[tile][0])
                 payloads.append(tiles[tile][1])
-        index = self._parts.get(message.rank)
+        index = self._parts.get(rank)
         if index is None or index.tiles != parts:
-            index = self._parts[message.rank] = pieces.PartIndex(parts)
-        self._keep(arrival, (index, payloads))
+            index = self._parts[rank] = pieces.PartIndex(parts)
+        self._keep(arrival, rank, (index, payloads))
 
-    def _arrive(self, arrival: _Arrival, value: Any) -> None:
-        if arrival not in self._arrivals and self._is_kept(arrival):
-            self._keep(arrival, value)
+    def _arrive(self, arrival: _Arrival, origin: int, value: Any) -> None:
+        if origin not in self._arrivals.get(arrival, ()) and self._is_kept(arrival):
+            self._keep(arrival, origin, value)
 
-    def _keep(self, arrival: _Arrival, value: Any) -> None:
-        self._arrivals[arrival] = value
-        for number, tasks in self._waiting.pop(arrival, ()):
-            if step := self._steps.get(number):
+    def _keep(self, arrival: _Arrival, origin: int, value: Any) -> None:
+        self._arrivals.setdefault(arrival, {})[origin] = value
+        for number, by_origin in self._waiting.get(arrival, ()):
+            if (takers := by_origin.get(origin)) and (step := self._steps.get(number)):
                 step.awaited -= arrival[0] == PIECE
-                self._supply(step, tasks, value)
-                self._wake(step)
+                self._supply(step, takers, value)
+                if number not in self._runnable:
+                    self._wake(step)
 
     def _begin(self, step: _Step, window: list[int]) -> None:
         step.window = window
         self._changes.begin(step.number)
         step.ready += self._sources
-        for need, tasks in reversed(self._external.items()):
+        for need, by_origin in reversed(self._external.items()):
             if (arrival := self._arrival_for(step, need)) is None:
-                for task in tasks:
-                    self._count_down(step, task)
-            elif arrival in self._arrivals:
-                self._supply(step, tasks, self._arrivals[arrival])
-            else:
-                self._waiting.setdefault(arrival, []).append((step.number, tasks))
-                step.awaited += arrival[0] == PIECE
+                slots = [(task.slot,) for takers in reversed(by_origin.values()) for task in takers.tasks]
+                _flow.supply(step.tables, slots, [])
+                continue
+            arrived = self._arrivals.get(arrival, {})
+            for origin in (origins := sorted(arrived.keys() & by_origin.keys(), reverse=True)):
+                self._supply(step, by_origin[origin], arrived[origin])
+            if missing := len(by_origin) - len(origins):
+                self._waiting.setdefault(arrival, []).append((step.number, by_origin))
+                step.awaited += missing * (arrival[0] == PIECE)
         self._wake(step)
 
-    def _supply(self, step: _Step, tasks: list[_Task], arrived: Any) -> None:
-        for task in reversed(tasks):
-            view = task.static_view
-            if view is None and task.kind == PIECE and not task.leaves_partition:
-                reader, lag = task.details
-                view = reader.view(*arrived)
-                task.static_view = view if lag is None else None
-            if view is None:
-                self._count_down(step, task)
-            else:
-                self._in_place.add(task.number)
-                self._provide(step, task.number, view)
-                step.unfinished -= 1
+    def _supply(self, step: _Step, takers: _Takers, arrived: Any) -> None:
+        if takers.tasks[0].kind != PIECE:
+            _flow.supply(step.tables, [(task.slot,) for task in reversed(takers.tasks)], [])
+            return
+        parts, payloads = arrived
+        if parts is not takers.parts:
+            rules = [(task, self._view_rule(task, parts, payloads)) for task in reversed(takers.tasks)]
+            takers.parts, takers.rules = parts, [rule for _, rule in rules if rule]
+            takers.others = [task for task, rule in rules if not rule]
+        _flow.supply(step.tables, takers.rules, payloads)
+        for task in takers.others:
+            view = task.details[0].view(parts, payloads)
+            _flow.supply(step.tables, [(task.slot,) if view is None else (task.slot, view)], [])
+
+    def _view_rule(self, task: _Task, parts: pieces.PartIndex, payloads: list[Payload]) -> tuple[Any, ...]:
+        """It is empty if the task's reader has to look at each piece."""
+        reader, lag = task.details
+        if task.workers or (view := reader.view(parts, payloads)) is None:
+            return (task.slot,)
+        is_plain = type(view) is np.ndarray and isinstance(reader, pieces.BoxReader) and view.size
+        if task.leaves_partition and not (is_plain and view.flags.forc):
+            is_rim = is_plain and view.nbytes <= RIM_BYTES
+            return ViewRule.of(task.slot, view, payloads, _order_as_sent(view)) if is_rim else (task.slot,)
+        self._in_place.add(task.slot)
+        for user in self._users(task.slot) if is_plain and view.flags.forc else ():
+            if user.function is contiguous and not user.leaves_partition:
+                self._in_place.add(user.slot)
+                self._wiring.rules[user.slot] = True
+        if lag is None:
+            return task.slot, view
+        return ViewRule.of(task.slot, view, payloads) if is_plain else ()
 
     def _wake(self, step: _Step) -> None:
         if step.number in self._runnable or (step.window is None and not self._load.is_caller):
@@ -540,10 +609,10 @@ class Runner:
 
     def _arrival_for(self, step: _Step, need: _Need) -> _Arrival | None:
         """None for a lag that reaches back too far."""
-        kind, lag, partition = need
+        kind, lag = need
         if not lag:
-            return kind, self._load.static_step if lag is None else step.number, partition
-        return (kind, step.window[lag - 1], partition) if step.window and lag <= len(step.window) else None
+            return kind, self._load.static_step if lag is None else step.number
+        return (kind, step.window[lag - 1]) if step.window and lag <= len(step.window) else None
 
     def _advance(self, step: _Step, out_of_time: Callable[[], bool]) -> None:
         while step.inbox:
@@ -609,12 +678,12 @@ class Runner:
         self._emit(Value(self._load.epoch, step.number, worker, REQUEST in values), packed)
         return len(packed)
 
-    def _take_request(self, step: _Step, number: int, inputs: dict[int, Any]) -> None:
+    def _take_request(self, step: _Step, number: int, inputs: list[Any]) -> None:
         if number not in step.received:
             step.received.add(number)
             step.ready.append(task := self._remote[number])
-            step.values |= inputs
-            step.uses = Counter(step.uses) + Counter(task.inputs)
+            for slot, value in zip(task.inputs, inputs, strict=True):
+                step.tables.values[slot] = value
             step.unfinished += 1
 
     def _take_value(self, step: _Step, number: int, value: Any) -> None:
@@ -622,12 +691,12 @@ class Runner:
             calls = step.calls
             step.ready += (self._remote[waiting] for waiting in calls.waiting)
             calls.returned[number], calls.caller, calls.waiting = value, None, []
-        else:
-            self._provide(step, number, value)
+        elif number in self._slots:
+            _flow.provide(step.tables, self._slots[number], value)
 
     def _awaits_caller(self, step: _Step, task: _Task) -> bool:
         """Whether the task's value has yet to come from a caller, which is asked as soon as may be."""
-        calls, inputs = step.calls, {number: step.values[number] for number in task.inputs}
+        calls, inputs = step.calls, [step.tables.values[slot] for slot in task.inputs]
         if self._load.is_caller or task.number in calls.returned:
             return False
         calls.waiting.append(task.number)
@@ -646,9 +715,9 @@ class Runner:
     def _binds(self, step: _Step, task: _Task) -> bool:
         """Looks for the task's kernel. Returns whether it now waits for a scan.
 
-        One that reads other tasks' values does not wait, since those would pile up.
+        One that reads other tasks' large values does not wait, since those would pile up.
         """
-        inputs = [step.values[number] for number in task.inputs]
+        inputs = [step.tables.values[slot] for slot in task.inputs]
         is_passed_over = any(x is ABSENT or type(x) is Summed for x in inputs)
         if task.function is None or task.function is contiguous or is_passed_over:
             return False
@@ -657,24 +726,28 @@ class Runner:
         if task.binding is None:
             task.function = None
             return False
-        in_place = sum(
-            x.nbytes for number, x in zip(task.inputs, inputs, strict=True) if number in self._in_place
-        )
-        task.waits_for_scan = in_place > LEAST_IN_PLACE * sum(x.nbytes for x in inputs)
+        sizes = dict(zip(task.inputs, [x.nbytes for x in inputs], strict=True))
+        own_bytes = sum(size for slot, size in sizes.items() if slot not in self._in_place)
+        is_small = own_bytes <= KEPT_VALUE_BYTES and task.partition != COORDINATOR
+        task.waits_for_scan = is_small or own_bytes < (1 - LEAST_IN_PLACE) * sum(sizes.values())
+        self._wiring.rules[task.slot] = task.binding.rule(task) if task.waits_for_scan else None
         return task.waits_for_scan and step.passes.add(task, task.binding, inputs)
 
     def _run(self, step: _Step, task: _Task) -> None:
-        inputs, absent = self._take_inputs(step, task), False
+        inputs, absent = _flow.take_inputs(step.tables, task.slot), False
         for value in inputs:
             absent |= value is ABSENT
         if task.kind == CALL and absent:
             value = ABSENT
+        elif task.static_value is not None:
+            value = task.static_value.copy("K")
         elif task.number in step.calls.returned:
             value = step.calls.returned.pop(task.number)
         elif task.binding and (value := step.passes.run_now(task, task.binding, inputs)) is not scan.REDO:
             pass
         elif task.kind in (CALL, ALWAYS):
-            task.binding = None  # Its inputs may have other layouts from now on.
+            if task.binding:  # Its inputs may have other layouts from now on.
+                task.binding = self._wiring.rules[task.slot] = None
             value = task.details[0](*task.details[1:], *inputs)
             if type(value) is Pending:
                 self._leave_to_scan(step, task, value)
@@ -687,67 +760,22 @@ class Runner:
         """Its users go with it, if they are passes that lack nothing else."""
         step.passes.add_pending(replace(task, inputs=()), pending)  # It has taken its inputs.
         task.is_light = True
-        for user in self._users.get(task.number, ()):
-            is_next = step.missing[user.number] == user.inputs.count(task.number)
+        for user in self._users(task.slot):
+            is_next = step.counts[1 + user.slot] == user.inputs.count(task.slot)
             if user.binding and is_next and user.partition == task.partition:
-                inputs = [pending.value if n == task.number else step.values[n] for n in user.inputs]
+                inputs = [pending.value if n == task.slot else step.tables.values[n] for n in user.inputs]
                 if step.passes.add_behind(pending, user, user.binding, inputs):
-                    step.missing[user.number] = 0  # So no count down releases it again.
-
-    def _take_inputs(self, step: _Step, task: _Task) -> list[Any]:
-        inputs, values, uses = [], step.values, step.uses
-        for number in task.inputs:
-            inputs.append(values[number])
-            uses[number] -= 1
-            if not uses[number]:
-                del values[number]
-        return inputs
-
-    def _finish(self, step: _Step, task: _Task, value: Any) -> None:
-        """For a task that has got its value without a turn."""
-        self._take_inputs(step, task)
-        self._hand_on(step, task, value)
+                    step.counts[1 + user.slot] = 0  # So no count down releases it again.
 
     def _hand_on(self, step: _Step, task: _Task, value: Any) -> None:
         if task.leaves_partition:
-            value = nested.apply(_as_if_sent, value)
+            if type(value) is not np.ndarray or not value.flags.forc:
+                value = nested.apply(_as_if_sent, value)
             for worker in task.workers:
                 step.outbox.setdefault(worker, {})[task.number] = value
                 step.estimates[worker] = step.estimates.get(worker, 0) + task.nbytes
                 step.has_handout |= task.partition == COORDINATOR
-        self._provide(step, task.number, value)
-        step.unfinished -= 1
-
-    def _provide(self, step: _Step, number: int, value: Any) -> None:
-        if users := self._users.get(number):
-            step.values[number], missing = value, step.missing
-            for user in users:
-                missing[user.number] -= 1
-                if not missing[user.number]:
-                    self._release(step, user)
-
-    def _count_down(self, step: _Step, task: _Task) -> None:
-        step.missing[task.number] -= 1
-        if not step.missing[task.number]:
-            self._release(step, task)
-
-    def _release(self, step: _Step, task: _Task) -> None:
-        """For a task that has all of its inputs."""
-        if task.static_value is not None:
-            self._finish(step, task, task.static_value.copy("K"))
-            return
-        if task.binding:
-            if task.waits_for_scan and step.passes.add(
-                task, task.binding, [step.values[number] for number in task.inputs]
-            ):
-                return
-        elif task.function is contiguous and task.inputs[0] in self._in_place:
-            piece = step.values[task.inputs[0]]
-            if type(piece) is np.ndarray and piece.flags.forc and not task.leaves_partition:
-                self._in_place.add(task.number)
-                self._finish(step, task, piece)
-                return
-        step.ready.append(task)
+        _flow.provide(step.tables, task.slot, value)
 
     def _exchange(self, step: _Step, task: _Task, inputs: list[Any], absent: bool) -> Any:
         """Runs a task that takes something from the store, or gives something to it."""
@@ -766,7 +794,7 @@ class Runner:
         arrival = task.need and self._arrival_for(step, task.need)
         if arrival is None:
             return ABSENT
-        arrived = self._arrivals[arrival]
+        arrived = self._arrivals[arrival][_origin_of(task)]
         if task.kind == PIECE:
             return task.details[0].read(*arrived)
         if task.kind == TIMESTAMP:
@@ -782,7 +810,7 @@ class Runner:
             step.states[task.partition] = (
                 {slot: slots[slot] for slot in slots.keys() - afresh} if afresh else slots
             )
-            step.opened[task.partition], self._arrivals[arrival] = opened, None
+            step.opened[task.partition], self._arrivals[arrival][task.partition] = opened, None
         step.state_uses[task.partition] -= 1
         state = (
             step.states[task.partition]
@@ -869,14 +897,21 @@ def _is_small(value: Any) -> bool:
 
 
 def _need_of(task: _Task) -> _Need:
-    if task.kind in (RECALL, SAVE):
-        return RECALL, 0, task.partition
-    return task.kind, task.details[-1], task.partition if task.kind == PIECE else 0
+    return (RECALL, 0) if task.kind in (RECALL, SAVE) else (task.kind, task.details[-1])
 
 
-def _sole_function(details: tuple[Any, ...]) -> Callable[..., Any] | None:
-    """That of a call without constants. A native pass raises nothing, so `attempt` adds nothing to it."""
+def _origin_of(task: _Task) -> int:
+    return 0 if task.kind == TIMESTAMP else task.partition
+
+
+def _sole_function(details: tuple[Any, ...], known: dict[Any, Any]) -> Callable[..., Any] | None:
+    """What a call does with its inputs alone. Calls of a `Scannable` with equal constants share one.
+
+    A native pass raises nothing, so `attempt` adds nothing to it.
+    """
     function, *constants = details[1:] if details[0] is outcomes.attempt else details
+    if constants and isinstance(getattr(function, "__self__", None), Scannable):
+        return known.setdefault((id(function), *constants), partial(function, *constants))  # type: ignore[no-any-return]
     return None if constants else function
 
 
@@ -888,5 +923,9 @@ def _as_if_sent(value: Any) -> Any:
     """
     if not isinstance(value, np.ndarray) or value.flags.forc:
         return value
-    strides = [abs(stride) for stride in value.squeeze().strides]
-    return value.copy("F" if strides == sorted(strides) else "C")
+    return value.copy(_order_as_sent(value))
+
+
+def _order_as_sent(array: Any) -> Literal["C", "F"]:
+    strides = [abs(stride) for stride in array.squeeze().strides]
+    return "F" if strides == sorted(strides) else "C"

@@ -14,6 +14,8 @@ from typing import Any, Generic, Protocol, TypeVar
 import numpy as np
 
 from tailrace.executor.engine import _scan
+from tailrace.executor.engine._flow import layouts_of
+from tailrace.executor.engine.flow import PassRule, Tables
 from tailrace.executor.kernels.scanning import Pending, Scan, as_scan
 
 MOST_THREADS = 8
@@ -33,8 +35,8 @@ REDO: Any = object()
 class Binding:
     """The kernel of one function, for inputs with certain layouts."""
 
-    def __init__(self, scan: Scan, inputs: Sequence[Any]) -> None:
-        self.scan, self.layouts, self.address = scan, layouts_of(inputs), scan.bound.address
+    def __init__(self, scan: Scan, inputs: Sequence[Any], layouts: bytes) -> None:
+        self.scan, self.layouts, self.address = scan, layouts, scan.bound.address
         self.singles = [place for place, x in enumerate(inputs) if x.size <= 1]
         """The inputs that the kernel's single numbers may depend on."""
         numbers = iter(range(len(inputs), len(inputs) + len(scan.places) + 1))
@@ -46,13 +48,16 @@ class Binding:
         self.output, self.output_bytes = (output.shape, output.dtype, None, 0, output.strides), output.nbytes
         """The former has the arguments of `np.ndarray` for a new output."""
 
+    def numbers(self, inputs: list[Any]) -> list[Any] | None:
+        try:
+            with np.errstate(all="ignore"):
+                return self.scan.numbers(*inputs)
+        except Exception:  # The ordinary call raises it again, and fails the step.
+            return None
 
-def layouts_of(inputs: Sequence[Any]) -> list[Any] | None:
-    """None unless all are plain arrays or NumPy's numbers."""
-    try:
-        return [(x.shape, x.strides, x.dtype, type(x)) for x in inputs]
-    except AttributeError:
-        return None
+    def rule(self, task: "Bindable") -> PassRule:
+        key = (self, *[task.inputs[place] for place in self.singles]) if self.singles else self
+        return PassRule(self.layouts, key, self.numbers, task.partition, self)
 
 
 class Bindings:
@@ -62,14 +67,14 @@ class Bindings:
         self._known: dict[tuple[Any, ...], tuple[object, Binding | None]] = {}
         """Each entry keeps its function, whose id is in the key."""
 
-    def find(self, function: Callable[..., Any], inputs: Sequence[Any]) -> Binding | None:
-        if not all(type(x) is np.ndarray or isinstance(x, np.generic) for x in inputs):
+    def find(self, function: Callable[..., Any], inputs: list[Any]) -> Binding | None:
+        if (layouts := layouts_of(inputs)) is None:
             return None
-        if (key := (id(function), *(layouts_of(inputs) or ()))) not in self._known:
+        if (key := (id(function), layouts)) not in self._known:
             if len(self._known) >= MOST_BINDINGS:  # The layouts of particles change with each step.
                 self._known.clear()
             scan = as_scan(function, *inputs)
-            self._known[key] = function, Binding(scan, inputs) if scan else None
+            self._known[key] = function, Binding(scan, inputs, layouts) if scan else None
         return self._known[key][1]
 
 
@@ -108,14 +113,14 @@ Task = TypeVar("Task", bound=Bindable)
 class Passes(Generic[Task]):
     """The tasks of one pipeline's step that wait for a scan, and those that one has done."""
 
-    def __init__(self, step: int) -> None:
+    def __init__(self, step: int, tables: Tables) -> None:
         self.step, self.spent_ns = step, 0
-        self.waiting: dict[int, list[tuple[Task, Binding | Pending, list[Any]]]] = {}
+        self.waiting: dict[int, list[tuple[Task, Binding | Pending, list[Any]]]] = tables.waiting
         """By partition. The list has the task's inputs, and then its numbers."""
         self.done: list[tuple[Task, Any]] = []
         self.head_starts: dict[int, HeadStart] = {}
         """By task: those whose bytes have since been checked."""
-        self._numbers: dict[object, list[Any]] = {}
+        self._numbers = tables.numbers
 
     def add(self, task: Task, binding: Binding, inputs: list[Any]) -> bool:
         """Returns False if the inputs do not fit the binding."""
@@ -150,14 +155,9 @@ class Passes(Generic[Task]):
     def _sources(self, task: Task, binding: Binding, inputs: list[Any]) -> list[Any] | None:
         if layouts_of(inputs) != binding.layouts:
             return None
-        key = (binding, *[task.inputs[place] for place in binding.singles]) if binding.singles else binding
-        if (numbers := self._numbers.get(key)) is None:
-            try:
-                with np.errstate(all="ignore"):
-                    numbers = self._numbers[key] = binding.scan.numbers(*inputs)
-            except Exception:  # The ordinary call raises it again, and fails the step.
-                return None
-        return inputs + numbers
+        if (key := binding.rule(task).key) not in self._numbers:
+            self._numbers[key] = binding.numbers(inputs)
+        return None if (numbers := self._numbers[key]) is None else inputs + numbers
 
 
 def run(steps: Sequence[Passes[Any]]) -> None:
@@ -194,7 +194,11 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
                     piece.append((binding.bound.address, _in_order(len(sources)), sources))
                     read_bytes += binding.value.nbytes
                     continue
-                if (start := step.head_starts.pop(task.number, None)) and start.fits(binding, sources):
+                if (
+                    step.head_starts
+                    and (start := step.head_starts.pop(task.number, None))
+                    and start.fits(binding, sources)
+                ):
                     sources.append(start.sources[-1])
                     read_bytes += int(binding.read_bytes * (1 - start.reached / binding.scan.bound.size))
                     piece.append(start.until(-1))
