@@ -14,8 +14,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tailrace.simd.elementary import Elementary
 from tailrace.simd.programs import FOLDS, REALS, Output, Step, weighted_term
-from tailrace.simd.vectors import BOOL, LANES, ZERO, Code, Dtype, Vector, real_of, scalar_type
+from tailrace.simd.vectors import BOOL, LANES, ZERO, Dtype, Vector, real_of, scalar_type
 
 NUMBER, SCATTERED = -2, -1
 """The spacings of an array that has one element, and of one whose elements have to be fetched one by one."""
@@ -75,7 +76,7 @@ def source(nest: Nest, name: str) -> str:
     return "\n".join([*code.declarations, head, *code.variables, *code.lines, "ret void", "}"])
 
 
-class _Loops(Code):
+class _Loops(Elementary):
     def __init__(self, nest: Nest) -> None:
         super().__init__()
         self.lanes = nest.lanes

@@ -20,10 +20,12 @@ FUNCTIONS: dict[str, tuple[int, str]] = {
     "logical_not": (1, "b"),
     "sqrt": (1, "f"),
     "squared_size": (1, "c"),
+    **dict.fromkeys(["exponential", "logarithm"], (1, "f")),
+    **dict.fromkeys(["real_power", "hypotenuse"], (2, "f")),
     "where": (3, "biufc"),
     "astype": (1, "biufc"),
 }
-"""By NumPy's names, and ours for `abs(z) ** 2`: how many arguments each takes, and in which kinds of type."""
+"""How many arguments each takes, and in which kinds of type. Those with NumPy's names give NumPy's bits."""
 FOLDS = {"sum": "add", "min": "minimum", "max": "maximum", "nanmin": "fmin", "nanmax": "fmax"}
 """The outputs that reduce with a function. For booleans, "min" is `all` and "max" is `any`."""
 OUTPUTS: dict[str, tuple[str, ...]] = {
@@ -38,7 +40,7 @@ OUTPUTS: dict[str, tuple[str, ...]] = {
 MOST_OPERANDS, MOST_STEPS, MOST_OUTPUTS = 66, 128, 40
 """They keep the time to compile a program short."""
 
-_SLOW = {"divide": 4, "sqrt": 6}
+_SLOW = {"divide": 4, "sqrt": 6, "hypotenuse": 20, "exponential": 30, "logarithm": 40, "real_power": 80}
 _COMPLEX_COSTS = {"multiply": 4, "square": 4, "squared_size": 9, "absolute": 20, "divide": 12}
 _Key = TypeVar("_Key", bound=Hashable)
 

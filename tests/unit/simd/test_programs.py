@@ -151,6 +151,7 @@ def test_each_function_gives_numpys_values(dtype):
             np.append(x, random_values(np.random.default_rng(n), (999,), dtype)) for n, x in enumerate((a, b))
         )
     names = [name for name, (_, kinds) in FUNCTIONS.items() if kind in kinds and name != "astype"]
+    names = [name for name in names if name == "squared_size" or hasattr(np, name)]
     steps = tuple(Step(name, dtype, (0, 1, 0)[: FUNCTIONS[name][0]]) for name in names)
     expected = [
         getattr(np, step.function, squared_size)(*[(a, b)[n] for n in step.arguments]) for step in steps

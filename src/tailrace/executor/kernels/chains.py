@@ -19,8 +19,21 @@ def squared_size(z: Any) -> Any:
     return np.where(np.isinf(z), np.inf, z.real * z.real + z.imag * z.imag)
 
 
+def _like(name: str, ufunc: np.ufunc) -> Callable[..., Any]:
+    """A function of `simd.elementary`. Outside a compiled loop, NumPy stands in for it."""
+
+    def function(*operands: Any) -> Any:
+        return ufunc(*operands)
+
+    function.__name__ = function.__qualname__ = name  # So it is pickled by its name in this module.
+    return function
+
+
+exponential, logarithm = _like("exponential", np.exp), _like("logarithm", np.log)
+real_power, hypotenuse = _like("real_power", np.power), _like("hypotenuse", np.hypot)
+_OWN = {own.__name__: own for own in (squared_size, exponential, logarithm, real_power, hypotenuse)}
 FUNCTIONS: dict[Any, str] = {
-    getattr(np, name, squared_size): kinds for name, (_, kinds) in programs.FUNCTIONS.items()
+    _OWN.get(name) or getattr(np, name): kinds for name, (_, kinds) in programs.FUNCTIONS.items()
 }
 """What a step can do, and in which kinds of type."""
 DTYPES = SINGLE, DOUBLE = np.dtype(np.float32), np.dtype(np.float64)

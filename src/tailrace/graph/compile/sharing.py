@@ -18,6 +18,7 @@ from tailrace.graph.blockwise.calls import Searched
 from tailrace.graph.compile.stale_coordinates import fixed_axes
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import precision
+from tailrace.graph.ir.chaining import as_terms, is_summing
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import Along, Derived, Kept, PackedSource, Reduction
 from tailrace.graph.ir.gather import Applied
@@ -121,13 +122,11 @@ def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
     """The field to compute in the place of each one behind the expressions.
 
     Of equal fields that is the first. A reduction normally does its own elementwise maths, tile by tile.
-    If several would repeat a slow operation, such as `exp`, they read its stored result.
+    If several would repeat a slow operation, such as `sin`, they read its stored result.
     """
     common = CommonSubexpressions(expressions)
     reductions = [field for field in dict.fromkeys(common.first.values()) if isinstance(field, Reduction)]
-    slow = {
-        reduction: [x for x in in_order(reduction.arguments[0]) if _is_slow(x)] for reduction in reductions
-    }
+    slow = {reduction: _slow_operations(reduction) for reduction in reductions}
     uses = Counter(x for found in slow.values() for x in {*map(common.operation, found)})
     kept = {x: Kept(x).view() for x, count in uses.items() if count > 1}
     rebuilt: dict[Field, Field] = {}
@@ -139,6 +138,14 @@ def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
         ):
             rebuilt[reduction] = other
     return {field: rebuilt.get(first, first) for field, first in common.first.items()}
+
+
+def _slow_operations(reduction: Reduction) -> list[Elementwise]:
+    """A sum has quick functions of its own for some, whose bits a stored result would change."""
+    terms: dict[Expression, Expression] = {}
+    if is_summing(reduction.reducer):
+        as_terms(reduction.arguments[0], terms)
+    return [x for x in in_order(reduction.arguments[0]) if _is_slow(x) and x not in terms]
 
 
 def _is_slow(x: Elementwise) -> bool:

@@ -10,16 +10,25 @@ import numpy as np
 
 from tailrace.executor import nested
 from tailrace.executor.kernels.chains import (
+    DTYPES,
     FUNCTIONS,
     MOST_OPERANDS,
     MOST_STEPS,
     READABLE,
     Chain,
     Step,
+    exponential,
+    hypotenuse,
+    logarithm,
+    real_power,
     squared_size,
 )
+from tailrace.executor.kernels.reducers import Fold, Reducer, Variance
 from tailrace.graph.ir.expressions import Elementwise, Expression, in_order
 from tailrace.graph.ir.precision import Choice, is_cast, is_item, spread
+
+MOST_EXPONENT = 8
+"""The error of `real_power` grows with the exponent."""
 
 _BOOL = np.dtype(bool)
 _LOGIC = (np.logical_and, np.logical_or, np.logical_xor, np.logical_not)
@@ -32,7 +41,8 @@ _ON_BOOLEANS: dict[Any, Any] = {
 _SYNONYMS: dict[Any, Any] = {np.fabs: np.absolute, np.positive: np.astype, spread: np.astype}
 _FILLINGS = (np.zeros_like, False), (np.ones_like, True)
 _LIMITS: dict[str, Any] = {"a_min": np.maximum, "min": np.maximum, "a_max": np.minimum, "max": np.minimum}
-_ARITHMETIC = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative)
+_CONTINUOUS = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative, np.absolute, np.where)
+_ELEMENTARY: dict[Any, Any] = {np.exp: exponential, np.log: logarithm, np.hypot: hypotenuse}
 _KINDS = "biufc"
 
 
@@ -56,23 +66,42 @@ def spelt_out(root: Expression) -> Expression:
     return done.get(root, root)
 
 
-def without_roots(x: Any, done: dict[Expression, Expression]) -> Any:
-    """For the terms of a sum: the same arithmetic, with `squared_size` for each complex128 `abs(z) ** 2`.
+def is_summing(reducer: Reducer | None) -> bool:
+    return isinstance(reducer, Variance) or (isinstance(reducer, Fold) and reducer.ufunc is np.add)
 
-    That differs from NumPy in the last bit, so a comparison or any other function still gets NumPy's value.
+
+def as_terms(x: Any, done: dict[Expression, Expression]) -> Any:
+    """For the terms of a sum: the same arithmetic, with a chain's own `abs(z) ** 2`, `exp`, `log` and so on.
+
+    Those differ from NumPy in the last bit, so a comparison or any other function still gets NumPy's value.
     """
-    if not isinstance(x, Elementwise) or x.function not in _ARITHMETIC or x.dtype.kind not in "fc":
+    if not isinstance(x, Elementwise) or x.dtype.kind not in "fc":
         return x
     if x not in done:
-        size, operands = x.operands[0], [without_roots(given, done) for given in x.operands]
-        is_size = isinstance(size, Elementwise) and size.function is np.absolute
-        if x.function is np.square and is_size and size.operands[0].dtype == np.complex128:
-            done[x] = Elementwise(squared_size, size.operands, x.dtype)
-        else:
-            done[x] = (
-                Elementwise(x.function, operands, x.dtype) if any(map(is_not, operands, x.operands)) else x
-            )
+        function, operands = _quicker(x)
+        if function is x.function and function not in _CONTINUOUS and not is_cast(x):
+            return x
+        operands = [as_terms(given, done) for given in operands]
+        is_same = function is x.function and not any(map(is_not, operands, x.operands))
+        done[x] = x if is_same else Elementwise(function, operands, x.dtype)
     return done[x]
+
+
+def _quicker(x: Elementwise) -> tuple[Any, Sequence[Any]]:
+    """The function and the operands that give an operation's values to within rounding, if there are any."""
+    first, last = x.operands[0], x.operands[-1]
+    if x.function is np.square and isinstance(first, Elementwise) and first.function is np.absolute:
+        if first.operands[0].dtype == np.complex128:
+            return squared_size, first.operands
+    elif x.dtype in DTYPES and prod(x.shape) > 1 and isinstance(x.function, np.ufunc):
+        if x.function is not np.power:
+            return _ELEMENTARY.get(x.function, x.function), x.operands
+        if type(last) in (int, float) and 0 < abs(last) <= MOST_EXPONENT and first.dtype == x.dtype:
+            if x.dtype.type(last) % 1:
+                return real_power, x.operands
+            if last % 2 == 0 and last != 2:
+                return real_power, [Elementwise(np.absolute, [first], x.dtype), last]
+    return x.function, x.operands
 
 
 def fits_a_chain(x: Elementwise) -> bool:

@@ -10,8 +10,8 @@ import numpy as np
 
 from tailrace.executor.kernels.chains import READABLE, Chain, KernelProgram, identity
 from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
-from tailrace.executor.kernels.reducers import Fold, Reducer
-from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for, spelt_out, without_roots
+from tailrace.executor.kernels.reducers import Reducer
+from tailrace.graph.ir.chaining import as_terms, chain_of, fits_a_chain, has_room_for, is_summing, spelt_out
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
 
 
@@ -87,8 +87,7 @@ def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
 def _fused(root: Expression, reducer: Reducer | None) -> Expression:
     """The same values, with each stretch of plain arithmetic as one `Chain`."""
     done: dict[Expression, Expression] = {}
-    is_summed = isinstance(reducer, Fold) and reducer.ufunc is np.add
-    root = spelt_out(without_roots(root, {}) if is_summed else root)
+    root = spelt_out(as_terms(root, {}) if is_summing(reducer) else root)
     groups = _groups([*in_order(root)])
     for last, members in groups.items():
         function, operands = last.function, last.operands

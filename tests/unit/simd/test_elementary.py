@@ -1,0 +1,69 @@
+"""The compiled `exp`, `log`, powers and `hypot`, which the terms of sums use."""
+
+import numpy as np
+import pytest
+
+from tailrace.executor.kernels.scanning import as_scan
+from tailrace.simd import binding
+from tailrace.simd.programs import KernelProgram, Output, Step
+from tests.unit.harness import Simulation
+from tests.unit.processors import LANES, limited_to
+
+CASES = [("exponential", np.exp, None), ("logarithm", np.log, None), ("hypotenuse", np.hypot, 3e-3)]
+CASES += [("real_power", np.power, exponent) for exponent in (5 / 3, -7.9, 0.1)]
+
+
+def samples(dtype):
+    """They cover the type's whole range, the edges of that of `exp`, and the neighbourhoods of 0 and 1."""
+    rng, limits = np.random.default_rng(0), np.finfo(dtype)
+    anywhere = np.frombuffer(rng.bytes(40_000 * limits.bits // 8), dtype)
+    near = rng.normal(size=20_000) * 10 ** rng.uniform(-12, 0, 20_000)
+    odd = [0, -0.0, 1, -1, np.inf, -np.inf, np.nan, limits.max, limits.tiny, limits.smallest_subnormal]
+    wide = rng.uniform(-1.2, 1.1, 20_000) * np.log(limits.max)
+    return np.concatenate([odd, anywhere[~np.isnan(anywhere)], near, 1 + near, wide], dtype=dtype)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize(("name", "ufunc", "second"), CASES)
+def test_a_function_is_within_rounding_of_numpys_and_the_same_on_any_processor(name, ufunc, second, dtype):
+    operands = [samples(dtype)] + [np.array(second, dtype)] * (second is not None)
+    count, found = len(operands), []
+    program = KernelProgram(
+        count, (Step(name, dtype, (*range(count),)),), (Output("values", (count,), dtype),)
+    )
+    for lanes in LANES:
+        with limited_to(lanes):
+            found += binding.run(program, operands)[0]
+    np.testing.assert_array_equal(found[1:], found[:-1])
+    with np.errstate(all="ignore"):
+        exact = ufunc(*[x.astype(np.longdouble) for x in operands]).astype(dtype)
+    limits, units = np.finfo(dtype), 4 if name == "real_power" else 2 if name == "hypotenuse" else 1
+    np.testing.assert_allclose(found[0], exact, units * limits.eps, limits.smallest_subnormal)
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        lambda x: x * np.log(abs(x) ** 1.5 / np.exp(x)),
+        lambda x: np.where(x > 0, np.hypot(x, 2), x**-2),
+    ],
+)
+@pytest.mark.parametrize("reduction", ["sum", "std"])
+def test_a_sum_of_them_is_one_pass_of_the_scan(term, reduction, monkeypatch):
+    steps, scans = np.random.default_rng(0).normal(size=(2, 8, 500)), []
+    monkeypatch.setattr(
+        "tailrace.executor.engine.scan.as_scan", lambda *given: scans.append(as_scan(*given)) or scans[-1]
+    )
+    sim = Simulation({"x": steps})
+    found = sim.values(getattr(term(sim["x"]), reduction)(axis=(1, 2)))
+    np.testing.assert_allclose(found, getattr(term(steps), reduction)(axis=(1, 2)), 1e-13)
+    assert any(scans)
+
+
+def test_a_sum_keeps_its_bits_beside_a_maximum_of_the_same_exponential_which_has_numpys():
+    steps = np.random.default_rng(0).normal(size=(2, 800, 2))
+    x = (sim := Simulation({"x": steps}))["x"]
+    total, highest, lowest = (getattr(np.exp(x), name)(axis=2) for name in ("sum", "max", "min"))
+    together = sim.values({"total": total, "highest": highest, "lowest": lowest})
+    np.testing.assert_array_equal([step["total"] for step in together], sim.values(total))
+    np.testing.assert_array_equal([step["highest"] for step in together], np.exp(steps).max(axis=2))
