@@ -147,7 +147,7 @@ class _Task:
 
 
 @dataclass(slots=True)
-class _Takers:
+class _Recipients:
     """The tasks that need the same arrival, and what `_flow.supply` does for them."""
 
     tasks: list[_Task]
@@ -310,9 +310,9 @@ class Runner:
             return starts
         payloads = [data for _, (_, data) in held]
         for number, by_rank in self._waiting.get(arrival, ()):
-            if (step := self._steps.get(number)) is None or (takers := by_rank.get(tile.rank)) is None:
+            if (step := self._steps.get(number)) is None or (recipients := by_rank.get(tile.rank)) is None:
                 continue
-            views = {task.slot: task.details[0].view(index, payloads) for task in takers.tasks}
+            views = {task.slot: task.details[0].view(index, payloads) for task in recipients.tasks}
             for user in [user for slot in views for user in self._users(slot)]:
                 if user.function is contiguous and user.slot in self._in_place:
                     views[user.slot] = views[user.inputs[0]]
@@ -381,7 +381,7 @@ class Runner:
         self._usable = False
         self._copies: list[Opened] = []
         self._changes = CopyWatcher()
-        self._external: dict[_Need, dict[int, _Takers]] = {}
+        self._external: dict[_Need, dict[int, _Recipients]] = {}
         self._sources: list[_Task] = []
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
@@ -408,7 +408,7 @@ class Runner:
         """By rank and number, the tiles of each piece that is not whole yet."""
         self._parts: dict[int, pieces.PartIndex] = {}
         """By rank: those of its latest piece. Readers know by the same object that nothing has changed."""
-        self._waiting: dict[_Arrival, list[tuple[int, dict[int, _Takers]]]] = {}
+        self._waiting: dict[_Arrival, list[tuple[int, dict[int, _Recipients]]]] = {}
         self._retained = Retain(0, [])
 
     def _take_load(self, load: Load, payload: Payload) -> None:
@@ -456,7 +456,7 @@ class Runner:
             if task.kind not in (CALL, ALWAYS, STEPS, PUBLISH, SHARD):
                 task.need = _need_of(task)
                 by_origin = self._external.setdefault(task.need, {})
-                by_origin.setdefault(_origin_of(task), _Takers([])).tasks.append(task)
+                by_origin.setdefault(_origin_of(task), _Recipients([])).tasks.append(task)
             elif not task.inputs:
                 self._sources.append(task)
         listed = [*tasks.values()]
@@ -546,9 +546,9 @@ class Runner:
     def _keep(self, arrival: _Arrival, origin: int, value: Any) -> None:
         self._arrivals.setdefault(arrival, {})[origin] = value
         for number, by_origin in self._waiting.get(arrival, ()):
-            if (takers := by_origin.get(origin)) and (step := self._steps.get(number)):
+            if (recipients := by_origin.get(origin)) and (step := self._steps.get(number)):
                 step.awaited -= arrival[0] == PIECE
-                self._supply(step, takers, value)
+                self._supply(step, recipients, value)
                 if number not in self._runnable:
                     self._wake(step)
 
@@ -558,7 +558,9 @@ class Runner:
         step.ready += self._sources
         for need, by_origin in reversed(self._external.items()):
             if (arrival := self._arrival_for(step, need)) is None:
-                slots = [(task.slot,) for takers in reversed(by_origin.values()) for task in takers.tasks]
+                slots = [
+                    (task.slot,) for recipients in reversed(by_origin.values()) for task in recipients.tasks
+                ]
                 _flow.supply(step.tables, slots, [])
                 continue
             arrived = self._arrivals.get(arrival, {})
@@ -569,17 +571,17 @@ class Runner:
                 step.awaited += missing * (arrival[0] == PIECE)
         self._wake(step)
 
-    def _supply(self, step: _Step, takers: _Takers, arrived: Any) -> None:
-        if takers.tasks[0].kind != PIECE:
-            _flow.supply(step.tables, [(task.slot,) for task in reversed(takers.tasks)], [])
+    def _supply(self, step: _Step, recipients: _Recipients, arrived: Any) -> None:
+        if recipients.tasks[0].kind != PIECE:
+            _flow.supply(step.tables, [(task.slot,) for task in reversed(recipients.tasks)], [])
             return
         parts, payloads = arrived
-        if parts is not takers.parts:
-            rules = [(task, self._view_rule(task, parts, payloads)) for task in reversed(takers.tasks)]
-            takers.parts, takers.rules = parts, [rule for _, rule in rules if rule]
-            takers.others = [task for task, rule in rules if not rule]
-        _flow.supply(step.tables, takers.rules, payloads)
-        for task in takers.others:
+        if parts is not recipients.parts:
+            rules = [(task, self._view_rule(task, parts, payloads)) for task in reversed(recipients.tasks)]
+            recipients.parts, recipients.rules = parts, [rule for _, rule in rules if rule]
+            recipients.others = [task for task, rule in rules if not rule]
+        _flow.supply(step.tables, recipients.rules, payloads)
+        for task in recipients.others:
             view = task.details[0].view(parts, payloads)
             _flow.supply(step.tables, [(task.slot,) if view is None else (task.slot, view)], [])
 

@@ -17,6 +17,8 @@ _LN2_HEAD, _LN2_TAIL = float.fromhex("0x1.62e42feep-1"), float.fromhex("0x1.a39e
 _ROUNDER = 1.5 * 2.0**52
 """Adding it rounds a number to an integer, which is then in the lowest bits."""
 _WIDEST_EXPONENT = 1100.0
+_NEGLIGIBLE = 2.0**-60
+"""The exponential of less is 1, and its powers would be subnormal, which is slow."""
 _FRACTION_BITS, _BIAS = 52, 1023
 _SUBNORMAL_SCALE = 54
 
@@ -47,6 +49,7 @@ class Elementary(Code):
         x = self._where(do("less", x, -_WIDEST_EXPONENT), -_WIDEST_EXPONENT, x)
         n = do("subtract", do("fma", x, log2(e), _ROUNDER), _ROUNDER)
         r = do("add", do("fma", n, -_LN2_HEAD, x), do("fma", n, -_LN2_TAIL, tail))
+        r = self._where(do("less", do("absolute", r), _NEGLIGIBLE), 0.0, r)
         value = self._polynomial(r, [1 / factorial(k) for k in range(14 if dtype == _DOUBLE else 9)])
         # Two factors make up 2 to the n, which may itself be out of range.
         half = do("subtract", do("fma", n, 0.5, _ROUNDER), _ROUNDER)
@@ -85,10 +88,18 @@ class Elementary(Code):
         return self._where(is_usual, value, unusual), do("add", do("subtract", head, value), rest)
 
     def _polynomial(self, x: str, coefficients: Sequence[float]) -> str:
-        value = self._named(coefficients[-1])
-        for coefficient in coefficients[-2::-1]:
-            value = self._do("fma", value, x, coefficient)
-        return value
+        """Horner's rule for the first two terms, which decide the rounding, and pairs for the others.
+
+        Those do not wait for each other.
+        """
+        terms, power = [*map(self._named, coefficients[2:])], x
+        while len(terms) > 1:
+            pairs = [
+                self._do("fma", high, power, low) for low, high in zip(terms[::2], terms[1::2], strict=False)
+            ]
+            terms = pairs + terms[2 * len(pairs) :]
+            power = self._do("multiply", power, power) if len(terms) > 1 else power
+        return self._do("fma", self._do("fma", terms[0], x, coefficients[1]), x, coefficients[0])
 
     def _do(self, function: str, *arguments: str | float) -> str:
         return self._real(function, _DOUBLE, *map(self._named, arguments))

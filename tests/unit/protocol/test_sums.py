@@ -255,7 +255,8 @@ def test_elements_that_are_sent_anyway_replace_no_copy(large):
 @pytest.mark.parametrize(
     ("reduction", "reason"),
     [
-        (lambda f: np.exp(f).sum(axis=VELOCITY), "more than one loop"),
+        (lambda f: np.sin(f).sum(axis=VELOCITY), "more than one loop"),
+        (lambda f: np.exp(f).sum(axis=VELOCITY), "% of the copy"),
         (lambda f: f.map(lambda x: 2 * x, elementwise=True).sum(axis=VELOCITY), "more than one loop"),
         (lambda f: (f * f.lag(1)).sum(axis=VELOCITY), "an earlier step"),
         (lambda f: (f[..., 1:] - f[..., :-1]).sum(axis=VELOCITY), "as a stencil does"),

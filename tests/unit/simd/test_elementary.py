@@ -60,10 +60,30 @@ def test_a_sum_of_them_is_one_pass_of_the_scan(term, reduction, monkeypatch):
     assert any(scans)
 
 
+@pytest.mark.parametrize("exponent", [1.5, 0.7])
+def test_a_difference_that_numpy_makes_zero_is_never_negative_under_a_root(exponent):
+    steps = np.random.default_rng(0).normal(size=(2, 800, 2))
+    sim = Simulation({"x": steps})
+    found, right = (
+        ((r - r.min(axis=2, keepdims=True)) ** exponent).sum(axis=(1, 2))
+        for r in (np.hypot(sim["x"], 0.3), np.hypot(steps, 0.3))
+    )
+    np.testing.assert_allclose(sim.values(found), right, 1e-13)
+
+
+@pytest.mark.parametrize("exponent", [1.5, -1.5, -2, 0.7, -3])
+def test_a_sum_of_powers_has_numpys_infinities_and_nans(exponent):
+    steps = np.broadcast_to(np.array([0, -0.0, np.inf, -np.inf, np.nan, -2, 3])[:, None], (1, 7, 4))
+    sim = Simulation({"x": steps})
+    with np.errstate(all="ignore"):
+        right = (steps**exponent).sum(axis=2)
+    np.testing.assert_allclose(sim.values((sim["x"] ** exponent).sum(axis=2)), right, 1e-15)
+
+
 def test_a_sum_keeps_its_bits_beside_a_maximum_of_the_same_exponential_which_has_numpys():
     steps = np.random.default_rng(0).normal(size=(2, 800, 2))
     x = (sim := Simulation({"x": steps}))["x"]
     total, highest, lowest = (getattr(np.exp(x), name)(axis=2) for name in ("sum", "max", "min"))
-    together = sim.values({"total": total, "highest": highest, "lowest": lowest})
-    np.testing.assert_array_equal([step["total"] for step in together], sim.values(total))
-    np.testing.assert_array_equal([step["highest"] for step in together], np.exp(steps).max(axis=2))
+    together = np.array(sim.values(np.stack([total, highest, lowest], axis=1)))
+    np.testing.assert_array_equal(together[:, 0], sim.values(total))
+    np.testing.assert_array_equal(together[:, 1], np.exp(steps).max(axis=2))

@@ -27,7 +27,7 @@ KEPT_KERNELS = 256
 """The code of the latest is left to the next translator, so a restart or a failover needs no LLVM."""
 
 
-class _Request(NamedTuple):
+class _Order(NamedTuple):
     niceness: int
     nest: Nest
     answer: socket.socket
@@ -62,14 +62,14 @@ def _serve(queue: socket.socket, known: dict[Nest, bytes]) -> None:
     """The least nice executor comes first, so a job waits for at most one kernel of a lower priority."""
     store = multiprocessing.parent_process()
     assert store
-    waiting: list[_Request] = []
+    waiting: list[_Order] = []
     while waiting or wait([queue, store.sentinel], IDLE_S) == [queue]:
         while wait([queue], 0):
             packet, descriptors, *_ = socket.recv_fds(queue, MOST_REQUEST_BYTES, 1)
             if not packet:
                 return
             niceness, nest = pickle.loads(packet)
-            waiting += [_Request(niceness, nest, socket.socket(fileno=number)) for number in descriptors]
+            waiting += [_Order(niceness, nest, socket.socket(fileno=number)) for number in descriptors]
         waiting.sort(key=lambda request: request.niceness)
         _, nest, answer = waiting.pop(0)
         known[nest] = known.pop(nest, b"") or zlib.compress(object_code(nest), 1)

@@ -42,6 +42,8 @@ _SYNONYMS: dict[Any, Any] = {np.fabs: np.absolute, np.positive: np.astype, sprea
 _FILLINGS = (np.zeros_like, False), (np.ones_like, True)
 _LIMITS: dict[str, Any] = {"a_min": np.maximum, "min": np.maximum, "a_max": np.minimum, "max": np.minimum}
 _CONTINUOUS = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative, np.absolute, np.where)
+_NEED_A_SIGN, _CANCELLING = (logarithm, real_power), (np.add, np.subtract)
+"""In `log(r - r.min())`, another rounding of `r` would give a negative number, and so a NaN."""
 _ELEMENTARY: dict[Any, Any] = {np.exp: exponential, np.log: logarithm, np.hypot: hypotenuse}
 _KINDS = "biufc"
 
@@ -81,7 +83,8 @@ def as_terms(x: Any, done: dict[Expression, Expression]) -> Any:
         function, operands = _quicker(x)
         if function is x.function and function not in _CONTINUOUS and not is_cast(x):
             return x
-        operands = [as_terms(given, done) for given in operands]
+        if function not in _NEED_A_SIGN or not any(y.function in _CANCELLING for y in in_order(operands[0])):
+            operands = [as_terms(given, done) for given in operands]
         is_same = function is x.function and not any(map(is_not, operands, x.operands))
         done[x] = x if is_same else Elementwise(function, operands, x.dtype)
     return done[x]
@@ -97,11 +100,23 @@ def _quicker(x: Elementwise) -> tuple[Any, Sequence[Any]]:
         if x.function is not np.power:
             return _ELEMENTARY.get(x.function, x.function), x.operands
         if type(last) in (int, float) and 0 < abs(last) <= MOST_EXPONENT and first.dtype == x.dtype:
+            if abs(last) == 1.5:
+                return _three_halves(first, is_inverse=last < 0)
             if x.dtype.type(last) % 1:
                 return real_power, x.operands
             if last % 2 == 0 and last != 2:
                 return real_power, [Elementwise(np.absolute, [first], x.dtype), last]
     return x.function, x.operands
+
+
+def _three_halves(base: Expression, *, is_inverse: bool) -> tuple[Any, Sequence[Any]]:
+    """The commonest power needs no logarithm. NumPy's is infinite for minus infinity too."""
+    is_lowest = Elementwise(np.equal, [Elementwise(np.negative, [base], base.dtype), np.inf], _BOOL)
+    root = Elementwise(np.sqrt, [Elementwise(np.where, [is_lowest, np.inf, base], base.dtype)], base.dtype)
+    cube = [Elementwise(np.square, [root], base.dtype), Elementwise(np.absolute, [root], base.dtype)]
+    return (
+        (np.divide, [1.0, Elementwise(np.multiply, cube, base.dtype)]) if is_inverse else (np.multiply, cube)
+    )
 
 
 def fits_a_chain(x: Elementwise) -> bool:
