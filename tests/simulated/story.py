@@ -67,7 +67,7 @@ class Story:
 
     @property
     def aborted(self):
-        return self.scheduler.registry.admission.run_state.schedule.aborted
+        return str(self.scheduler.registry.admission.run_state.schedule.aborted)
 
     @property
     def cursors(self):

@@ -145,3 +145,10 @@ def test_no_two_classes_share_a_name():
             if isinstance(node, ast.ClassDef):
                 files[node.name].append(file)
     assert {name: found for name, found in files.items() if len(found) > 1} == {}
+
+
+def test_no_branch_depends_on_how_a_reason_is_worded():
+    """A reason is for people. The one exception only decides whether a line is logged."""
+    worded = re.compile(r"(reason|cause|failure|refusal|aborted|note|remark)\.(starts|ends)with\(")
+    files = [path.relative_to(SOURCE) for path in SOURCE.rglob("*.py") if worded.search(path.read_text())]
+    assert [file.as_posix() for file in files] == ["net/shell.py"]

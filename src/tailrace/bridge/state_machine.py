@@ -25,6 +25,7 @@ from tailrace.protocol.arrays.assembly import PackedDeclaration
 from tailrace.protocol.arrays.declaration import Declaration, as_list
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -41,7 +42,7 @@ Second copies would take about one such time, and the commit waits for the slowe
 class Closing:
     began_at: int
     """The tick at which `close` was called."""
-    failure: str
+    failure: EndReason
     """The error that made the simulation close, if one did."""
     timeout_s: float
 
@@ -423,7 +424,7 @@ class Rank(Machine):
 
     @property
     def _solver_state(self) -> SolverState:
-        failure = self.closing.failure if self.closing else ""
+        failure = self.closing.failure if self.closing else NO_REASON
         return SolverState(
             self.handoff.collected,
             self.promise,

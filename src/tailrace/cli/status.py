@@ -12,7 +12,6 @@ from rich.text import Text
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.text import duration, plain
 from tailrace.dashboard.views.figures import Figure, Row, tables
-from tailrace.protocol.control import endings
 from tailrace.protocol.control.status import Status
 
 if TYPE_CHECKING:
@@ -66,7 +65,7 @@ def show_pool(pool: "Pool", as_json: bool) -> None:
 
 def _member_row(member: "PoolMember") -> tuple[object, ...]:
     run, parameters = member.run, " ".join(f"{name}={value}" for name, value in member.parameters.items())
-    ending = f"its run {endings.describe(run.reason)}" if run and run.reason else ""
+    ending = f"its run {run.end_reason.description}" if run and run.reason else ""
     remark = "; ".join(filter(None, [ending, member.remark]))
     health = member.status and member.status.state
     return member.name, member.state, health, run and run.accepted, run and run.skipped, parameters, remark
@@ -87,7 +86,7 @@ def show(status: Status, as_json: bool) -> None:
 def _remarks(status: Status) -> Iterator[tuple[str, str]]:
     """The lines below the tables, each with its colour."""
     if status.run and status.run.reason:
-        yield f"The run {endings.describe(status.run.reason)}", "red"
+        yield f"The run {status.run.end_reason.description}", "red"
     if status.run and status.run.state == "running":
         if status.run.simulation:
             yield f"Running simulation: {status.run.simulation!r}", ""

@@ -21,6 +21,7 @@ from tailrace.errors import ClusterError
 from tailrace.net.calls import ClusterStopped
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.status import JobStatus
 from tailrace.protocol.state import legs
@@ -92,10 +93,10 @@ def print_results(client: Client, name: str, analyses: list[str], start: int | N
     if failures := output.finish():
         raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
     if end_reason:
-        raise ClusterError(endings.warn_of_results(name, end_reason))
+        raise ClusterError(end_reason.warning(name))
 
 
-def follow(client: Client, name: str, analyses: list[str], start: int | None, output: Printer) -> str:
+def follow(client: Client, name: str, analyses: list[str], start: int | None, output: Printer) -> EndReason:
     """Shows a job's results until it ends. Returns why its last run counts as aborted, if it does."""
     job, status, was_there = _await_analyses(client, name)
     if unknown := set(analyses) - set(job.analyses):
@@ -144,11 +145,11 @@ class _Watch:
         """By job, from the first to its latest replacement: the analyses that have been announced."""
         self._latest = job.id
         """The latest of those jobs that has given a result."""
-        self._end_reasons: dict[int, str] = {}
+        self._end_reasons: dict[int, EndReason] = {}
 
     @property
-    def end_reason(self) -> str:
-        return self._end_reasons.get(self._latest, "")
+    def end_reason(self) -> EndReason:
+        return self._end_reasons.get(self._latest, NO_REASON)
 
     def see(self, event: events.FeedEvent | None) -> None:
         match event:

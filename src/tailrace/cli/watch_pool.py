@@ -77,7 +77,7 @@ class PoolWatch:
                     if job.keep:
                         self._print_rest(job, legs.whole_run(run.id), output, max(0, start or 0))
                     if notifier and run.state != "running":
-                        notifier.see_end(legs.whole_run(run.id), run.reason)
+                        notifier.see_end(legs.whole_run(run.id), run.end_reason)
             if failures := output.finish():
                 self._failed_commands.append(failures)
         except Exception as error:

@@ -17,6 +17,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.schemas import ResultSchema
@@ -51,15 +52,15 @@ class Job(ABC):
     def ending(self) -> endings.RunEnding | None:
         """How the job's run ended, or None so far. A job that was over before its run counts as `closed`."""
         reason = self.end_reason()
-        return None if reason is None else endings.ending_of(reason)
+        return None if reason is None else reason.ending
 
     @property
     def aborted(self) -> str:
         """Why `ending` is `aborted` or `unconfirmed`. Otherwise it is empty."""
-        return self.end_reason() or ""
+        return str(self.end_reason() or "")
 
     @abstractmethod
-    def end_reason(self) -> str | None:
+    def end_reason(self) -> EndReason | None:
         """As `aborted`, but None while the job may still get steps."""
 
     @property

@@ -18,6 +18,7 @@ from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.state.captures import Event, ShardPlan
@@ -33,7 +34,7 @@ class RunJob(Job):
 
     def __init__(self, directory: Directory, entry: JobEntry) -> None:
         super().__init__(directory, entry.name, entry.id)
-        self._entry, self._aborted = entry, ""
+        self._entry, self._aborted = entry, NO_REASON
         self._unended = set(entry.by_name())
         """The analyses that the run's end may still cut short, as far as their readers have seen."""
 
@@ -45,7 +46,7 @@ class RunJob(Job):
     def analyses(self) -> list[str]:
         return list(self._entry.by_name())
 
-    def end_reason(self) -> str | None:
+    def end_reason(self) -> EndReason | None:
         if (entry := self._directory.placement.job(self.id) or self._entry).is_over:
             return endings.graver(self._aborted, entry.aborted)
         if self._aborted or not self._unended:
@@ -121,7 +122,7 @@ class RunJob(Job):
         """Logs a warning if the run was aborted, whose results would otherwise look like a complete run's."""
         if answer.aborted and not self._aborted:
             self._aborted = answer.aborted
-            logger.warning("The run of job %r %s", self.name, endings.describe(answer.aborted))
+            logger.warning("The run of job %r %s", self.name, answer.aborted.description)
         is_end_of_job = answer.end < self._entry.by_name()[analysis].steps.stop
         self._unended = set() if is_end_of_job else self._unended - {analysis}
 

@@ -26,7 +26,6 @@ from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.values import counted
 from tailrace.pool.api import STATUS_PATIENCE_S, Pool, PoolMember
 from tailrace.pool.folder import PoolFolder
-from tailrace.protocol.control import endings
 from tailrace.recording import manifest
 from tailrace.recording.members import MemberRecordings
 
@@ -109,7 +108,7 @@ class RecordedScan:
             series = shown.series.get(chosen or "") if shown else None
             fired = [own.alerts for own in summaries if own.alerts.tone == "bad"]
             run = member.run
-            ending = f"its run {endings.describe(run.reason)}" if run and run.reason else ""
+            ending = f"its run {run.end_reason.description}" if run and run.reason else ""
             views.append(
                 MemberView(
                     member.name,

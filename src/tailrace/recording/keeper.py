@@ -27,7 +27,6 @@ from tailrace.client.recipes.job import RecipeJob
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
-from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.restarts import orphans
@@ -505,10 +504,10 @@ class Keeper:
             if not all(job.is_over for job in jobs):
                 self._name_stalled(run)
             elif reason and until == "closed":
-                news = f"Run {run} {endings.describe(reason)}. Waiting for the simulation to restart."
+                news = f"Run {run} {reason.description}. Waiting for the simulation to restart."
                 self._say(news, logging.INFO)
             else:
-                error = ClusterError(endings.warn_of_results(campaign.name, reason))
+                error = ClusterError(reason.warning(campaign.name))
                 return self._is_recorded(run), error if reason and until == "ended" else None
         if campaign.may_grow:
             return False, None

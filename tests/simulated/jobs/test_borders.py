@@ -8,7 +8,6 @@ import pytest
 
 import tailrace
 from tailrace.client import saving
-from tailrace.protocol.control import endings
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
 from tailrace.scheduler.flow.admission import Admission
@@ -207,7 +206,7 @@ def test_a_rank_that_is_killed_on_its_way_to_the_next_leg_aborts_the_run(story):
     stall_as_the_next_leg_opens(story)
     story.world.kill(story.run.nodes[1])
     assert story.world.run(60, lambda: story._run_state.schedule.aborted)
-    assert endings.ending_of(story._run_state.schedule.aborted) == "aborted"
+    assert story._run_state.schedule.aborted.is_abort
 
 
 def test_a_rank_that_stalls_there_outlives_its_lobby_although_another_simulation_waits(story):

@@ -1,6 +1,5 @@
 """A step that overruns its deadline on one machine alone is tried on another before it fails."""
 
-from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.wire.messages import Died
 from tests.checker.records import Excuses
 from tests.simulated.story import Story
@@ -15,7 +14,7 @@ def hold_a_step(story):
 def overrun(story, step, *workers):
     for node in workers:
         link = node.machine.pipelines.drivers[100].link
-        node.machine.deliver(link, Died(step, f"{OVERRAN} of 1 s", True), b"")
+        node.machine.deliver(link, Died(step, "overran its deadline of 1 s", True), b"")
         story.world.reset(node.ends[link])
     story.world.run(2)
 

@@ -48,7 +48,7 @@ def test_a_rank_that_dies_before_it_has_redistributed_aborts_the_run_and_loses_n
     assert "rank 1 to call redistribute" in run.nodes[0].machine.waiting.reason
     world.kill(run.nodes[1])
     assert world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
-    assert [job.aborted for job in story.placement.jobs] == ["rank 1 vanished"]
+    assert [str(job.aborted) for job in story.placement.jobs] == ["rank 1 vanished"]
     story.check(run, last_step=2)
 
 

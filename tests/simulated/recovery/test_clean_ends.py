@@ -2,7 +2,6 @@
 
 import pytest
 
-from tailrace.protocol.control.endings import ending_of
 from tests.simulated.story import SIZE, Story
 
 
@@ -55,4 +54,4 @@ def test_ranks_with_nothing_pending_close_while_they_reach_only_the_scheduler(cu
             world.reset(end)
     world.run(120, lambda: story.scheduler.registry.admission.run_state.has_ended)
     assert story.scheduler.registry.admission.run_state.has_ended
-    assert ending_of(story.aborted) == ending
+    assert story.scheduler.registry.admission.run_state.schedule.aborted.ending == ending

@@ -60,7 +60,7 @@ def test_a_firewall_around_a_worker_and_some_ranks_ends_no_run(resets):
     world.run(70)
     world.heal(cuts)
     world.run(20)
-    assert [job.aborted for job in story.cluster.scheduler.machine.placement.jobs] == [""]
+    assert [str(job.aborted) for job in story.cluster.scheduler.machine.placement.jobs] == [""]
 
 
 @pytest.mark.parametrize("witness", ["ranks", "a new worker", "the operator"])

@@ -146,7 +146,7 @@ def test_ranks_that_die_before_they_have_reached_a_worker_end_their_run(moment, 
     for node in simulation.nodes[-dying:]:
         world.kill(node)
     assert world.run(2 * RANK_TIMEOUT_S, lambda: registry.may_make_way())
-    assert "vanished" in registry.admission.run_state.schedule.aborted
+    assert "vanished" in registry.admission.run_state.schedule.aborted.text
 
 
 @pytest.mark.parametrize("moment", ["sealed", "directed"])

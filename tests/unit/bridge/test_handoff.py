@@ -9,6 +9,7 @@ import pytest
 
 import tailrace
 from tailrace.bridge.handoff import Handoff
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.run_state import Offer, Schedule
 from tailrace.protocol.wire import messages as m
 from tests.unit.bridge.test_rank import CORNER, VALUES, WHOLE, Driven
@@ -89,7 +90,9 @@ def test_a_rank_votes_for_just_the_offers_that_its_put_has_copied_the_step_for()
     assert at_every_line(race) == {0, 1, 2}
 
 
-@pytest.mark.parametrize("ending", [m.Route(2, None), Schedule(admitted=[0], aborted="a rank has died")])
+@pytest.mark.parametrize(
+    "ending", [m.Route(2, None), Schedule(admitted=[0], aborted=EndReason("aborted", "a rank has died"))]
+)
 def test_a_promised_step_that_is_put_as_the_run_ends_stays_pending_and_spares_the_end_marker(ending):
     def race(line):
         driven, puts = Driven(), []

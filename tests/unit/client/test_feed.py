@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.client.feed import events
 from tailrace.client.feed.state_machine import JobFeed
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, KeptTranscript, Span
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement, Watermark
@@ -88,7 +89,10 @@ def described(event):
 def test_a_dict_gives_its_results_and_ends_with_the_reason_that_its_coordinator_knows():
     reader, only = Reader(job=10), program(10, "a", job=10)
     assert reader.see([DICT], only) == ["10 began a with x"]
-    assert reader.hear(10, [0, 1], ended=True, aborted="it blew up") == ["a:0 ok", "a:1 ok"]
+    assert reader.hear(10, [0, 1], ended=True, aborted=EndReason("aborted", "it blew up")) == [
+        "a:0 ok",
+        "a:1 ok",
+    ]
     assert reader.feed.wants_placement and not reader.feed.has_ended
     assert reader.see([DICT], only) == ["10 ended it blew up"] and reader.feed.has_ended
 
@@ -203,7 +207,7 @@ def test_a_name_is_followed_to_its_replacement(joins_jobs, polled):
     reader = Reader(follows_name=True, joins_jobs=joins_jobs)
     stopped = recipe(job=7, ending="cancelled")
     reader.see([stopped, recipe(Span(0, Leg("a"), 0, job=10))], program(10, "a"))
-    jobs = [stopped, recipe(Span(0, Leg("a"), 0, 1, 10, ending=""), ending="replaced")]
+    jobs = [stopped, recipe(Span(0, Leg("a"), 0, 1, 10, ending=NO_REASON), ending="replaced")]
     placement = (
         [*jobs, recipe(Span(0, Leg("a"), 1, job=20), job=NEW)],
         program(10, "a"),
@@ -261,7 +265,7 @@ def test_a_job_that_another_cluster_does_not_list_is_forgotten_but_not_by_a_sche
 
 def test_a_job_that_is_refused_for_its_last_leg_ends_with_that_reason():
     reader = Reader()
-    spans = [Span(0, Leg("a"), 0, 1, 10), Span(1, Leg("a", 1), 1, 2, refusal="no room", ending="")]
+    spans = [Span(0, Leg("a"), 0, 1, 10), Span(1, Leg("a", 1), 1, 2, refusal="no room", ending=NO_REASON)]
     placement = [recipe(*spans, ending="finished")], program(10, "a")
     reader.see(*placement)
     *results, ended = reader.hear(10, [0], ended=True)

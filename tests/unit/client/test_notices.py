@@ -8,6 +8,7 @@ from tailrace.analyses.values import Alert
 from tailrace.cli.notify.notices import Notices
 from tailrace.cli.options import parse_duration
 from tailrace.client import Result
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.status import AnalysisStatus, JobStatus, RunStatus, Status, WorkerStatus
 
@@ -94,9 +95,10 @@ def test_a_failover_is_no_news_and_a_lost_cluster_is_no_stall(notices):
 
 
 def test_each_end_is_told_once_even_if_no_status_showed_its_run(notices):
-    notices.see_status(status("old", state="ended"), job(), {"older": "it died"}, 0)
-    notices.see_status(status("c", state="ended"), job(), {"old": "", "a": "it died", "b": ""}, 1)
-    notices.see_status(status("c", state="ended"), job(), {"a": "it died", "b": "", "c": ""}, 2)
+    died, closed = EndReason("aborted", "it died"), NO_REASON
+    notices.see_status(status("old", state="ended"), job(), {"older": died}, 0)
+    notices.see_status(status("c", state="ended"), job(), {"old": closed, "a": died, "b": closed}, 1)
+    notices.see_status(status("c", state="ended"), job(), {"a": died, "b": closed, "c": closed}, 2)
     notices.see_stop(3)
     events = [(notice["event"], notice["run"], notice["reason"]) for notice in notices.take(math.inf)]
     assert events == [("aborted", "a", "it died"), ("closed", "b", ""), ("closed", "c", "")]

@@ -13,6 +13,7 @@ from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.catch_up import next_held_step
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
@@ -40,7 +41,7 @@ class SolverState(NamedTuple):
     position: int
     promise: Promise
     phase: m.RankPhase
-    failure: str
+    failure: EndReason
     stall_s: float
     awaits_commit: bool
 

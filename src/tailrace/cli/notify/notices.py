@@ -7,6 +7,7 @@ from typing import Any, Literal, TypeAlias
 
 from tailrace.analyses.values import alerts_in
 from tailrace.client import Result
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.status import JobStatus, RunStatus, Status
 from tailrace.protocol.state import legs
 
@@ -34,8 +35,8 @@ class Notices:
     def __init__(self, job: str, quiet_s: float, now: float, *, has_history: bool) -> None:
         """With `has_history`, runs that have ended before the first status are no news."""
         self._job, self._quiet_s, self._has_history = job, quiet_s, has_history
-        self.endings: dict[str, str] = {}
-        """By run, for those whose end it has told: the reason, which is empty for a closed one."""
+        self.endings: dict[str, EndReason] = {}
+        """By run, for those whose end it has told: the reason, which is false for a closed one."""
         self._earlier_runs: set[str] = set()
         self._run = ""
         self._step, self._stepped_at, self._served_at = -1, now, now
@@ -60,13 +61,13 @@ class Notices:
             self._tell("blind", run, now, f"{result.status}: {result.reason}", **details)
 
     def see_status(
-        self, status: Status, job: JobStatus | None, earlier: Mapping[str, str], now: float
+        self, status: Status, job: JobStatus | None, earlier: Mapping[str, EndReason], now: float
     ) -> None:
         """`earlier` has the reasons of the job's runs, since one may come and go between two looks."""
         run = status.run
         present = legs.whole_run(run.id) if run else ""
         endings = {name: reason for name, reason in earlier.items() if name != present}
-        endings |= {present: run.reason} if run and run.state != "running" else {}
+        endings |= {present: run.end_reason} if run and run.state != "running" else {}
         if self._has_history:
             self._earlier_runs, self._has_history = set(endings), False
         for name, reason in endings.items():
@@ -79,10 +80,10 @@ class Notices:
         self._served_at = now
         self._note(self._troubles(status, run, job, now) if run and run.state == "running" else {}, now)
 
-    def see_end(self, run: str, reason: str, now: float) -> None:
+    def see_end(self, run: str, reason: EndReason, now: float) -> None:
         if run not in self.endings and run not in self._earlier_runs:
             self.endings[run] = reason
-            self._tell("aborted" if reason else "closed", run, now, reason)
+            self._tell("aborted" if reason else "closed", run, now, reason.text)
 
     def see_silence(self, reason: str, now: float) -> None:
         """The cluster has given no status, so nothing is known of the run's steps."""

@@ -17,6 +17,7 @@ from tailrace.client import Client, Result
 from tailrace.client.feed import listings
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import ClusterError
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.status import JobStatus
 
@@ -65,7 +66,7 @@ class Notifier:
         self._send([])
 
     @property
-    def endings(self) -> list[str]:
+    def endings(self) -> list[EndReason]:
         """The reasons of the runs whose end it has told."""
         with self._lock:
             return [*self._notices.endings.values()]
@@ -73,7 +74,7 @@ class Notifier:
     def see_result(self, analysis: str, result: Result, has_fired: bool) -> None:
         self._see(lambda now: self._notices.see_result(analysis, result, has_fired, now))
 
-    def see_end(self, run: str, reason: str) -> None:
+    def see_end(self, run: str, reason: EndReason) -> None:
         self._see(lambda now: self._notices.see_end(run, reason, now))
 
     def see_stop(self, placement: Placement) -> None:
@@ -103,7 +104,7 @@ class Notifier:
         earlier = self._endings_in(self._client.directory.placement)
         self._see(lambda now: self._notices.see_status(status, job, earlier, now))
 
-    def _endings_in(self, placement: Placement) -> dict[str, str]:
+    def _endings_in(self, placement: Placement) -> dict[str, EndReason]:
         versions = (listing for listing in listings.submitted(placement) if listing.name == self._job)
         return {run: reason for listing in versions for run, reason in listing.run_endings.items()}
 

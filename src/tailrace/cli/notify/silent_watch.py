@@ -11,7 +11,7 @@ from tailrace.cli.watch import POLL_S, Printer, follow
 from tailrace.client import Client
 from tailrace.errors import ClusterError
 from tailrace.net.calls import ClusterStopped
-from tailrace.protocol.control import endings
+from tailrace.protocol.control.endings import NO_REASON
 from tailrace.protocol.state import legs
 from tailrace.recording import Until
 
@@ -39,10 +39,10 @@ class SilentWatch(threading.Thread):
         """Returns or raises when a recorder would."""
         while self.is_alive():
             reasons = self._notifier.endings if until != "cancelled" else []
-            if "" in reasons or (reasons and until == "stopped"):
+            if NO_REASON in reasons or (reasons and until == "stopped"):
                 return
             if reasons and until == "ended":
-                raise ClusterError(endings.warn_of_results(self._job, reasons[0]))
+                raise ClusterError(reasons[0].warning(self._job))
             self.join(POLL_S)
         if self._error:
             raise self._error

@@ -5,6 +5,7 @@ from typing import TypeAlias
 
 from tailrace.client.feed.sections import Section
 from tailrace.client.result import Result
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.state.legs import Leg
 
 
@@ -84,8 +85,8 @@ class JobEnded:
     """The job has given all that it ever will."""
 
     job: int
-    reason: str
-    """Why its last run was aborted or is unconfirmed, if it was. See `protocol/control/endings.py`."""
+    reason: EndReason
+    """That of its last run."""
     is_forgotten: bool = False
     """The cluster dropped the job before it was read to its end, or another cluster has taken its place."""
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from tailrace.errors import JobRefused
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Pipeline, Placement
@@ -148,8 +149,8 @@ class Listing:
         """The program that can tell how the job's latest run has ended, if there is one."""
         return self.programs.get(self._last_served.job) if self._last_served else None
 
-    def end_reason(self, of_program: str | None) -> str | None:
-        """Why its latest run was cut short. It is empty for a closed run, and None until the run's end.
+    def end_reason(self, of_program: EndReason | None) -> EndReason | None:
+        """Why its latest run was cut short. It is false for a closed run, and None until the run's end.
 
         `of_program` is the same for `last_program`, whose coordinators know it before the placement does.
         """
@@ -157,10 +158,12 @@ class Listing:
             return None
         if (reason := of_program if self.last_program else span.ending) is None:
             return None
-        return endings.graver(reason, span.refusal and endings.refused_from(span.first, span.refusal))
+        return (
+            endings.graver(reason, endings.refused_from(span.first, span.refusal)) if span.refusal else reason
+        )
 
     @property
-    def run_endings(self) -> dict[str, str]:
+    def run_endings(self) -> dict[str, EndReason]:
         """By whole run, the reasons of those that have ended. Stopping the job ends no run."""
         spans = self.spans[:-1] if self.was_stopped else self.spans
         last = {span.run.whole_run: span.ending for span in spans}

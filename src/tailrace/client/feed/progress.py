@@ -6,6 +6,7 @@ A recorder needs this beside the results, to know when there are new states to s
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.legs import NO_LEG, Leg
@@ -43,7 +44,7 @@ class RunProgress:
         self._run_state = RunState()
         self._awaited: set[int] = set()
         """The run's later checkpoints."""
-        self._aborted: dict[str, str] = {}
+        self._aborted: dict[str, EndReason] = {}
         """The reason of each whole run that was seen to end without being closed."""
 
     def see(self, placement: Placement, root: WorkerStats | None, programs: Iterable[JobEntry]) -> None:
@@ -72,8 +73,8 @@ class RunProgress:
         """It answers for the whole run that a leg belongs to."""
         return not run.is_same_run(self.run) or self._run_state.has_ended
 
-    def why_aborted(self, run: Leg) -> str:
-        return self._aborted.get(run.whole_run, "")
+    def why_aborted(self, run: Leg) -> EndReason:
+        return self._aborted.get(run.whole_run, NO_REASON)
 
     def of(self, pipeline: Pipeline) -> Headway:
         run_state = self._run_state

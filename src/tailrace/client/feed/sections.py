@@ -9,6 +9,7 @@ from typing import Self, TypeAlias
 from tailrace.client.feed.listings import RunRefusal
 from tailrace.client.result import Result
 from tailrace.errors import CaptureLost
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import FOREVER, ResultStatus, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement, Watermark
 from tailrace.protocol.state.captures import Event
@@ -59,7 +60,7 @@ class Section:
     """Whether a later section of its analysis has already given something."""
     backlog_end: int | None = None
     """The step before which its results were already published when its coordinator first answered."""
-    aborted: str = ""
+    aborted: EndReason = NO_REASON
     """Why its run was cut short, if its coordinator has said so."""
     _ready: deque[tuple[m.Record, Payload]] = field(default_factory=deque, init=False, repr=False)
 

@@ -20,6 +20,7 @@ from tailrace.client.feed.events import FeedEvent
 from tailrace.client.feed.listings import Listing, RunRefusal
 from tailrace.client.feed.sections import Section, ValueOf, lacks_next_leg
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.job_records import Span
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Placement
@@ -408,12 +409,12 @@ def _has_all_steps(job: _Followed, analysis: str) -> bool:
     return section.is_done and not section.steps.between(max(0, section.step))
 
 
-def _end_reason(job: _Followed) -> str:
+def _end_reason(job: _Followed) -> EndReason:
     if job.listing is None:
-        return ""
+        return NO_REASON
     program = job.listing.last_program
-    reason = program.aborted if program else ""
+    reason = program.aborted if program else NO_REASON
     for section in job.latest.values():
         if program and section.program and section.program.id == program.id:
             reason = endings.graver(section.aborted, reason)
-    return job.listing.end_reason(reason) or ""
+    return job.listing.end_reason(reason) or NO_REASON

@@ -16,6 +16,7 @@ from tailrace.errors import CaptureLost, ClusterError
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.state.legs import Leg
 
 if TYPE_CHECKING:
@@ -97,7 +98,7 @@ class SubmittedJob(Job):
             raise listing.refusal.error(self.name)
         raise ClusterError(f"the cluster no longer retains run {run} of job {self.name!r}")
 
-    def end_reason(self) -> str | None:
+    def end_reason(self) -> EndReason | None:
         self.refresh()
         while True:
             last = (listing := self.listing()).last_program

@@ -242,11 +242,12 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
         earlier.accepted + run_state.accepted,
         earlier.skipped + run_state.skipped,
         stall_s,
-        schedule.aborted,
+        str(schedule.aborted),
         earlier.first_step,
         run.started,
         period_s,
         run.simulation,
+        is_unconfirmed=schedule.aborted.ending == "unconfirmed",
     )
 
 

@@ -8,7 +8,6 @@ from msgspec import Struct
 from tailrace.dashboard.model.pace import RunPace
 from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.views.values import counted, peak_at
-from tailrace.protocol.control import endings
 from tailrace.protocol.control.status import JobStatus, RunStatus, Status
 
 WATCHED_RESULTS = 10
@@ -144,8 +143,7 @@ def banner(
         return Condition("Alerts unknown", "warning", " · ".join(blind))
     stopped = " · ".join(listed(lambda panel, condition: panel.alerts and condition.tone == "neutral"))
     if run and run.state == "aborted":
-        is_certain = endings.ending_of(run.reason) != "unconfirmed"
-        title = "The run was aborted" if is_certain else "The run has no confirmed end"
+        title = "The run has no confirmed end" if run.is_unconfirmed else "The run was aborted"
         return Condition(title, "warning", " · ".join(filter(None, [run.reason, stopped])))
     if over:
         return Condition("The run has ended", "neutral", stopped)

@@ -2,34 +2,67 @@
 
 A run is `closed` if every rank said so. It is `aborted` if a rank reported a failure, or died while its
 machine was in reach. Anything else is `unconfirmed`: a rank exited with its bridge open, or went away where
-its last words could not be heard. The cluster treats that like an abort, so both travel as one text, the
-reason. That of an unconfirmed end begins with `MAY_BE_COMPLETE`, and a closed run has none.
+its last words could not be heard. The cluster treats that like an abort, so both travel as an `EndReason`.
 """
 
 from typing import Literal, TypeAlias
 
+from msgspec import Struct
+
 RunEnding: TypeAlias = Literal["closed", "aborted", "unconfirmed"]
 
-MAY_BE_COMPLETE = "the run may be complete, but "
-_EXITED = "exited without closing its bridge"
+
+class EndReason(Struct, frozen=True, array_like=True, gc=False):
+    """Why a run was not closed. `NO_REASON` is false, and stands for a run that is open or was closed."""
+
+    ending: RunEnding
+    text: str = ""
+    exit: str = ""
+    """If the end is unconfirmed since a rank has exited with its bridge open: that fact, in words."""
+
+    def __bool__(self) -> bool:
+        return self.ending != "closed"
+
+    def __str__(self) -> str:
+        return self.text
+
+    @property
+    def may_go_on(self) -> bool:
+        """Whether the ranks have only fallen silent, and so may still put steps and write checkpoints."""
+        return self.ending == "unconfirmed" and not self.exit
+
+    @property
+    def is_abort(self) -> bool:
+        return self.ending == "aborted"
+
+    @property
+    def description(self) -> str:
+        """Completes a sentence whose subject is the run."""
+        return f"{'was aborted' if self.is_abort else 'has no confirmed end'}: {self}"
+
+    def warning(self, job_name: str) -> str:
+        """The error of a command that has followed a job to the end of such a run."""
+        verb = "stop" if self.is_abort else "may stop"
+        return f"the results of job {job_name!r} {verb} short, because its run {self.description}"
 
 
-def ending_of(reason: str) -> RunEnding:
-    if not reason:
-        return "closed"
-    return "unconfirmed" if reason.startswith(MAY_BE_COMPLETE) else "aborted"
+NO_REASON = EndReason("closed")
+LEFT_BEHIND = EndReason(
+    "aborted",
+    "the ranks redistributed their blocks while this job was on its way to the workers: submit it again",
+)
+"""The reason of a job that ends at a redistribution, although its run goes on."""
 
 
-def may_go_on(reason: str) -> bool:
-    """Whether the ranks have only fallen silent, and so may still put steps and write checkpoints."""
-    return ending_of(reason) == "unconfirmed" and not reason.endswith(_EXITED)
+def unconfirmed(cause: str, exit: str) -> EndReason:
+    return EndReason("unconfirmed", f"the run may be complete, but {cause}", exit)
 
 
-def last_words(rank: int, failure: str | None) -> str:
+def last_words(rank: int, failure: str | None) -> EndReason:
     """The reason that a rank gives as it leaves. `failure` is None if it cannot tell whether it failed."""
     if failure is None:
-        return f"{MAY_BE_COMPLETE}rank {rank} {_EXITED}"
-    return failure and f"rank {rank} failed: {failure}"
+        return unconfirmed(cause := f"rank {rank} exited without closing its bridge", cause)
+    return EndReason("aborted", f"rank {rank} failed: {failure}") if failure else NO_REASON
 
 
 def unstated_step(step: int) -> str:
@@ -40,34 +73,15 @@ def unstated_step(step: int) -> str:
     )
 
 
-LEFT_BEHIND = (
-    "the ranks redistributed their blocks while this job was on its way to the workers: submit it again"
-)
-"""The reason of a job that ends at a redistribution, although its run goes on."""
-
-
-def refused_from(step: int, refusal: str) -> str:
+def refused_from(step: int, refusal: str) -> EndReason:
     """The reason of a job that was refused for the last leg of its run."""
-    return f"the ranks redistributed their blocks before step {step}, and the job was refused: {refusal}"
+    cause = f"the ranks redistributed their blocks before step {step}, and the job was refused: {refusal}"
+    return EndReason("aborted", cause)
 
 
-def graver(first: str, second: str) -> str:
+def graver(first: EndReason, second: EndReason) -> EndReason:
     """The first of two reasons counts, unless only the second shows that the run was cut short."""
-    if ending_of(second) == "aborted" and ending_of(first) != "aborted":
-        return second
-    return first or second
-
-
-def describe(reason: str) -> str:
-    """Completes a sentence whose subject is a run that was not closed."""
-    verb = "was aborted" if ending_of(reason) == "aborted" else "has no confirmed end"
-    return f"{verb}: {reason}"
-
-
-def warn_of_results(job_name: str, reason: str) -> str:
-    """The error of a command that has followed a job to the end of such a run."""
-    verb = "stop" if ending_of(reason) == "aborted" else "may stop"
-    return f"the results of job {job_name!r} {verb} short, because its run {describe(reason)}"
+    return second if second.is_abort and not first.is_abort else first or second
 
 
 def of_replaced_cluster(job_name: str) -> str:

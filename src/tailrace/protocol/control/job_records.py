@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import History, Snapshot, surviving, surviving_in
@@ -36,8 +37,8 @@ class Span(Struct, frozen=True, array_like=True):
     """The program that gives the results. Without one the steps are `skipped`."""
     refusal: str = ""
     """Why it has no program, if the job was refused."""
-    ending: str | None = None
-    """If the run or the job has ended with it: the reason, as in `endings`."""
+    ending: EndReason | None = None
+    """It is set if the run or the job has ended with it."""
     left_out: tuple[str, ...] = ()
     """The analyses whose states wait for a later leg, since they did not fit or could not be built."""
     ran_from: tuple[tuple[str, int], ...] = ()

@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, KeptTranscript
 from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
 from tailrace.protocol.state.captures import CaptureIndex, Room
@@ -254,7 +255,7 @@ class JobEntry(Struct, frozen=True, omit_defaults=True):
     """The revision of the placement that last changed its state."""
     replaces: int | None = None
     """The job that ends where this one starts."""
-    aborted: str = ""
+    aborted: EndReason = NO_REASON
     """Why its run was aborted, once the job is over."""
     order: list[str] = []
     """As in `JobSpec`."""

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.control import endings, room_votes
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.room_votes import RoomVotes
@@ -33,7 +34,7 @@ class RankSummary(Struct, frozen=True, array_like=True):
     """Some of the ranks whose machines have closed their control links without an end marker."""
     gone: frozenset[int] = frozenset()
     """Some of the ranks that are known to be dead, or were given up."""
-    failure: str = ""
+    failure: EndReason = NO_REASON
     """What a rank said as it left without a clean close."""
     crashed: bool = False
     """Some rank's machine closed its link while in reach, so an end marker would have arrived."""
@@ -49,19 +50,20 @@ class RankSummary(Struct, frozen=True, array_like=True):
             crashed=self.crashed or other.crashed,
         )
 
-    def why_not_closed(self, first_disconnected: frozenset[int]) -> str:
-        """The run's reason, as in `endings`, given the ranks whose links were the first to close.
+    def why_not_closed(self, first_disconnected: frozenset[int]) -> EndReason:
+        """The run's reason, given the ranks whose links were the first to close.
 
         One rank's death often makes the others fail or be killed, so the first sign of trouble counts.
         """
-        has_failed = endings.ending_of(self.failure) == "aborted"
+        has_failed = self.failure.is_abort
         if self.gone or (has_failed and first_disconnected):
-            reason = f"{name_ranks(first_disconnected or self.gone)} vanished"
-            if self.failure and not has_failed:
-                reason += f", and {self.failure.removeprefix(endings.MAY_BE_COMPLETE)}"
-            return reason if self.crashed or has_failed else endings.MAY_BE_COMPLETE + reason
+            cause = f"{name_ranks(first_disconnected or self.gone)} vanished"
+            cause += f", and {self.failure.exit}" if self.failure.exit else ""
+            if self.crashed or has_failed:
+                return EndReason("aborted", cause)
+            return endings.unconfirmed(cause, self.failure.exit)
         # A reason stops all ranks. One that has merely exited must not cost the slower ones their last steps.
-        return self.failure if has_failed or not self.putting else ""
+        return self.failure if has_failed or not self.putting else NO_REASON
 
 
 class Votes(Struct, frozen=True, array_like=True):

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Live, Pipeline, Watermark
 from tailrace.protocol.control.steering import Numbers
@@ -28,6 +29,8 @@ class Skip(NamedTuple):
     start: int
     stop: int
     reason: str
+    is_awaiting: bool = False
+    """Whether the pipeline was suspended since it waited for workers."""
 
 
 class GivenUp(IntEnum):
@@ -111,8 +114,8 @@ class Schedule(Message):
     """Those of them that only suspended pipelines have yet to commit."""
     kept: list[int] = []
     """The leased steps that will soon expire. A rank keeps their second copy, to save the traffic."""
-    aborted: str = ""
-    """Why the run was aborted, or why its end is unconfirmed. See `endings`."""
+    aborted: EndReason = NO_REASON
+    """Why the run was aborted, or why its end is unconfirmed."""
     unknown_before: int = 0
     """The verdicts before this step were lost with the workers that knew them.
 

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from tailrace.protocol.control.endings import NO_REASON, EndReason, RunEnding
 from tailrace.protocol.control.jobs import Steps
 
 NAMED_WORKERS = 4
@@ -104,6 +105,13 @@ class RunStatus(Struct, frozen=True):
     """The usual time between its latest steps, or 0 until that is known."""
     simulation: str = ""
     """The simulation's name, if it has one."""
+    is_unconfirmed: bool = False
+    """Whether it counts as aborted only because its end is not confirmed."""
+
+    @property
+    def end_reason(self) -> EndReason:
+        ending: RunEnding = "unconfirmed" if self.is_unconfirmed else "aborted"
+        return EndReason(ending, self.reason) if self.reason else NO_REASON
 
     @property
     def steps_put(self) -> int:

@@ -19,8 +19,6 @@ NOTICEABLE_S = 1.0
 """While a stage has headroom, a shorter delay than this is no reason to move work."""
 HUNG_S = 10.0
 """No task counts as hung sooner than this."""
-OVERRAN = "overran its deadline"
-"""How the cause of an executor's death begins if it was killed for taking too long."""
 
 
 class Timing(Struct, frozen=True, array_like=True):

@@ -228,11 +228,6 @@ class Admission:
         if is_retiring != self.run_state.is_retiring:
             self._run_state = replace(self.run_state, is_retiring=is_retiring)
 
-    def abort(self, reason: str) -> None:
-        schedule = self.run_state.schedule
-        aborted = endings.graver(schedule.aborted, reason)
-        self._run_state = replace(self.run_state, schedule=replace(schedule, aborted=aborted))
-
     def end_leg(self) -> None:
         self._run_state = replace(self.run_state, end=self.run_state.schedule.reached)
 

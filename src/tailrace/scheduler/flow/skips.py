@@ -38,8 +38,8 @@ def why_suspended(pipeline: Pipeline, cursor: Cursor, *, is_stuck: bool) -> str:
     """One that waited for workers stays suspended until it commits. That is no hang, unless a task sticks."""
     if cursor.is_held_up:
         return UNREAD if pipeline.readers else UNRECORDED
-    latest = cursor.skips[-1].reason if cursor.skips else ""
-    return pipeline.left_out or (latest if latest.startswith(AWAITING) and not is_stuck else SUSPENDED)
+    awaiting = (skip.reason for skip in cursor.skips[-1:] if skip.is_awaiting and not is_stuck)
+    return pipeline.left_out or next(awaiting, SUSPENDED)
 
 
 class Reasons:
@@ -140,7 +140,7 @@ class Reasons:
                 if missed:
                     reason = self._why(min(missed), pipeline, job.priority, cursor)
                     reason = GAVE_WAY if reason == LATE_OFFER and min(missed) in gave_way else reason
-                    skip = Skip(min(missed), max(missed) + 1, reason)
+                    skip = Skip(min(missed), max(missed) + 1, reason, cursor.suspended and bool(self.awaited))
                     cursors[pipeline.id] = replace(cursor, skips=with_skip(cursor.skips, skip))
                     # A slow rank may decline an old step long after the fastest has skipped later ones.
                     latest = latest if latest and latest.stop > skip.stop else skip
@@ -161,7 +161,8 @@ class Reasons:
 def with_skip(skips: Sequence[Skip], new: Skip, most: int = MOST_REASONS) -> list[Skip]:
     """Appends a skip. Beyond `most` entries, the two oldest merge under the longer one's reason."""
     if skips and skips[-1].reason == new.reason:
-        return [*skips[:-1], Skip(min(skips[-1].start, new.start), max(skips[-1].stop, new.stop), new.reason)]
+        last = skips[-1]
+        return [*skips[:-1], last._replace(start=min(last.start, new.start), stop=max(last.stop, new.stop))]
     if len(skips) >= most:
         longer = max(skips[1], skips[0], key=lambda skip: skip.stop - skip.start)
         start, stop = min(skips[0].start, skips[1].start), max(skips[0].stop, skips[1].stop)

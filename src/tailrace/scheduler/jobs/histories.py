@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control import endings, job_records
+from tailrace.protocol.control import job_records
 from tailrace.protocol.control.job_records import JobVersion, Span
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
@@ -223,9 +223,7 @@ class Histories:
     def _have_ranks_stopped(self) -> bool:
         """Whether the ranks of the present run will put no further step, in this leg or in any other."""
         progress, run_state = self._registry.admission.progress, self._registry.admission.run_state
-        return not (
-            progress is None or progress.ranks.putting or endings.may_go_on(run_state.schedule.aborted)
-        )
+        return not (progress is None or progress.ranks.putting or run_state.schedule.aborted.may_go_on)
 
     def prune(self, version: JobVersion) -> None:
         """Drops the states that no restart can want any more."""

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol.control import steering
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.job_records import JobRecord, KeptTranscript, Reserved
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
@@ -224,7 +225,7 @@ class JobRegistry:
             self.documents[kept.document] = spec.transcript
         return kept
 
-    def leave_behind(self, job: JobEntry, reason: str) -> None:
+    def leave_behind(self, job: JobEntry, reason: EndReason) -> None:
         """Ends a job with the present leg, although it asks for later steps."""
         if not self.has_started(job):
             self._end(job, "finished", [Watermark()] * len(job.pipelines))
@@ -422,7 +423,7 @@ class JobRegistry:
             ended = Ended(first, watermark.step)
             pipelines.append(replace(pipeline, resume=watermark, phase=ended))
         self.specs.pop(job.id, None)
-        aborted = run_state.schedule.aborted if state == "finished" and self.ended else ""
+        aborted = run_state.schedule.aborted if state == "finished" and self.ended else NO_REASON
         aborted = job.aborted if job.pipelines[0].draining else aborted
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 

@@ -156,7 +156,7 @@ class RequestHandler:
             return m.Reply(refusal) if refusal else None
         if job.is_over and job.aborted == endings.LEFT_BEHIND:
             registry.discard(job.id)  # The client builds it for the new blocks, and submits that.
-            return m.Reply(job.aborted)
+            return m.Reply(str(job.aborted))
         if (progress := self._progress_since(job)) is None or registry.may_yet_be_blocked(job):
             return None
         ids = {pipeline.id for pipeline in job.pipelines}

@@ -16,7 +16,6 @@ from tailrace.errors import ClusterError
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity, Work
 from tailrace.net.threads import ThreadPool
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
-from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import Died
 from tailrace.worker.execution import descendants, starting
@@ -194,11 +193,11 @@ class Executor:
         if self._deadline_s is not None and (step := self._activity.step()) != IDLE:
             deadline_s = max(self._deadline_s, LOAD_DEADLINE_S) if step == LOADING else self._deadline_s
             if self._activity.spent_ticks() * TICK_S > deadline_s:
-                self.kill(f"{OVERRAN} of {deadline_s:g} s", final=True)
+                self.kill(f"overran its deadline of {deadline_s:g} s", has_overrun=True)
 
-    def kill(self, cause: str = "", *, final: bool = False) -> Died:
+    def kill(self, cause: str = "", *, has_overrun: bool = False) -> Died:
         step = self._activity.step()
-        self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
+        self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, has_overrun)
         if self._handle:
             # Itself first: it would take a child's death for the child's answer, and finish the step.
             children = descendants.of(self._handle.pid) if self._may_be_running() else ()

@@ -478,7 +478,7 @@ class HelperManager:
 def _most_tries(order: cm.Order, death: m.Died) -> int:
     """A running job ends, with its states, if it cannot be compiled for the run's next leg."""
     has_state = isinstance(order, cm.Resume) or (isinstance(order, cm.Compile) and bool(order.transcript))
-    return TRIES_FOR_A_STATE if has_state and not death.final else TRIES
+    return TRIES_FOR_A_STATE if has_state and not death.has_overrun else TRIES
 
 
 def _key(ask: cm.AskState) -> m.Key:

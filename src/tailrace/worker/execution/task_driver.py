@@ -16,7 +16,6 @@ from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, ResultStat
 from tailrace.protocol.control.placement import PEEK_PRIORITY, RECALLING, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
-from tailrace.protocol.control.step_timings import OVERRAN
 from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import ENGINE, TICK_S, Link, Machine, Message, Payload
 from tailrace.protocol.wire import messages as m
@@ -296,13 +295,13 @@ class TaskDriver:
 
     def died(self, death: m.Died) -> None:
         """Handles the executor's death. A step gets a second try, in case the cause lay elsewhere."""
-        if death.step is not None and death.cause.startswith(OVERRAN):
+        if death.step is not None and death.has_overrun:
             if self._first_overran_at is None:
                 self._first_overran_at = self._machine.ticks
             self.overrunning_s = (self._machine.ticks - self._first_overran_at) * TICK_S
         self._crashes[death.step] += 1
         between_tasks = death.step is None and self.loaded
-        if not death.final and self._crashes[death.step] < TRIES + between_tasks:
+        if not death.has_overrun and self._crashes[death.step] < TRIES + between_tasks:
             return
         del self._crashes[death.step]
         if not self.loaded:
@@ -313,7 +312,7 @@ class TaskDriver:
         open_steps = [step for step in self._windows if step < reached and step not in self._finished]
         for step in open_steps[:1] if death.step is None else [death.step]:
             self._values.pop(step, None)
-            if death.cause.startswith(OVERRAN) and self._may_move(step):
+            if death.has_overrun and self._may_move(step):
                 self.overruns[step] = f"the analysis {death.cause}"
                 self._finished.add(step)
             else:

@@ -7,6 +7,7 @@ complaints about the old one, so that the scheduler hears one message and not on
 
 from collections import Counter, defaultdict
 
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -24,7 +25,7 @@ class ControlLinks:
         self._closed: set[tuple[str, int]] = set()
         self._closed_in_silence: set[tuple[str, int]] = set()
         """Those of `_closed` whose machines had stopped answering before."""
-        self._last_words: dict[tuple[Leg, int], str] = {}
+        self._last_words: dict[tuple[Leg, int], EndReason] = {}
         """By leg and rank: the `failure` of its end marker."""
         self._unanswered: set[Link] = set()
         """The links whose machines have stopped answering, which a busy rank's does not."""
@@ -71,7 +72,7 @@ class ControlLinks:
         self._last_words[attach.run, attach.rank] = marker.failure
         self._changed |= attach.run != self._view.placement.run
 
-    def earlier_last_words(self) -> dict[int, str]:
+    def earlier_last_words(self) -> dict[int, EndReason]:
         """As in `LinkReport`. A rank may close and go while the next leg is on its way."""
         return {
             rank: failure

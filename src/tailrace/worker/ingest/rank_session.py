@@ -8,6 +8,7 @@ from math import inf
 from msgspec.structs import replace
 
 from tailrace.protocol.control import endings, room_votes
+from tailrace.protocol.control.endings import NO_REASON
 from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.control.progress_report import (
@@ -270,7 +271,7 @@ def count_votes(
             len(active) < len(sessions) or m.RankPhase.OVERDUE in phases,
             some_ranks(disconnected),
             some_ranks({rank for rank, session in missing.items() if session.gone}),
-            reduce(endings.graver, failures, ""),
+            reduce(endings.graver, failures, NO_REASON),
             any(not sessions[rank].was_cut_off for rank in disconnected),
         ),
         stall_s=max([0.0, *{status.stall_s for status in known}]),

@@ -14,6 +14,7 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
 from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state.captures import Event
@@ -221,10 +222,12 @@ class ResultStore:
         answer.ask_elsewhere = pipeline.coordinators[0] != self._view.me and bool(log.gap_at(step, committed))
         return answer, takewhile(lambda found: found[0].start < end, self._visible_from(pipeline, step))
 
-    def _why_aborted(self, pipeline: Pipeline) -> str:
+    def _why_aborted(self, pipeline: Pipeline) -> EndReason:
         """A job that was cancelled or replaced before its run's end has not been cut short."""
         run_state = self._view.run_state
-        return run_state.schedule.aborted if run_state.cursors[pipeline.id].end >= run_state.end else ""
+        return (
+            run_state.schedule.aborted if run_state.cursors[pipeline.id].end >= run_state.end else NO_REASON
+        )
 
     def _is_dropped(self, pipeline: int, step: int) -> bool:
         return pipeline not in self._logs or step < self._logs[pipeline].oldest

@@ -8,6 +8,7 @@ from msgspec import Struct
 from tailrace.protocol.arrays import particles
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.arrays.summaries import SummarySpec
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import Part, ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.room_votes import Refusal
@@ -105,7 +106,7 @@ class TimestampCopy(ItemCopy):
 
 
 class EndMarkerCopy(ItemCopy):
-    failure: str = ""
+    failure: EndReason = NO_REASON
     """The error that made the rank close."""
     refusals: tuple[Refusal, ...] = ()
     """The rank's latest ones, which go on counting after it has left."""

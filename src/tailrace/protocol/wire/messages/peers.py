@@ -3,6 +3,7 @@
 from enum import IntEnum
 from typing import TypeAlias
 
+from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
@@ -44,7 +45,7 @@ class LinkReport(Message):
     closed: frozenset[int]
     unanswered: frozenset[int] = frozenset()
     """Those of `open` whose machines have stopped answering, and those of `closed` whose machines had."""
-    last_words: dict[int, str] = {}
+    last_words: dict[int, EndReason] = {}
     """By rank: the `failure` of an end marker that it has left in an earlier leg of the run."""
 
 

@@ -6,6 +6,7 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.room_votes import RoomVotes
 from tailrace.protocol.state.legs import Leg
@@ -121,7 +122,7 @@ class RankStatus(Message):
     adopted: Annotated[int, Meta(ge=-1)]
     since: Step
     phase: RankPhase
-    failure: str = ""
+    failure: EndReason = NO_REASON
     stall_s: float = 0.0
     admitted: frozenset[int] = frozenset()
     slots: Annotated[int, Meta(ge=1)] = MOST_STEPS

@@ -5,6 +5,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.legs import NO_LEG, Leg
@@ -46,7 +47,7 @@ class Records(Message):
     """The results before this step are written. None from a worker that cannot tell at the moment."""
     end: int = FOREVER
     """The step at which the results end, once that is known."""
-    aborted: str = ""
+    aborted: EndReason = NO_REASON
     """With `end`: why the job's run was cut short, if it was."""
     epoch: int = 0
     """The worker's own, if there are records."""

@@ -20,5 +20,5 @@ class Died(Message):
 
     step: int | None
     cause: str
-    final: bool
+    has_overrun: bool
     """The step overran its deadline, so it gets no second try."""

@@ -8,6 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control.endings import NO_REASON
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state.legs import Leg
@@ -53,7 +54,7 @@ def _present(
     if run_state.has_ended:
         span = replace(span, end=run_state.end, ending=None if is_leg_end else run_state.schedule.aborted)
     elif is_stopped and (program is None or program.is_over):
-        span = replace(span, end=run_state.schedule.reached, ending="")
+        span = replace(span, end=run_state.schedule.reached, ending=NO_REASON)
     else:
         return span
     if program is None:
