@@ -8,6 +8,7 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.arrays import assembly
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire import messages as m
 from tests.simulated import particles
 from tests.simulated.generator.analyses import LENGTH, MOST_STEPS, PLACES, TOKENS
@@ -45,7 +46,7 @@ class Ranks:
         for rank in range(size):
             blocks, instance = self._blocks(rank), f"{rank}{run.number}".rjust(m.ID_CHARACTERS, "0")
             join = m.Join(
-                *(instance, "", rank, size, assembly.pack(blocks), buffer_bytes, 0.2, f"sim{rank // 2}"),
+                *(instance, NO_LEG, rank, size, assembly.pack(blocks), buffer_bytes, 0.2, f"sim{rank // 2}"),
                 first_step=run.first_step,
                 simulation=run.name,
                 launch_id=launch,

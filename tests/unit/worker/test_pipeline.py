@@ -104,6 +104,7 @@ def test_a_new_executor_is_told_the_time_before_a_stray_one(renew, times, depth,
 
 def test_a_step_that_overran_its_deadline_gets_no_second_try():
     store = with_steps(0)
+    store.machine.view.run_state.overdue[1] = 0  # The scheduler will not move the step elsewhere.
     crash(store, 0, final=True)
     assert published(store) == [(0, 1, "failed")]
 
