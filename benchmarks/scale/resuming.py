@@ -13,8 +13,8 @@ import psutil
 import tailrace
 from benchmarks.scale import workload
 from tailrace.campaign import files, recipes
-from tailrace.campaign.file_formats import StateParts
 from tailrace.campaign.helper_tasks import HelperTask
+from tailrace.formats.state_files import StateParts
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state.legs import Leg

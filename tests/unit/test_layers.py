@@ -17,11 +17,12 @@ MAY_IMPORT = {
     "preload": set(),
     "protocol": set(),
     "net": {"errors", "protocol"},
+    "formats": {"storage", "protocol", "analyses"},
     "bridge": BASE | {"simd", "storage"},
     "worker": BASE | {"preload"},
     "scheduler": BASE | {"storage"},
-    "campaign": {"storage", "preload", "net", "protocol", "executor", "graph", "analyses"},
-    "client": BASE | {"storage", "graph", "campaign", "executor"},
+    "campaign": {"storage", "formats", "preload", "net", "protocol", "executor", "graph", "analyses"},
+    "client": BASE | {"storage", "formats", "graph", "campaign", "executor"},
     "executor": {"storage", "protocol", "net", "simd"},
     "datasets": {"protocol", "graph"},
     "graph": {"protocol", "executor"},
@@ -152,3 +153,13 @@ def test_no_branch_depends_on_how_a_reason_is_worded():
     worded = re.compile(r"(reason|cause|failure|refusal|aborted|note|remark)\.(starts|ends)with\(")
     files = [path.relative_to(SOURCE) for path in SOURCE.rglob("*.py") if worded.search(path.read_text())]
     assert [file.as_posix() for file in files] == ["net/shell.py"]
+
+
+def test_only_the_formats_package_looks_at_the_number_of_a_stored_format():
+    """Other packages may hand `FORMAT` on to a file, but neither define such a number nor compare it."""
+    knows = re.compile(
+        r"^\w*FORMAT = |\b(\w*FORMAT|format)(_number)?\)? [<>=!]=? \d|tailrace_\w*format\"|(?i:format_?\d)",
+        re.M,
+    )
+    paths = [path for path in SOURCE.rglob("*.py") if knows.search(path.read_text())]
+    assert {path.parent.name for path in paths} == {"formats"}

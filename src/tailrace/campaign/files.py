@@ -30,12 +30,12 @@ from xxhash import xxh3_64_hexdigest
 
 import tailrace
 from tailrace import storage
-from tailrace.campaign import excerpts, file_formats
-from tailrace.campaign.file_formats import StateParts
+from tailrace.campaign import excerpts
+from tailrace.formats import state_files, versioned
+from tailrace.formats.state_files import StateParts
 from tailrace.protocol import paths, pythons
 from tailrace.protocol.control.jobs import StateMap, StateSlots
 from tailrace.protocol.restarts import adoption
-from tailrace.protocol.state import formats
 from tailrace.protocol.state.snapshots import History, Snapshot
 
 MANIFEST = "states.json"
@@ -65,7 +65,7 @@ def read_history(directory: Path) -> History:
     path = directory / MANIFEST
     if not has_history(directory):
         return History()
-    return file_formats.decode_history(path.read_bytes(), path, read_parts)
+    return state_files.decode_history(path.read_bytes(), path, read_parts)
 
 
 def await_history(directory: Path, patience_s: float = math.inf) -> History:
@@ -95,7 +95,7 @@ def write_history(lock: storage.WriterLock, history: History) -> None:
     """Replaces the directory's manifest in one step."""
     draft = lock.new_draft()
     with storage.durable(draft) as file:
-        file.write(file_formats.encode_history(history))
+        file.write(state_files.encode_history(history))
     storage.sync(lock.directory)  # The folders that it names must not vanish in a loss of power.
     draft.replace(lock.directory / MANIFEST)
     storage.sync(lock.directory)
@@ -150,7 +150,7 @@ def why_damaged(folder: Path) -> str:
                             pass
     except FileNotFoundError as error:
         return f"{error.filename} is missing"
-    except formats.DamagedError as error:
+    except versioned.DamagedError as error:
         return str(error)
     return ""
 
@@ -191,16 +191,16 @@ def write_parts(folder: Path, parts: StateParts) -> None:
         with writing(folder / PAGES) as archive:
             for number, (_, page) in enumerate(pages):
                 archive.writestr(
-                    f"{number}.json", file_formats.encode_parts(listing(page)), zipfile.ZIP_DEFLATED
+                    f"{number}.json", state_files.encode_parts(listing(page)), zipfile.ZIP_DEFLATED
                 )
         parts = listing(excerpts.outline(parts.map))._replace(pages=[hull for hull, _ in pages])
     with storage.durable(folder / PARTS) as file:
-        file.write(file_formats.encode_parts(parts))
+        file.write(state_files.encode_parts(parts))
     storage.sync(folder)
 
 
 def _read_index(folder: Path) -> StateParts:
-    return file_formats.decode_parts((folder / PARTS).read_bytes(), folder / PARTS)
+    return state_files.decode_parts((folder / PARTS).read_bytes(), folder / PARTS)
 
 
 def _with_pages(folder: Path, index: StateParts, numbers: Iterable[int]) -> StateParts:
@@ -208,7 +208,7 @@ def _with_pages(folder: Path, index: StateParts, numbers: Iterable[int]) -> Stat
     if not index.pages:
         return index
     texts = _read_checked(folder / PAGES, numbers).values()
-    pages = [file_formats.decode_parts(text, folder / PAGES) for text in texts]
+    pages = [state_files.decode_parts(text, folder / PAGES) for text in texts]
     slots = StateSlots.of(slot for page in pages for slot in page.map.slots)
     history = StateSlots.of(slot for page in pages for slot in page.map.history)
     names = {partition: name for page in (index, *pages) for partition, name in page.files.items()}
@@ -271,7 +271,7 @@ def _opened(path: Path) -> Iterator[zipfile.ZipFile]:
         for cause in (error, error.__context__):
             if isinstance(cause, OSError) and cause.errno not in (None, errno.EINVAL):
                 raise cause from None
-        raise error if isinstance(error, MemoryError) else formats.damaged(path, error) from None
+        raise error if isinstance(error, MemoryError) else versioned.damaged(path, error) from None
 
 
 def _read_checked(path: Path, numbers: Iterable[int], room_bytes: float = math.inf) -> dict[int, Any]:

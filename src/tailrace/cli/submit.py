@@ -19,11 +19,11 @@ from tailrace.client.feed.listings import Listing
 from tailrace.client.recipes.job import RecipeJob, state_names
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
+from tailrace.formats.versioned import DamagedError
 from tailrace.net import loops
 from tailrace.protocol import paths
 from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.recording import Until as Until

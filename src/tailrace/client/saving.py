@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from tailrace import storage
 from tailrace.campaign import files, retention
-from tailrace.campaign.file_formats import StateParts
 from tailrace.client import resumed_states
 from tailrace.client.directory import Directory
 from tailrace.client.feed import listings
 from tailrace.errors import ClusterError
+from tailrace.formats.state_files import StateParts
 from tailrace.net.waiting import logger
 from tailrace.protocol import paths
 from tailrace.protocol.control.jobs import JobSpec

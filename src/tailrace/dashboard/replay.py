@@ -13,9 +13,10 @@ from tailrace.analyses.values import PCA, Alert
 from tailrace.client import Result
 from tailrace.client.columns import FIXED_AXES
 from tailrace.dashboard.views.axes import Legend
+from tailrace.formats.recordings import older_rows
+from tailrace.formats.versioned import DamagedError
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.state.formats import DamagedError
-from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SHIFT, older_rows
+from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SHIFT
 from tailrace.recording.reading import surviving_rows
 from tailrace.recording.schemas import SchemaChange
 

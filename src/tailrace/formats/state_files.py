@@ -14,11 +14,12 @@ import msgspec
 from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import asdict, replace
 
-from tailrace.campaign.partial.older_formats import with_kept_elements
+from tailrace.formats import versioned
+from tailrace.formats.padded_states import with_kept_elements
 from tailrace.protocol import paths
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
-from tailrace.protocol.state import formats, snapshots
+from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.coverage import Coverage, Gap
 from tailrace.protocol.state.fresh_copies import Copies, Watched
 from tailrace.protocol.state.legs import Leg
@@ -86,6 +87,12 @@ class _Run(Struct):
 
 
 class _Identity(Struct):
+    """Format 1 has only a `scans` that is of no use, `grid` and `shapes`.
+
+    Format 2 lacks `blocks`, `order` and `wiring`. Format 3 has `inputs` in place of `reads`, and no `marks`.
+    The marks of format 4 leave out the details of values.
+    """
+
     scans: str
     grid: str
     shapes: str
@@ -142,7 +149,7 @@ class _History(Struct):
     snapshots: list[_StoredState]
 
 
-class _Manifest(formats.Versioned, frozen=True):
+class _Manifest(versioned.Versioned, frozen=True):
     history: _History
 
 
@@ -171,7 +178,7 @@ class _Map(Struct):
     blocks: dict[str, list[list[int]]] = {}
 
 
-class _StoredParts(formats.Versioned, frozen=True, omit_defaults=True):
+class _StoredParts(versioned.Versioned, frozen=True, omit_defaults=True):
     map: _Map
     files: dict[int, str]
     pages: list[boxes.Box] = []
@@ -218,11 +225,11 @@ def encode_history(history: History) -> bytes:
         )
         for state in history.snapshots
     ]
-    return formats.with_checksum(formats.encode(_Manifest(FORMAT, _History(runs, states))))
+    return versioned.with_checksum(versioned.encode(_Manifest(FORMAT, _History(runs, states))))
 
 
 def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StateParts]) -> History:
-    manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
+    manifest = versioned.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
         Segment(
             **_fields_of(
@@ -264,7 +271,9 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
         history = _from_format_1(history)
 
     def read_map(folder: str) -> StateMap | None:
-        with suppress(OSError, formats.DamagedError):  # Only its own analysis is to suffer, when it resumes.
+        with suppress(
+            OSError, versioned.DamagedError
+        ):  # Only its own analysis is to suffer, when it resumes.
             return read_parts(paths.path_of(folder)).map
         return None
 
@@ -296,7 +305,7 @@ def _remark(state: _StoredState) -> str:
 
 
 def _signature(stored: _Identity) -> Signature:
-    from tailrace.analyses.pca.upgrade import present_shapes
+    from tailrace.formats.pca_states import present_shapes
 
     signature = Signature(**_fields_of(stored, "coverage"))
     inputs = "" if stored.inputs == _NO_INPUTS else stored.inputs
@@ -353,7 +362,7 @@ def encode_parts(parts: StateParts) -> bytes:
         states.keys,
         states.blocks,
     )
-    return formats.with_checksum(
+    return versioned.with_checksum(
         msgspec.json.encode(_StoredParts(FORMAT, stored, parts.files, list(parts.pages)))
     )
 
@@ -367,7 +376,7 @@ def decode_parts(text: bytes, path: Path) -> StateParts:
 
     if text.startswith(b'{"map":'):  # Up to format 3, this file did not say which format it has.
         text = b'{"format":3,' + text[1:]
-    parts = formats.decode_checked(text, _StoredParts, FORMAT, path)
+    parts = versioned.decode_checked(text, _StoredParts, FORMAT, path)
     stored = parts.map
     states = StateMap(
         stored.arrays,

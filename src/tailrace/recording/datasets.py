@@ -11,6 +11,7 @@ from xarray.backends import BackendArray, InMemoryDataStore
 from xarray.core import indexing
 
 from tailrace import storage
+from tailrace.formats.recordings import UNCHECKED_ROWS
 from tailrace.recording import gaps, manifest
 from tailrace.recording.manifest import (
     CHECKSUM,
@@ -21,7 +22,6 @@ from tailrace.recording.manifest import (
     ROW,
     SIMULATION,
     SUPERSEDED,
-    UNCHECKED_ROWS,
     RecordedRun,
 )
 from tailrace.recording.store.checked import Array, CheckedStore, dims_of, load
@@ -77,7 +77,7 @@ def dataset_of(
             stored[name] = xr.Variable(dims_of(array), cells, _shown(dict(array.attrs)), fastpath=True)
             stored[name].encoding["preferred_chunks"] = dict(zip(dims_of(array), array.chunks, strict=True))
     for name, unknown in {"since": np.array(np.nan), DEFINITION: np.array("", TEXT)}.items():
-        if name not in stored:  # Format 1 lacks these.
+        if name not in stored:  # The oldest stores lack these.
             loaded[name] = np.repeat(unknown, store.rows)
             stored[name] = xr.Variable([ROW], loaded[name], fastpath=True)
     if len(histories) > 1 and SIMULATION not in stored:

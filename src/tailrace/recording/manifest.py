@@ -10,12 +10,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace import storage
+from tailrace.formats import versioned
+from tailrace.formats.recordings import FORMAT
 from tailrace.protocol.control.jobs import ResultStatus
-from tailrace.protocol.state import formats, lineage, shown, snapshots
+from tailrace.protocol.state import lineage, shown, snapshots
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Segment
 
-FORMAT = 5
 FILE_NAME = "recording.json"
 LOCK = "recording.lease"
 RECIPES = "recipes"
@@ -43,14 +44,10 @@ BLANK_ROWS = "tailrace_blank_rows"
 """The attribute of a field's later variable that has the ranges of rows whose value is in that variable,
 although it is all NaN or False, as a missing one is.
 """
-OLDER_ROWS = "tailrace_older_rows"
-"""The attribute of a store that began in an earlier format. It counts those rows, which BLANK_ROWS omits."""
 ITEMS = "tailrace_items"
 """The attribute of a variable that came from a tuple of numbers. It has their names."""
 CHECKSUM = "tailrace_checksum"
 """The attribute that has the checksum of a store's description, or of an axis' coordinates."""
-UNCHECKED_ROWS = "tailrace_unchecked_rows"
-"""The attribute of a store that began before format 4. It counts those rows, which have no checksums."""
 DAMAGED_ROWS = "tailrace_damaged_rows"
 """The attribute of a store that has, by an array's key, the ranges of rows that a recorder found damaged."""
 
@@ -65,12 +62,12 @@ class RecordedRun(Struct, frozen=True):
     An orphan has its own id here, so that no earlier row passes for one of its simulation.
     """
     simulation: str | None = None
-    """Up to format 4 all runs had one history. Such a run has None here, and counts with the next."""
+    """In older recordings all runs had one history. Such a run has None here, and counts with the next."""
     is_idle: bool = False
     """As in `shown.idle_runs`."""
 
 
-class Contents(formats.Versioned, frozen=True):
+class Contents(versioned.Versioned, frozen=True):
     runs: list[RecordedRun] = []
     """Oldest first."""
     job: str = ""
@@ -86,16 +83,6 @@ class Contents(formats.Versioned, frozen=True):
     """By analysis: the definition that was last recorded, with its marks."""
     recipe_marks: tuple[str, ...] = ()
     """Digests of what the job's source file had read, and of the values that it made."""
-
-
-def older_rows(attributes: Mapping[Any, Any], rows: int) -> int:
-    """How many of a store's rows were recorded before format 3, given the store's attributes."""
-    return int(attributes.get(OLDER_ROWS, 0) if attributes.get("tailrace_format", 1) >= 3 else rows)
-
-
-def unchecked_rows(attributes: Mapping[Any, Any], rows: int) -> int:
-    """How many of a store's rows were recorded before format 4, given the store's attributes."""
-    return int(attributes.get(UNCHECKED_ROWS, 0) if attributes.get("tailrace_format", 1) >= 4 else rows)
 
 
 def histories(runs: Sequence[RecordedRun], simulation: str | None = None) -> dict[str, dict[str, int]]:
@@ -213,9 +200,9 @@ def read(directory: Path) -> Contents:
         raise FileNotFoundError(
             f"{directory} has no {FILE_NAME}: name a directory that was given to `tailrace submit --keep`"
         )
-    return formats.decode_checked(path.read_bytes(), Contents, FORMAT, path)
+    return versioned.decode_checked(path.read_bytes(), Contents, FORMAT, path)
 
 
 def write(lock: storage.WriterLock, manifest: Contents) -> None:
-    lock.replace_file(lock.directory / FILE_NAME, formats.with_checksum(formats.encode(manifest)))
+    lock.replace_file(lock.directory / FILE_NAME, versioned.with_checksum(versioned.encode(manifest)))
     lock.sync()

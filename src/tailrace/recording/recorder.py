@@ -21,9 +21,10 @@ from tailrace.client.feed.sections import Section
 from tailrace.client.job import Results
 from tailrace.client.streams import with_gaps
 from tailrace.errors import ResultsMissed
+from tailrace.formats.recordings import FORMAT
+from tailrace.formats.versioned import DamagedError
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state import legs
-from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import Named, Segment
 from tailrace.protocol.wire.documents import Run
@@ -90,10 +91,10 @@ class Recorder:
         """The analyses and runs that it has begun to record, whether or not a result has come."""
         self._declared_in = NO_LEG
         """The run whose arrays it has last written down."""
-        self.manifest = Contents(manifest.FORMAT)
+        self.manifest = Contents(FORMAT)
         self._has_written = False
         try:
-            self.note(format=manifest.FORMAT)
+            self.note(format=FORMAT)
             self._has_written = True
         except BaseException:
             self.close()

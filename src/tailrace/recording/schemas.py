@@ -5,9 +5,9 @@ from pathlib import Path
 from msgspec import Struct
 
 from tailrace import storage
-from tailrace.protocol.state import formats
+from tailrace.formats import versioned
+from tailrace.formats.recordings import FORMAT
 from tailrace.protocol.state.schemas import ResultSchema
-from tailrace.recording.manifest import FORMAT
 
 ENDING = ".schemas.json"
 
@@ -18,7 +18,7 @@ class SchemaChange(Struct, frozen=True):
     schema: ResultSchema
 
 
-class _Contents(formats.Versioned, frozen=True):
+class _Contents(versioned.Versioned, frozen=True):
     changes: list[SchemaChange]
 
 
@@ -27,7 +27,7 @@ def read(store: Path) -> list[SchemaChange]:
     path = store.with_suffix(ENDING)
     if not storage.exists(path):
         return []
-    return formats.decode_checked(path.read_bytes(), _Contents, FORMAT, path).changes
+    return versioned.decode_checked(path.read_bytes(), _Contents, FORMAT, path).changes
 
 
 def note(lock: storage.WriterLock, store: Path, next_row: int, schema: ResultSchema) -> None:
@@ -35,4 +35,4 @@ def note(lock: storage.WriterLock, store: Path, next_row: int, schema: ResultSch
     changes = read(store)
     if not changes or changes[-1].schema != schema:
         contents = _Contents(FORMAT, [*changes, SchemaChange(next_row, schema)])
-        lock.replace_file(store.with_suffix(ENDING), formats.with_checksum(formats.encode(contents)))
+        lock.replace_file(store.with_suffix(ENDING), versioned.with_checksum(versioned.encode(contents)))

@@ -7,7 +7,6 @@ array's length, and is written last, so it commits new rows. Readers see no row 
 import json
 import os
 import secrets
-from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,14 +15,13 @@ from urllib.parse import unquote
 from xxhash import xxh3_64_hexdigest
 
 from tailrace import storage
-from tailrace.protocol.state.formats import DamagedError
+from tailrace.formats import recordings
+from tailrace.formats.versioned import DamagedError
 from tailrace.recording import schemas
-from tailrace.recording.manifest import CHECKSUM, DEFINITION, SUPERSEDED
+from tailrace.recording.manifest import CHECKSUM, SUPERSEDED
 
 ENDING = ".zarr"
 METADATA = "zarr.json"
-ADDED_LABELS = ("since", DEFINITION)
-"""The labels of a row that format 1 lacks."""
 
 
 class Commit(NamedTuple):
@@ -33,14 +31,14 @@ class Commit(NamedTuple):
 
     def keys_by_name(self) -> dict[str, str]:
         arrays = {key: member for key, member in self.members.items() if member["node_type"] == "array"}
-        return {_name(key, metadata): key for key, metadata in arrays.items()}
+        return {recordings.name_of_array(key, metadata): key for key, metadata in arrays.items()}
 
 
 def read_commit(store: Path) -> Commit:
     try:
         group = json.loads((store / METADATA).read_bytes())
         commit = Commit(group["attributes"], group["consolidated_metadata"]["metadata"])
-        is_checked = CHECKSUM in commit.attributes or commit.attributes.get("tailrace_format", 1) >= 4
+        is_checked = CHECKSUM in commit.attributes or recordings.has_checksums(commit.attributes)
     except (FileNotFoundError, ValueError, KeyError, TypeError) as error:
         raise DamagedError(f"{store / METADATA} is damaged ({error!r})") from None
     if is_checked and commit.attributes.get(CHECKSUM) != _checksum(commit):
@@ -82,7 +80,7 @@ def by_analysis(directory: Path) -> dict[str, Path]:
             if storage.exists(path / SUPERSEDED) or storage.exists(path.with_suffix(schemas.ENDING)):
                 with suppress(DamagedError):  # Whoever opens the store says so.
                     name = read_commit(path).attributes.get(storage.TRUE_NAME)
-                if name is None:  # Format 1 has only the file's name.
+                if name is None:  # The oldest stores have only the file's name.
                     found[unquote(path.name.removesuffix(ENDING))] = path
                 elif path == new_path(directory, name):
                     found[name] = path
@@ -97,11 +95,3 @@ def set_aside(path: Path) -> None:
     """Renames a damaged file or store, so that a new one can take its place."""
     aside = path.rename(path.with_name(f"{path.name}.damaged-{secrets.token_hex(4)}"))
     storage.logger.warning("%s is kept as %s, and the recording goes on without it.", path, aside.name)
-
-
-def _name(key: str, metadata: Mapping[str, Any]) -> str:
-    """Format 1 has no attribute for an array's name. It escapes a variable's, but not an axis'."""
-    name = key if metadata["dimension_names"] == [key] else unquote(key)
-    return str(
-        metadata["attributes"].get(storage.TRUE_NAME, f"value.{name}" if name in ADDED_LABELS else name)
-    )

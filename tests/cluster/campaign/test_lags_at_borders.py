@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.campaign import file_formats, files
+from tailrace.campaign import files
+from tailrace.formats import state_files
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
 from tests.system import wait_to_join
@@ -86,7 +87,7 @@ def test_a_lag_reaches_over_no_step_of_which_an_earlier_format_says_nothing(
     job.cancel()
     history = files.read_history(tmp_path)
     states = [replace(state, coverage=state.coverage._replace(failed=None)) for state in history.snapshots]
-    (tmp_path / files.MANIFEST).write_bytes(file_formats.encode_history(replace(history, snapshots=states)))
+    (tmp_path / files.MANIFEST).write_bytes(state_files.encode_history(replace(history, snapshots=states)))
     job = client.submit(failing_at(*failing), "edge", resume=tmp_path)
     simulate(cluster.address, range(4, 6))
     last = list(job.latest().results("total", timeout=30))[-1]

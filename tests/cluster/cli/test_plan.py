@@ -13,9 +13,9 @@ import tailrace
 from tailrace.campaign import files
 from tailrace.campaign.recipes import ALL_VERSIONS, COPIES
 from tailrace.cli.plan import imagined_run
+from tailrace.formats import versioned
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory
-from tailrace.protocol.state import formats
 from tests.cluster import batch_jobs, commands, playing
 from tests.cluster.commands import Command
 from tests.system import eventually
@@ -176,7 +176,7 @@ def test_the_arrays_of_format_4_are_read(tmp_path):
     "static":false,"blocks":[1,"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAQAAAAAAAAABAAAAAAAAAAIAAAAAAAAA"],
     "labels":{"dims":["r"],"coords":{"r":[0.1,1.0]},"units":"V","coord_units":{}}}},
     "buffer_bytes":[4096],"put_timeout_s":0.5}"""
-    (tmp_path / "arrays.json").write_bytes(formats.with_checksum(stored))
+    (tmp_path / "arrays.json").write_bytes(versioned.with_checksum(stored))
     labels = {"dims": ["r"], "coords": {"r": [0.1, 1.0]}, "units": "V"}
     blocks = [tailrace.Block((2,), (start,), (1,), "float64", every=3, **labels) for start in (0, 1)]
     run = imagined_run([], None, tmp_path, None, None)

@@ -8,9 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.campaign import files, recipes, stored_values
-from tailrace.campaign.file_formats import StateParts, encode_history
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.executor import packing
+from tailrace.formats.state_files import StateParts, encode_history
 from tailrace.protocol.control.job_records import recipe_document
 from tailrace.protocol.control.jobs import JobSpec, Steps
 from tailrace.protocol.state.legs import NO_LEG, Leg

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import files, recipes, retention
-from tailrace.campaign.file_formats import encode_history
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.executor import packing
+from tailrace.formats.state_files import encode_history
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.job_records import recipe_document
 from tailrace.protocol.control.jobs import JobSpec

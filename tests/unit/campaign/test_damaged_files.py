@@ -7,8 +7,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tailrace.campaign import file_formats, files, stored_values
-from tailrace.protocol.state.formats import DamagedError
+from tailrace.campaign import files, stored_values
+from tailrace.formats import state_files
+from tailrace.formats.versioned import DamagedError
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 SLOTS = {1: np.arange(3000.0), 2: {"count": 7}, 10: np.float32([[1, 2], [3, 4]])}
@@ -29,7 +30,7 @@ def with_each_bit_flipped(path, offsets=None):
 def test_any_flipped_bit_of_a_description_is_named(tmp_path, name):
     directory = shutil.copytree(SAMPLES / "states-1", tmp_path / "states")
     history = files.read_history(directory)
-    (directory / files.MANIFEST).write_bytes(file_formats.encode_history(history))
+    (directory / files.MANIFEST).write_bytes(state_files.encode_history(history))
     files.write_parts(folder := Path(history.snapshots[0].folder), parts := files.read_parts(folder))
     place, read = (directory, files.read_history) if name == files.MANIFEST else (folder, files.read_parts)
     for _ in with_each_bit_flipped(place / name):

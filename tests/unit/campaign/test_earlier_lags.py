@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 
 from tailrace import alert, derivative, scan, time_average
-from tailrace.campaign import file_formats, files, stored_values
+from tailrace.campaign import files, stored_values
 from tailrace.campaign.rechunk import WITHOUT_LAGS, Rechunk
 from tailrace.executor import packing
+from tailrace.formats import state_files
 from tailrace.graph import compile_job
 from tailrace.graph.ir import expressions, history
 from tailrace.protocol.control.jobs import StateSlots, Steps
@@ -67,8 +68,8 @@ def resumed(monkeypatch, old_map, stored, analysis, is_unchanged, is_dict=False,
 def restarted(monkeypatch, before, after, splits=(2,)):
     """The results from a restart on, where the ranks change too."""
     _, states, stored = run(monkeypatch, before, splits, range(RESTART))
-    saved = file_formats.decode_parts(
-        file_formats.encode_parts(file_formats.StateParts(states, {})), "parts"
+    saved = state_files.decode_parts(
+        state_files.encode_parts(state_files.StateParts(states, {})), "parts"
     ).map
     return resumed(monkeypatch, saved, stored, after, before is after)
 

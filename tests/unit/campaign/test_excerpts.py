@@ -9,10 +9,10 @@ from hypothesis import strategies as st
 
 import tailrace
 from tailrace.campaign import excerpts, files
-from tailrace.campaign.file_formats import StateParts
+from tailrace.formats.state_files import StateParts
+from tailrace.formats.versioned import DamagedError
 from tailrace.protocol.arrays import boxes, coverage
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
-from tailrace.protocol.state.formats import DamagedError
 from tests.unit.campaign.chain import Chain, never_stopped
 from tests.unit.harness import blocks_on, grid
 

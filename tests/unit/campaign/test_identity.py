@@ -606,7 +606,7 @@ def with_an_import(x):
 def test_digests_are_the_same_under_every_version_of_python_and_numpy():
     found = [digests.Digests({}).of(value)[:8] for value in (np.abs, Settings(), with_an_import)]
     assert found == ["4a2088c1", "9ff2c31b", "7873d060"]
-    assert earlier_releases.DigestsOfFormat4({}).of(Settings())[:8] == "d667cf4c"
+    assert earlier_releases.DigestsWithoutDetails({}).of(Settings())[:8] == "d667cf4c"
 
 
 def test_a_tree_counts_by_its_points():

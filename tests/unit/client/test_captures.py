@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 
 import tailrace
 from tailrace.client.captures import files
-from tailrace.client.captures.files import FORMAT
+from tailrace.formats.captures import FORMAT
 from tailrace.protocol.state.captures import CaptureIndex, ShardPlan, count_steps
 
 SAMPLE = Path(__file__).parents[1] / "samples" / f"capture-{FORMAT}"

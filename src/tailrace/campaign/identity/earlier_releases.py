@@ -31,7 +31,7 @@ _WORKERS_PATH = [*sys.path]
 """Where this process finds modules before any recipe has added its own folders."""
 
 
-class DigestsOfFormat4(Digests):
+class DigestsWithoutDetails(Digests):
     has_details = False
     left_out: tuple[str, ...] = ()
     """The modules that were not copied, since they were looked up and nothing else had imported them."""
@@ -43,14 +43,14 @@ class DigestsOfFormat4(Digests):
         return module == home and bool(names.words & {"globals", "eval", "exec"})
 
 
-def ways_of_format_4(looked_up: Set[str]) -> Iterator[type[Digests]]:
+def ways_without_details(looked_up: Set[str]) -> Iterator[type[Digests]]:
     """A state does not say which of these modules were left out."""
     return map(_leaving_out, _likely_subsets(looked_up))
 
 
-def runs_in_format_4(run: Run, earlier: Iterable[Signature]) -> Iterator[Run]:
+def runs_in_single_precision(run: Run, earlier: Iterable[Signature]) -> Iterator[Run]:
     """The run as that release may have seen it, which left an openPMD mesh with a `unitSI` in float32."""
-    grids = ", ".join(old.grid for old in earlier if old.is_of_format_4)
+    grids = ", ".join(old.grid for old in earlier if old.lacks_details)
     narrow = {
         name: replace(layout, dtype=single)
         for name, layout in run.layouts.items()
@@ -68,7 +68,7 @@ def _likely_subsets(names: Set[str]) -> Iterator[tuple[str, ...]]:
 
 @cache
 def _leaving_out(modules: tuple[str, ...]) -> type[Digests]:
-    return type(DigestsOfFormat4.__name__, (DigestsOfFormat4,), {"left_out": modules})
+    return type(DigestsWithoutDetails.__name__, (DigestsWithoutDetails,), {"left_out": modules})
 
 
 def could_import(way: type[Digests], module: str, used: Set[str], copied: Set[str]) -> bool:
@@ -80,7 +80,7 @@ def could_import(way: type[Digests], module: str, used: Set[str], copied: Set[st
     folders, top = [*_WORKERS_PATH], module.partition(".")[0]
     if module in copied or module in own_texts(used):
         return True
-    if issubclass(way, DigestsOfFormat4):  # Its workers also looked beside each module that was copied.
+    if issubclass(way, DigestsWithoutDetails):  # Its workers also looked beside each module that was copied.
         for name, text in own_texts(copied).items():
             folders.append(str(Path(text.file).parents[name.count(".") + text.is_package(name)]))
     return any(

@@ -22,14 +22,14 @@ from tailrace.campaign.identity.digests import Digests, digest
 from tailrace.campaign.identity.earlier_releases import (
     EARLIER_DIGESTS,
     could_import,
-    runs_in_format_4,
-    ways_of_format_4,
+    runs_in_single_precision,
+    ways_without_details,
 )
 from tailrace.campaign.identity.tracing import RecipeTrace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.executor import own_modules
 from tailrace.graph.api.reactions import Reaction
-from tailrace.protocol.state.snapshots import AFTER_FORMAT_4, Named, Signature
+from tailrace.protocol.state.snapshots import HAS_DETAILS, Named, Signature
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
 
@@ -132,7 +132,7 @@ class Recognition:
             return old.name == found or any(mark in old.marks for mark in marks(found, trace.inputs))
 
         own = name = measure(self.present)
-        both = (*marks(own, self.present.inputs), AFTER_FORMAT_4)
+        both = (*marks(own, self.present.inputs), HAS_DETAILS)
         for old in (old for old in earlier if old.name):
             if any(mark in old.marks for mark in marks(self.present.inputs)):
                 return Named(old.name, both)
@@ -142,7 +142,7 @@ class Recognition:
             if any(was_made_by(old, trace) for trace in self._as_its_release(analysis, part, old)):
                 return Named(old.name, both)
         is_repeatable = [*map(measure, having_it(self._repeated))] == [own]
-        return Named(name, both if is_repeatable else (*marks(own), AFTER_FORMAT_4))
+        return Named(name, both if is_repeatable else (*marks(own), HAS_DETAILS))
 
     def _varies(self, analysis: str, measure: _Measure) -> bool:
         others = (measure(trace) for trace in self._repeated if analysis in trace.analyses)
@@ -172,12 +172,12 @@ class Recognition:
 
     def _as_its_release(self, analysis: str, part: str, old: Named) -> Iterator[RecipeTrace]:
         """The traces that an earlier release may have made, if its steps then did what they do now."""
-        if AFTER_FORMAT_4 in old.marks:
+        if HAS_DETAILS in old.marks:
             return
         whole = definition_in(self.present, analysis)
         measured = behind_state(whole, part == "scans" and bool(whole.states))
         looked_up = {name for definition in measured for name in definition.looked_up}
-        for way in ways_of_format_4(looked_up) if old.marks else EARLIER_DIGESTS:
+        for way in ways_without_details(looked_up) if old.marks else EARLIER_DIGESTS:
             for trace in (trace for trace in self._in_earlier_way(way) if analysis in trace.analyses):
                 then = definition_in(trace, analysis)
                 used, copied = trace.definitions.modules, then.modules | then.looked_up
@@ -186,7 +186,10 @@ class Recognition:
 
     def _trace_in_earlier_way(self, way: type[Digests]) -> list[RecipeTrace]:
         copies = self.submitted.present, *self.submitted.as_before
-        runs = self._run, *runs_in_format_4(self._run, (state.signature for state in self._order.earlier))
+        runs = (
+            self._run,
+            *runs_in_single_precision(self._run, (state.signature for state in self._order.earlier)),
+        )
         return [trace for run in runs for copy in copies for trace in self._tried(copy, way, run=run)]
 
     def _tried(

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.campaign import files
+from tailrace.formats.recordings import ARRAYS_FORMAT
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Block, Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
@@ -38,7 +39,7 @@ def imagined_run(
     put_timeout_s: float | None,
 ) -> Run:
     """What the options leave open is as in the directory's latest run."""
-    before = declarations.read(kept.expanduser()) if kept else declarations.Declared(declarations.FORMAT)
+    before = declarations.read(kept.expanduser()) if kept else declarations.Declared(ARRAYS_FORMAT)
     layouts, buffer_bytes = dict(before.arrays), before.buffer_bytes
     for layout in map(_parse_array, arrays):
         old = layouts.get(layout.name)

@@ -28,13 +28,12 @@ from tailrace import storage
 from tailrace.client.captures import checksums
 from tailrace.client.captures.shards import Sink, place
 from tailrace.client.columns import Axes, fixed_attribute
+from tailrace.formats import captures, versioned
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.control.jobs import Part, Timestamp
-from tailrace.protocol.state import formats
 from tailrace.protocol.state.captures import ShardPlan
 from tailrace.protocol.state_machine import Payload
 
-FORMAT = 5
 CHUNK_BYTES = 8 << 20
 
 
@@ -65,7 +64,7 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
         yield sink
         _opened(draft / "time")[:] = np.array([by_step[step].time for step in steps])
         _add_shifts(draft, [by_step[step].shift for step in steps])
-        checksums.write(draft, FORMAT)
+        checksums.write(draft)
         for written in (*draft.rglob("*"), draft):
             if (mode := written.stat().st_mode) & stat.S_IWOTH:
                 written.chmod(mode & ~stat.S_IWOTH)
@@ -82,17 +81,15 @@ def open_capture(path: str | os.PathLike[str]) -> xr.Dataset:
     """Checks all files of a saved capture, and opens it. Raises ValueError naming one that is damaged."""
     store = Path(path).expanduser()
     if list_path := checksums.find_list(store):
-        checksums.verify(store, list_path, FORMAT)
+        checksums.verify(store, list_path)
     capture: xr.Dataset = xr.open_zarr(LocalStore(store, read_only=True))
-    format_number = capture.attrs.get("tailrace_capture_format")
-    if not list_path and format_number != 1:  # Format 1 has no checksums.
-        expected = checksums.LIST_OF_FORMAT_4 if format_number == 4 else checksums.LIST
-        raise formats.DamagedError(f"{store / expected} is missing")
+    if not list_path and (expected := captures.list_of(capture.attrs)):
+        raise versioned.DamagedError(f"{store / expected} is missing")
     return _with_true_names(capture)
 
 
 def _with_true_names(stored: xr.Dataset) -> xr.Dataset:
-    """Undoes the escapes in the arrays' names. Up to format 4, no attribute has the original."""
+    """Undoes the escapes in the arrays' names. An old capture has no attribute with the original."""
     variables: dict[str, xr.Variable] = {}
     coords: dict[str, xr.Variable] = {}
     for key, variable in stored.variables.items():
@@ -153,7 +150,7 @@ def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int])
     for dim, axis in axes.known.items():
         if axis.coords:
             coords[dim] = (dim, list(axis.coords), storage.unit_attributes(axis.units))
-    attributes = {"tailrace_capture_format": FORMAT, "event_step": event_step}
+    attributes = captures.ATTRIBUTES | {"event_step": event_step}
     _write(path, variables, coords, attributes, layouts)
 
 

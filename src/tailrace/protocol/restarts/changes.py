@@ -63,7 +63,7 @@ def whole_grid(old: Signature, new: Signature) -> str:
     """
     before, now = ({*re.findall(r"\w+\[.*?\]|\w+", side.grid)} for side in (old, new))
     doubled = {*map(in_double, before)}
-    if old.is_of_format_4 and now <= before | doubled and doubled == {*map(in_double, now)}:
+    if old.lacks_details and now <= before | doubled and doubled == {*map(in_double, now)}:
         return new.grid
     is_part = not old.scans and all(array in new.grid for array in re.findall(r"\w+\[.*?\]", old.grid))
     return new.grid if is_part else old.grid

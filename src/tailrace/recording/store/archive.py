@@ -35,10 +35,11 @@ from tailrace.client.columns import (
     row_labels,
     shift_of,
 )
+from tailrace.formats import recordings
+from tailrace.formats.versioned import DamagedError
 from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state import shown
-from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording import manifest, schemas, stores, values
 from tailrace.recording.manifest import (
@@ -49,13 +50,11 @@ from tailrace.recording.manifest import (
     ITEMS,
     LARGE,
     MISSED,
-    OLDER_ROWS,
     ORDER,
     REDEFINED,
     ROW,
     SHIFT,
     SUPERSEDED,
-    UNCHECKED_ROWS,
     RecordedRun,
 )
 from tailrace.recording.store import checked, checksums, shards
@@ -122,21 +121,18 @@ class Archive:
         self._lock, self._path, self._store = lock, path, _FencedStore(lock, path)
         found = CheckedStore(path)
         found.warn()
-        self._attributes, self._members = found.commit
+        self._attributes = recordings.upgraded(found.commit.attributes, found.rows)
+        self._members = found.commit.members
         keys = found.commit.keys_by_name()
         self._arrays = {
             name: checked.open_array(self._store, key, self._members[key]) for name, key in keys.items()
         }
         self.rows = found.rows
-        if older_rows := manifest.older_rows(self._attributes, self.rows):
-            self._attributes[OLDER_ROWS] = older_rows
-        if unchecked_rows := manifest.unchecked_rows(self._attributes, self.rows):
-            self._attributes[UNCHECKED_ROWS] = unchecked_rows
         self._damaged_rows = found.damaged_rows()
         if found.damage:  # Readers look for damage only at the end, and new rows will come after these.
             spans = {keys[name]: _with_rows([], sorted(rows)) for name, rows in found.damage.items()}
             self._attributes[DAMAGED_ROWS] = spans
-        lacking = [name for name in _LABEL_TYPES if name not in keys]  # It is new, or of format 1.
+        lacking = [name for name in _LABEL_TYPES if name not in keys]  # It is new, or very old.
         for name in lacking:
             self._add_rows(name, np.dtype(_LABEL_TYPES[name]), (), [], {})
         if lacking or found.damage:
@@ -374,7 +370,7 @@ class Archive:
         labels = " ".join(
             self._arrays[name].path for name in (*_LABEL_TYPES, *self._shifts_variables().values())
         )
-        attributes = self._attributes | {"tailrace_format": manifest.FORMAT, "coordinates": labels}
+        attributes = self._attributes | {"coordinates": labels}
         stores.write_commit(self._lock, self._path, Commit(attributes, self._members))
 
     def _along_rows(self) -> dict[str, Array]:
@@ -386,7 +382,7 @@ class Archive:
     def _variable(self, field: ValueField, siblings: list[ValueField], taken: Container[str]) -> str:
         """The name of the variable that can hold the field without loss. It is made if there is none."""
         form = _form_of(field)
-        # Format 1 gave these names a prefix too, and its variables are continued.
+        # The oldest stores gave these names a prefix too, and their variables are continued.
         is_reserved = field.name in (*_RESERVED, stores.METADATA) or field.name.startswith((".", "__"))
         base = f"value.{field.name}" if is_reserved else field.name
         number = 0

@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 from zarr.abc.store import Store
 from zarr.storage import LocalStore, StorePath
 
-from tailrace.protocol.state.formats import DamagedError
-from tailrace.recording import manifest, stores
+from tailrace.formats import recordings
+from tailrace.formats.versioned import DamagedError
+from tailrace.recording import stores
 from tailrace.recording.manifest import CHECKSUM, DAMAGED_ROWS, MISSED, ROW, SUPERSEDED
 from tailrace.recording.store import checksums, shards
 
@@ -157,7 +158,7 @@ class CheckedStore:
         }
         self._is_missed = loaded["status"][0] == MISSED
         self._checksums = checksums.read(self.path, self.rows)
-        self._unchecked_rows = manifest.unchecked_rows(self.commit.attributes, self.rows)
+        self._unchecked_rows = recordings.unchecked_rows(self.commit.attributes, self.rows)
         needs_checksums = rows >= self._unchecked_rows
         self._has_checksums = needs_checksums & (self._checksums["step"] != checksums.NO_CELL)
         for row in rows[needs_checksums & ~self._has_checksums].tolist():

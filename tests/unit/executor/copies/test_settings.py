@@ -17,7 +17,7 @@ import tailrace
 from tailrace.campaign import recipes
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests
-from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS, DigestsOfFormat4
+from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS, DigestsWithoutDetails
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor.copies.taking import Copy
 from tailrace.protocol.state.public_calls import observed_by
@@ -198,7 +198,7 @@ register("bmp", "y"), register("png", "z")
         on_a_worker(sent(own.f))
 
 
-@pytest.mark.parametrize("way", [Digests, DigestsOfFormat4, *EARLIER_DIGESTS])
+@pytest.mark.parametrize("way", [Digests, DigestsWithoutDetails, *EARLIER_DIGESTS])
 def test_a_precision_counts_in_no_digest_of_an_earlier_release(way):
     def definition(digits):
         sim, definitions = Simulation({"u": np.ones((1, 2))}, (1,)), Definitions(way, {}, 0, 0, bytes)
