@@ -26,6 +26,7 @@ from tailrace.bridge.timing import StarvationDetector
 from tailrace.net import frames, logs, loops
 from tailrace.net.connection import REJECTED, Connection
 from tailrace.net.shell import Shell
+from tailrace.net.stream import bulk
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.state_machine import TICK_S, DeferredTask, Ending, Link, Message, Payload
@@ -118,7 +119,7 @@ class RankShell(Shell[Rank]):
         self._starvation.watch_this_thread()
         super().start()
         self._loop.add_reader(self._alarm, self._ring)
-        self._loop.add_reader(self._rest_alarm, self._end_rest)
+        self._loop.add_reader(self._rest_alarm, self._miss_heartbeat)
 
     def send_after(self, delay_s: float) -> None:
         """Has the background thread send a step after the delay, unless it is about to wake anyway."""
@@ -474,6 +475,13 @@ class RankShell(Shell[Rank]):
             self._finish_postponed(launched, rest.checkpoints)
         except Exception as error:
             self._log_failure(error)
+
+    def _miss_heartbeat(self) -> None:
+        """On a busy loop the heartbeat may have come meanwhile. It then sets the alarm again."""
+        bulk.take_news()
+        with suppress(BlockingIOError):
+            if os.read(self._rest_alarm, 8):
+                self._end_rest()
 
     def _end_rest(self) -> None:
         self._wake()

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import select
 import threading
 import weakref
 from math import inf
@@ -11,6 +12,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tailrace.bridge import _copy
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.buffers import NEAR_STEPS, Buffers, Promise
 from tailrace.bridge.handoff import Handoff
@@ -19,6 +21,7 @@ from tailrace.bridge.shell import RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.net import loops
 from tailrace.net.connection import REJECTED
+from tailrace.net.stream import bulk
 from tailrace.net.system import pages
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block
@@ -756,6 +759,17 @@ def test_a_handshake_that_is_given_up_between_two_puts_is_no_sign_of_a_silent_ho
 
     loops.call(hang_up())
     assert driven.rank.is_reaching_holders == spans_a_step
+
+
+@pytest.mark.parametrize("has_come", [False, True])
+def test_a_rest_goes_on_if_the_overdue_heartbeat_is_in_the_mail(monkeypatch, has_come):
+    shell = Mock(_rest_alarm=_copy.timer())
+    _copy.arm(shell._rest_alarm, 0)
+    select.select([shell._rest_alarm], [], [])
+    monkeypatch.setattr(bulk, "take_news", lambda: has_come and _copy.arm(shell._rest_alarm, 60))
+    RankShell._miss_heartbeat(shell)
+    os.close(shell._rest_alarm)
+    assert shell._end_rest.called != has_come
 
 
 def test_a_turn_waits_for_the_assignment_of_a_primary_that_needs_no_dial(driven):
