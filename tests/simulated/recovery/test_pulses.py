@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.client.poller import Poller
 from tailrace.protocol.timeouts import PULSES_PER_TICK, STOPPED_PULSES
-from tailrace.protocol.wire.messages import Difference
+from tailrace.protocol.wire.messages import Difference, Fetch
 from tailrace.worker.cluster.pulses import WATCHERS, Pulses, ring_from
 from tests.simulated.programs import Programs
 from tests.simulated.story import Story
@@ -224,6 +224,24 @@ def test_a_seal_waits_for_a_busy_worker():
     assert goes_on_without(story, [lost], 1)
     assert story.scheduler.membership.evictions == 0
     assert story.finish() == []
+
+
+def test_a_new_scheduler_waits_for_the_busy_worker_that_has_its_documents():
+    story = settled_story()
+    world, stalled = story.world, []
+
+    def stall_at_fetch(now, end, item):
+        if isinstance(item, tuple) and isinstance(item[0], Fetch) and not stalled:
+            stalled.append(end.node)
+            end.node.paused = end.node.is_busy = True
+
+    world.trace = stall_at_fetch
+    world.kill(story.cluster.scheduler)
+    assert world.run(5, lambda: stalled)
+    world.run(4)
+    world.resume(stalled[0])
+    assert goes_on_without(story, [], 1) and story.finish() == []
+    assert story.cluster.scheduler.machine.membership.evictions == 0
 
 
 def test_a_worker_that_pauses_while_it_is_busy_loses_its_work_as_soon():

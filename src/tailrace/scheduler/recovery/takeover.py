@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link, Machine, Payload
-from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.timeouts import TIMEOUTS, less_excused
 from tailrace.protocol.wire.messages import Fetch, Report
 from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.flow import skips
@@ -111,6 +111,9 @@ class Takeover:
         """Drops a silent source. Another worker has the documents too, or this one will come back."""
         asked = set(self._asked.values()) & self._membership.workers.keys()
         self._silent_ticks = self._silent_ticks + 1 if asked and asked.isdisjoint(heard) else 0
+        sources = (self._membership.workers[link].member.id for link in asked)
+        excused_ticks = max((self._machine.excuses.get(name, 0) for name in sources), default=0)
+        self._silent_ticks = less_excused(self._silent_ticks, excused_ticks)
         if self._silent_ticks > TIMEOUTS.suspect:
             self._machine.hangup(self._membership.remove(min(asked)).link)
             self._silent_ticks = 0
