@@ -72,6 +72,13 @@ In 0.7.0 the analysis started afresh beside a good checkpoint. Now its coordinat
 
 A state that is lost before it has taken a step starts afresh, so a damaged file is tried only once.
 
+## Workers on the simulation's nodes
+
+The scheduler already had a way to keep a machine's ranks from some workers, for detours. But a worker that any rank avoids takes no ranks when the loads are evened out, and here that would be every worker.
+So the ranks are placed as before, and those that have landed on their own machine trade with others of like loads. Trades alone failed the test with two machines and two hot ranks, which had both gone to one machine. What is left after the trades now moves to the least loaded worker elsewhere.
+
+What a memory-bound solver loses to such workers has not been measured.
+
 ## Test
 
 `tests/cluster/test_replacement.py` runs one simulation through four clusters: the first has SIGTERM, the second is killed, and the third is frozen and later woken. Each rank's block is 1 at the step's number, so a sum over time shows exactly which steps it has.

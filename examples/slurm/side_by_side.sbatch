@@ -11,6 +11,10 @@
 #
 #   KEEP=results LINKS=7 sbatch side_by_side.sbatch modes.py ./restarting.py 100000
 #
+# With ANALYSIS_CORES, every node simulates, and the analysis runs on those cores of each:
+#
+#   ANALYSIS_CORES=56-63 sbatch --nodes=8 side_by_side.sbatch follow.py ./drift 1000
+#
 # Run with bash in place of sbatch, it only prints the plan for a recipe. PLAN has further options for that:
 #
 #   KEEP=results PLAN='--array phi=float64:96x64 --ranks 4' bash side_by_side.sbatch modes.py ./restarting.py
@@ -28,6 +32,7 @@ analysis=${1:?usage: sbatch side_by_side.sbatch ANALYSIS.py SIMULATION [ARGUMENT
 simulation=${2:?name the simulation after the analysis script}
 arguments=("$@")
 shift 2
+: "${ANALYSIS_CORES:=}" "${ANALYSIS_NODES:=${ANALYSIS_CORES:+${SLURM_JOB_NUM_NODES:-}}}"
 : "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}" "${LOCAL_DIR:=}"
 : "${RANKS_PER_NODE:=4}" "${CHECKPOINT_S:=60}" "${FINISH_S:=120}" "${KEEP:=}" "${LINKS:=1}" "${PLAN:=}"
 
@@ -58,7 +63,10 @@ step() { srun --overlap --no-kill=off "$@"; }
 # The last nodes analyse and the rest simulate. A single node does both. Slurm runs this script on the first
 # node, so that must not be a node whose loss the job should survive.
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-if ((${#nodes[@]} > 1 && ANALYSIS_NODES >= ${#nodes[@]})); then
+if [[ $ANALYSIS_CORES && ! $ANALYSIS_CORES =~ ^[0-9]+(-[0-9]+)?(,[0-9]+(-[0-9]+)?)*$ ]]; then
+    say "ANALYSIS_CORES=$ANALYSIS_CORES is no list of cores, such as 28-31,60-63"
+    exit 2
+elif ((${#nodes[@]} > 1 && ANALYSIS_NODES >= ${#nodes[@]} + (${#ANALYSIS_CORES} > 0))); then
     say "ANALYSIS_NODES=$ANALYSIS_NODES leaves none of ${#nodes[@]} nodes to the simulation"
     exit 2
 fi
@@ -90,6 +98,23 @@ if ((rack_count > 1 && ANALYSIS_NODES > 1)); then
     mapfile -t simulation_nodes < <(lines "${nodes[@]}" | grep -vxFf <(lines "${analysis_nodes[@]}"))
 elif ((${#racks[@]} > 0 && ANALYSIS_NODES > 1)); then
     say "the analysis nodes cannot be spread evenly over racks, so the loss of a rack would not be survived"
+fi
+
+# On shared nodes, each rank gives up the analysis' cores from those that Slurm has bound it to. The scheduler
+# and the recorder run on the first of the analysis nodes, which is therefore not the script's own.
+cores_in() { for range in ${1//,/ }; do seq "${range%-*}" "${range#*-}"; done; }
+off_analysis_cores() {
+    local own
+    own=$(cores_in "$(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status)" |
+        grep -vxFf <(cores_in "$ANALYSIS_CORES") | paste -sd,)
+    exec taskset --cpu-list "${own:?a rank is bound to no core outside ANALYSIS_CORES}" "$@"
+}
+as_analysis=() as_simulation=()
+if [[ $ANALYSIS_CORES ]]; then
+    simulation_nodes=("${nodes[@]}")
+    mapfile -t analysis_nodes < <(lines "${analysis_nodes[@]}" | tac)
+    as_analysis=(taskset --cpu-list "$ANALYSIS_CORES")
+    as_simulation=(bash -c "$(declare -f cores_in off_analysis_cores); off_analysis_cores \"\$@\"" simulation)
 fi
 
 # A chain's first job is planned if its arrays are known. Those in KEEP may be out of date, so a refusal ends
@@ -200,7 +225,7 @@ on_analysis_node() {
         has_lost "$node" && continue
         for _ in {1..10}; do
             step --mpi=none --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 \
-                bash -c 'trap "" USR1 USR2; exec "$@"' "$name" "$@" && exit_code=0 || exit_code=$?
+                bash -c 'trap "" USR1 USR2; exec "$@"' "$name" "${as_analysis[@]}" "$@" && exit_code=0 || exit_code=$?
             must_start_again "$name" "$exit_code" || break
             if has_lost "$node" || [[ $(about_job %T) != RUNNING ]]; then break; fi
             say "the $name was killed, and starts again"
@@ -277,7 +302,7 @@ run_workers() {
 }
 step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(commas "${analysis_nodes[@]}")" \
     --nodes="${#analysis_nodes[@]}" --ntasks="${#analysis_nodes[@]}" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
-    bash -c "$(declare -p rack_of; declare -f run_workers); run_workers \"\$@\"" workers \
+    bash -c "$(declare -p rack_of; declare -f run_workers); run_workers \"\$@\"" workers "${as_analysis[@]}" \
     tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
 
 # The cluster waits for silent workers that may hold a last copy. A node that the job has lost never returns to it.
@@ -320,7 +345,7 @@ fi
 
 step --job-name=simulation --kill-on-bad-exit=1 --nodelist="$(commas "${simulation_nodes[@]}")" \
     --nodes="${#simulation_nodes[@]}" --ntasks=$((${#simulation_nodes[@]} * RANKS_PER_NODE)) \
-    "$simulation" "$contact" "$@" &
+    "${as_simulation[@]}" "$simulation" "$contact" "$@" &
 ranks=$!
 
 # A signal interrupts `wait`. A simulation that blows up leaves the results that matter most, so the script

@@ -49,6 +49,24 @@ with tailrace.Client(sys.argv[1]) as client:
         time.sleep(0.1)
     print(*sorted(f"{worker.machine}:{worker.rack}" for worker in workers))
 """
+PRINTS_PLACES = """import os, sys, tailrace
+with tailrace.Client(sys.argv[1]) as client:
+    while len(client.status().workers) < 2:
+        pass
+    job = client.submit({"top": client.array("x").max(axis=1)})
+    assert next(job.results("top")).value == 1
+    placement = client.directory.placement
+    print(*(placement.members[n].machine for n in placement.primaries), *os.sched_getaffinity(0))
+"""
+PRINTS_CORES = """#!/usr/bin/env python
+import os, sys, numpy as np, tailrace
+rank = int(os.environ["SLURM_PROCID"])
+print("rank", rank, os.environ["SLURMD_NODENAME"], *sorted(os.sched_getaffinity(0)))
+block = tailrace.Block((2,), (rank,), (1,), "f8")
+with tailrace.Bridge(sys.argv[1], rank=rank, size=2, arrays={"x": block}) as to:
+    assert to.wait_for_analysis(120)
+    to.put({"x": np.ones(1)})
+"""
 FORGETS = """#!/bin/sh
 case "$*" in *--states=CANCELLED*) exit 0 ;; esac
 exec {command} "$@"
@@ -145,6 +163,23 @@ def test_racks_are_named_if_the_analysis_can_be_spread_evenly(slurm, folder, nod
     slurm.wait_for("COMPLETED")
     assert next(folder.glob("analysis-*.out")).read_text().strip() == racks
     assert sorted(path.stem for path in folder.glob("*.simulated")) == simulating
+
+
+def test_on_shared_nodes_the_cores_are_divided_and_each_rank_sends_to_the_other_node(slurm, folder):
+    *others, last = sorted(os.sched_getaffinity(0))
+    (folder / "places.py").write_text(PRINTS_PLACES)
+    (folder / "cores.py").write_text(PRINTS_CORES)
+    (folder / "cores.py").chmod(0o755)
+    command = ("--nodes=2", "--nodelist=n[1-2]", "side_by_side.sbatch", "places.py", "./cores.py")
+    sizes = {"ANALYSIS_CORES": str(last), "WORKERS_PER_NODE": "1", "RANKS_PER_NODE": "1"}
+    slurm.run("sbatch", *command, cwd=folder, **sizes, **LOCAL)
+    slurm.wait_for("COMPLETED")
+    assert next(folder.glob("analysis-*.out")).read_text().split() == ["n2", "n1", str(last)]
+    for rank in range(2):
+        assert (
+            f"rank {rank} n{rank + 1} {' '.join(map(str, others))}\n"
+            in next(folder.glob("slurm-*.out")).read_text()
+        )
 
 
 def test_a_chain_goes_on_after_a_link_was_suspended_and_resumed(slurm, folder):

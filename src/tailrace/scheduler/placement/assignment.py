@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups, with_both_copies
 from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
-from tailrace.scheduler.placement import memory_plan
+from tailrace.scheduler.placement import memory_plan, neighbours
 from tailrace.scheduler.placement.demand import Bytes, Demand
 from tailrace.scheduler.placement.loads import NOW, overshoot_bytes
 from tailrace.scheduler.placement.weights import STANDBY_WEIGHT, memory_weights
@@ -290,7 +290,10 @@ def _spread(
     machines = enumerate(run.machines) if barred else ()
     avoided = tuple((rank, frozenset(barred[machine])) for rank, machine in machines if machine in barred)
     chosen = _remembered_primaries(old.tobytes(), demand.loads().tobytes(), tuple(weights), avoided)
-    return replace(placement, run=run.id, primaries=list(chosen))
+    placement = replace(placement, run=run.id, primaries=list(chosen))
+    if barred:  # Reaching its primary matters more to a rank than where that is.
+        return placement
+    return replace(placement, primaries=neighbours.apart(placement, demand.loads(), run.machines))
 
 
 @lru_cache(1)
