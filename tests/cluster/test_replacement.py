@@ -303,3 +303,31 @@ def listens_on(pid, ports):
     return any(
         own.status == "LISTEN" and own.laddr.port in ports for own in psutil.Process(pid).net_connections()
     )
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_batch_script_repeats_its_submit_after_the_recorder_was_killed_too(
+    stack, path, tmp_path, is_edited
+):
+    kept, cluster = tmp_path / "kept", stack.enter_context(Allocation(path))
+    command = ("submit", path, tmp_path / "edge.py", "--keep", kept)
+    with Command(*command) as recorder:
+        recorder.line("Recording job")
+        simulation = Simulation(path)
+        with simulation:
+            eventually(lambda: last_save(kept) >= 0)
+            recorder.process.kill()
+            cluster.kill()
+            saved = last_save(kept)
+            (tmp_path / "edge.py").write_text(RECIPE.replace('"at"', '"new"' if is_edited else '"at"'))
+            stack.enter_context(Allocation(path))
+            with tailrace.Client(path) as client:
+                first = next(own for own in client.job("edge").results("counts") if own.status == "ok")
+            (successor := stack.enter_context(Command(*command))).line("Recording job")
+            submitted_at = len(simulation.receipts)
+            eventually(lambda: last_save(kept) > submitted_at)
+            eventually(lambda: not is_edited or "new" in tailrace.open_results(kept))
+    assert successor.wait() == 0
+    last = check_rows(kept)
+    assert (last.since, last.value[0, saved], last.step) == (0, 1, simulation.steps("accepted")[-1])
+    assert tailrace.open_results(kept)["counts"].status.sel(step=first.step) == "ok"
