@@ -2,11 +2,16 @@
 
 State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record tester.
 
+## Since parts are no longer whole pages
+
+A slot was cut into parts of whole pages, so a job that read just half of a piece never got two. Parts now have the tiles' alignment, and the test with half of each block passes.
+**What remains** is a higher job that reads over half of a rank's piece, with only four slots, on links too slow for the lower one.
+
 ## Since [grants](../grants.md)
 
 The last row of the table below is cured, and its test passes. The worker grants the higher job's bytes first, and that job's steps share the rank's last slot.
 **What remains** is a higher job that reads over a quarter of a rank's piece, with only four slots, on links too slow for the lower one. One slot then holds too few of its steps. The real case also still skipped one step in 25: the first after those that the higher job was promised before the lower one came, which still count as whole slots.
-`test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link` in `tests/simulated/jobs/test_summaries.py` is the expected failure. It passes without the lower job.
+`test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link` in `tests/simulated/jobs/test_summaries.py` was the expected failure.
 
 ## Since [the ledger](../ledger.md)
 

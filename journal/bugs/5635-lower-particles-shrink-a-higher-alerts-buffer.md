@@ -1,6 +1,6 @@
 # 5635: With buffer_bytes, a lower job's particles make a higher alert skip steps
 
-State: open. Harm: promise. Found by the tester `clients`, a model.
+State: fixed. Harm: promise. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ Two ranks have `buffer_bytes=30_000_000`. An alert of priority 1 reads one colum
 
 ## Cause
 
-Not traced. By reading, all priorities' columns of a step share one buffer (bridge/particles/cutting.py, bridge/particles/memory.py). So the rank probably promises only as many steps as fit with the lower job's columns, although seven of the alert's would.
+All priorities' columns of a step share one buffer. So the rank held and promised only as many steps as fit with the lower job's columns, which was one, although seven of the alert's would have.
 
 ## Fix
 
-None has landed.
+`put` copies a lower priority's particles only if they leave room for three further steps of the higher ones. The rank can then promise four steps, whatever the lower one reads.
+Fields have the same rule, but there the lower job is refused at its submit, since its size is known.
 
 ## Test
 
-`tests/known/cases/clients/lower_particles_shrink_a_higher_alerts_buffer.py`, as an expected failure.
+`test_a_lower_priority_leaves_a_higher_one_the_room_for_its_next_steps` in `tests/unit/bridge/test_particle_tiles.py`. The tester's case skipped no step in 3 of 3 runs.
+
+## Cost
+
+In that case the lower job now skips every step, with a reason that names `buffer_bytes`: it needs 40 MB, and not 30.

@@ -290,6 +290,20 @@ def test_particles_keep_to_the_budget_beside_the_buffers_of_promised_steps(monke
     assert buffers.slots == 1
 
 
+@pytest.mark.parametrize(("rows", "fits"), [(150, False), (100, True)])
+def test_a_lower_priority_leaves_a_higher_one_the_room_for_its_next_steps(monkeypatch, rows, fits):
+    """A row takes 8 bytes for the higher priority, and 24 more for the lower one."""
+    reads = [Read("e", ((1, 2, 1),), column=column(name)) for name in ("id", "z")]
+    buffers, put = driven_with_budget(monkeypatch, 6000, Clause(10, -10, Steps(), reads, -1))
+    held = [put(rows)]
+    assert held[0].entry.left_out.keys() == (set() if fits else {10})
+    buffers.particles.follow_steps()
+    assert buffers.slots == 4
+    held += [put(rows) for _ in range(3)]
+    assert not any(9 in step.entry.left_out for step in held)
+    assert sum(len(step.particles.buffer) for step in held) <= 6000
+
+
 @pytest.mark.parametrize("where", [(), above("u", 3)])
 @pytest.mark.parametrize("looks", [None, 3])
 def test_put_gives_a_lower_priority_up_once_its_time_has_run_out(monkeypatch, where, looks):

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from math import ceil
-from mmap import PAGESIZE
 
 import numpy as np
 
@@ -26,7 +25,7 @@ from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots, programs_of
 from tailrace.protocol.wire.messages import TileCopy
-from tailrace.protocol.wire.tiles import Clause
+from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause
 
 SLACK_SHARE = 0.05
 """Buffers may be too large by this share, so that they are not all replaced when a small job ends."""
@@ -146,10 +145,12 @@ class Buffers:
     @property
     def slots(self) -> int:
         """How many pieces with elements the rank may hold. Summaries alone have room of their own."""
-        step_bytes = self.contract.largest.bulk_bytes + self.particles.pool.size_bytes
+        field_bytes, particles, least = self.contract.largest.bulk_bytes, self.particles, 1
         if (budget_bytes := self._budget_bytes) is not None:  # Any one of those steps may be a burst.
-            budget_bytes -= max(0, self.particles.burst_bytes - self.particles.pool.size_bytes)
-        return max(1, buffer_slots(step_bytes, budget_bytes))
+            if particles.higher_bytes:  # `put` leaves out the lower priority's particles that lack room.
+                least = min(LEAST_SLOTS, buffer_slots(field_bytes + particles.higher_bytes, budget_bytes))
+            budget_bytes -= max(0, particles.burst_bytes - particles.pool.size_bytes)
+        return max(1, least, buffer_slots(field_bytes + particles.pool.size_bytes, budget_bytes))
 
     @property
     def is_compiling(self) -> bool:
@@ -220,7 +221,7 @@ class Buffers:
         """
         if (cut := self.contract.known(readers, self.lent)) is None or cut.particles:
             return False
-        part_bytes = cut.size_bytes + -cut.size_bytes % PAGESIZE
+        part_bytes = cut.size_bytes + -cut.size_bytes % ALIGN_BYTES
         count = self.pool.size_bytes // max(1, part_bytes)
         if self.parts is None and may_split and 2 <= count < 1 / SMALL_SHARE:
             slot, self.parts = (
@@ -259,7 +260,7 @@ class Buffers:
             return
         self.contract = self._next_contract
         self._outdated = list(self.reserved)
-        largest = self.contract.largest
+        largest, self.particles.higher_bytes = self.contract.largest, 0
         if not largest.particles:
             self.particles.forget_steps()
         needed_bytes = largest.size_bytes if largest.bulk_bytes else 0

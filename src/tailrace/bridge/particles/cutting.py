@@ -163,15 +163,19 @@ class ParticleCut:
         sent: dict[int, _Column] = {}
         failures: dict[int, str] = {}
         reserved_bytes: dict[int, int] = {}  # By priority: the work of copying those above it.
+        kept_bytes = 0
         for request, priority in self._requests.items():
             if priority not in reserved_bytes:
+                if reserved_bytes:
+                    memory.higher_bytes = rows.size_bytes(sent.values())
+                    kept_bytes = memory.kept_bytes
                 reserved_bytes[priority] = rows.effort_bytes(sent.values())
             trial = {number: self._columns[number] for number in sorted(request.union(sent))}
             # The filters run only if there is time for them, and their rows are counted after that.
             failure = limits.why_too_slow(rows.compared_bytes(trial.values()))
             failure = failure or rows.run_filters(trial.values(), reserved_bytes[priority])
             failure = failure or limits.why_too_slow(size_bytes := rows.size_bytes(trial.values()))
-            if not failure and (failure := limits.why_too_large(size_bytes, priority)):
+            if not failure and (failure := limits.why_too_large(size_bytes, priority, kept_bytes)):
                 memory.expect(size_bytes)
             if failure:
                 failures = dict.fromkeys(request, failure) | failures

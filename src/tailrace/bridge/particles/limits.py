@@ -47,14 +47,17 @@ class PutLimits:
             f"{self.put_timeout_s:g} s. Make that {ceil(needed_s * 1e3) / 1e3:g} s, or read less."
         )
 
-    def why_too_large(self, size_bytes: int, priority: int) -> str:
-        """If only earlier steps are in the way, it first waits for the workers to take those over."""
+    def why_too_large(self, size_bytes: int, priority: int, kept_bytes: int = 0) -> str:
+        """If only earlier steps are in the way, it first waits for the workers to take those over.
+
+        `kept_bytes` must stay free for the higher priorities.
+        """
         budget_bytes = self.buffer_bytes
         if budget_bytes is None:
             budget_bytes = int(LEAST_SLOTS * COPY_BYTES_PER_S * self.put_timeout_s)
 
         def fits() -> bool:
-            return self.held_bytes() + size_bytes <= budget_bytes
+            return self.held_bytes() + size_bytes + kept_bytes <= budget_bytes
 
         if not size_bytes or fits():
             return ""
@@ -68,13 +71,14 @@ class PutLimits:
                     )
             return fits()
 
-        if size_bytes <= budget_bytes:
+        if size_bytes + kept_bytes <= budget_bytes:
             began = perf_counter()
             self.await_room(make_room, size_bytes / COPY_BYTES_PER_S)
             self._waited_s += perf_counter() - began
             if fits():
                 return ""
-        return f"{self._has(size_bytes)}, and holds {self.held_bytes():,} other bytes, but {advice}"
+        kept = f" and keeps {kept_bytes:,} for a higher priority" if kept_bytes else ""
+        return f"{self._has(size_bytes)}, and holds {self.held_bytes():,} other bytes{kept}, but {advice}"
 
     def _has(self, size_bytes: int) -> str:
         return f"rank {self.rank} has {size_bytes:,} bytes of particles to read on this step"

@@ -2,6 +2,9 @@
 
 A step's size is known only at its `put`, so no vote can reserve them. Instead the background thread keeps one
 ready that is a little larger than the recent steps. Only a step that outgrows it pays for fresh pages.
+
+All priorities' columns of a step share one buffer. So a lower priority gets only as much as leaves room
+for `LEAST_SLOTS` steps of the higher ones, and the rank can promise those whatever the lower one reads.
 """
 
 import weakref
@@ -10,6 +13,7 @@ from itertools import count
 
 from tailrace.net.system import pages
 from tailrace.net.system.pool import BufferPool
+from tailrace.protocol.wire.documents import LEAST_SLOTS
 
 RECENT_STEPS = 16
 HEADROOM, LEAST_HEADROOM, MOST_HEADROOM = 1.25, 1.1, 2.5
@@ -27,12 +31,19 @@ class ParticleMemory:
         """The whole size of the latest buffer that was taken, with its unused part."""
         self.burst_bytes = 0
         """The largest step that was refused only because other steps had the room."""
+        self.higher_bytes = 0
+        """What the priorities above the lowest have read of the latest step that all were asked for."""
         self._beside = BufferPool(0, pages.touched) if beside is None else beside
         self._budget_bytes = budget_bytes
         self._recent_bytes: deque[int] = deque(maxlen=RECENT_STEPS)
         self._hurried_bytes: dict[int, int] = {}
         """The size of each living buffer that `put` has allocated for itself, by one of the `_numbers`."""
         self._numbers = count()
+
+    @property
+    def kept_bytes(self) -> int:
+        """The part of the budget that is kept for further steps of the higher priorities."""
+        return 0 if self._budget_bytes is None else (LEAST_SLOTS - 1) * self.higher_bytes
 
     def take(self, size_bytes: int) -> memoryview:
         self._recent_bytes.append(size_bytes)
@@ -58,7 +69,8 @@ class ParticleMemory:
 
     def expect(self, size_bytes: int) -> None:
         """Notes a step that has found no room. If it could, the rank then holds and promises fewer others."""
-        if self._budget_bytes is not None and size_bytes + self._beside.size_bytes <= self._budget_bytes:
+        other_bytes = self._beside.size_bytes + self.kept_bytes
+        if self._budget_bytes is not None and size_bytes + other_bytes <= self._budget_bytes:
             self._recent_bytes.append(size_bytes)
             self.burst_bytes = max(self.burst_bytes, size_bytes)
 
@@ -67,7 +79,10 @@ class ParticleMemory:
         most_bytes = max(self._recent_bytes, default=0)
         if not LEAST_HEADROOM * most_bytes <= self.pool.size_bytes <= MOST_HEADROOM * most_bytes:
             size_bytes = int(HEADROOM * most_bytes)
-            size_bytes = size_bytes if self._budget_bytes is None else min(size_bytes, self._budget_bytes)
+            if self._budget_bytes is not None:
+                size_bytes = min(
+                    size_bytes, max(most_bytes, self._budget_bytes - self.kept_bytes), self._budget_bytes
+                )
             if size_bytes != self.pool.size_bytes:
                 self.pool.resize(size_bytes)
 
@@ -80,7 +95,7 @@ class ParticleMemory:
             self.pool.size_bytes > 0
             and not self.pool.idle
             and len(self.pool) < slots
-            and self._has_room(self.pool.size_bytes)
+            and self._has_room(self.pool.size_bytes + self.kept_bytes * bool(len(self.pool)))
         )
 
     def add_buffer(self) -> None:
