@@ -1,6 +1,6 @@
 # 3528: On a busy machine, a hung analysis holds its equals back for over 25 s
 
-State: partly fixed. Harm: promise. Found by `tests.promises.neighbours --cases hangs-beside`.
+State: fixed. Harm: promise. Found by `tests.promises.neighbours --cases hangs-beside`.
 
 ## How it showed
 
@@ -14,21 +14,18 @@ We suspect slow starts of executors, but did not trace that.
 
 ## Fix
 
-A step that was moved for a hang may keep steps from its equals until 10 s after the hang was first reported. So neither a slow move nor a slow second start adds to their wait.
-
-## What is left
-
-A slow first start, or a late first report, still does.
+A step that was moved for a hang may keep steps from its equals until 20 s after it was due: it had been put, and the steps before it were committed.
+The scheduler sees that itself. So neither a slow start, nor a late report, nor a slow move adds to their wait.
 
 ## Test
 
-`test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds` in `tests/simulated/placement/test_capacity.py`. With a second start of 6 s it fails without the fix.
-With two starts of 4 s it is still an expected failure: the suspension comes after 25.9 s, of which 1.9 s are the delay of the model's gauges. The runs at a load of 50 to 90 were not repeated.
+`test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds` in `tests/simulated/placement/test_capacity.py`. With a second start of 6 s, or two starts of 4 s, it fails without the fix.
+The runs at a load of 50 to 90 were not repeated.
 
 ## Cost
 
-An analysis that has left a sick machine, and has not finished its step 10 s after the report, is suspended if others are skipping for it. It resumes when that step ends.
+An analysis that has left a sick machine, and has not finished its step 20 s after that was due, is suspended if others are skipping for it. It resumes when that step ends.
 
 ## What did not work
 
-Counting the 10 s from the move left the move's own delay in. Calling such a pipeline hung for all purposes was undone: a replacement would no longer have waited for its state.
+Counting 10 s from the move left the move's own delay in, and counting them from the first report of the hang left a slow first start in. Calling such a pipeline hung for all purposes was undone: a replacement would no longer have waited for its state.

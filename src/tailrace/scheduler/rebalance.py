@@ -129,7 +129,7 @@ class Balance:
     def watch(self, placement: Placement, ticks: int) -> None:
         """Works out, on each tick, which changes of speed the latest timings call for."""
         trials, stages, admission = self._trials, self._timings.stages, self._registry.admission
-        trials.follow_restarts(stages, admission.run_state.cursors, placement, ticks)
+        trials.follow_restarts(stages, admission.run_state, placement, ticks)
         trials.judge(stages, self._stragglers(placement), placement, ticks, is_measured=self._is_measured)
         admission.tried_elsewhere, admission.out_of_time = trials.hanging_again, trials.out_of_time(ticks)
         self._judge_fitness(placement)

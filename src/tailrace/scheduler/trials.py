@@ -12,7 +12,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.control.run_state import Cursor
+from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.step_timings import HUNG_S, StageSummary, Timing
 from tailrace.protocol.state_machine import TICK_S
 
@@ -45,8 +45,8 @@ class _Restart:
 
     step: int
     first_moved_at: int
-    reported_at: int
-    """When it was first said to hang, or was first moved if that came before."""
+    due_at: int
+    """When it had been put, and the pipeline had committed the steps before it."""
     moved_at: int = 0
     patience_s: float = 0.0
     hung_s: float = 0.0
@@ -61,8 +61,8 @@ class Trials:
     def __init__(self) -> None:
         self._trials: dict[int, _Trial] = {}
         self._restarts: dict[int, _Restart] = {}
-        self._reported_at: dict[int, int] = {}
-        """Since when the timings have shown a hang without a break."""
+        self._due_at: dict[tuple[int, int], int] = {}
+        """By pipeline and watermark: as in `_Restart`, for those that have a step to work on."""
 
     @property
     def hanging_again(self) -> set[int]:
@@ -72,12 +72,13 @@ class Trials:
     def out_of_time(self, ticks: int) -> set[int]:
         """The pipelines whose restarted step has had its time, whether or not it hangs again.
 
-        Their equals wait meanwhile, so the time counts from the first report, however slow the move is.
+        Their equals wait meanwhile, so each of the two tries' time counts from when the step was due.
+        Neither a slow start, nor a late report, nor a slow move adds to it.
         """
         return {
             stage
             for stage, restart in self._restarts.items()
-            if (ticks - restart.reported_at) * TICK_S >= HUNG_S
+            if (ticks - restart.due_at) * TICK_S >= 2 * HUNG_S
         }
 
     def begin(
@@ -89,7 +90,8 @@ class Trials:
         trial.record |= trial.suspects
         trial.noted_at = ticks
         if cursor and (timing.is_hung or timing.is_unfinished):
-            first = _Restart(cursor.watermark.step, ticks, self._reported_at.get(stage, ticks))
+            step = cursor.watermark.step
+            first = _Restart(step, ticks, self._due_at.get((stage, step), ticks))
             restart = self._restarts.setdefault(stage, first)
             restart.moved_at, restart.hung_s = ticks, 0.0
             restart.patience_s = max(restart.patience_s, PATIENCE * max(HUNG_S, timing.own_s))
@@ -116,14 +118,18 @@ class Trials:
     def follow_restarts(
         self,
         stages: Mapping[int, StageSummary],
-        cursors: Mapping[int, Cursor],
+        run_state: RunState,
         placement: Placement,
         ticks: int,
     ) -> None:
         """Times the restarted steps. One that ends after a second hang was merely long."""
-        self._reported_at = {
-            number: self._reported_at.get(number, ticks) for number, stage in stages.items() if stage.hung
-        }
+        cursors, reached = run_state.cursors, run_state.schedule.reached
+        due = (
+            (number, cursor.watermark.step)
+            for number, cursor in cursors.items()
+            if any(step < reached for step in cursor.uncommitted()[:1])
+        )
+        self._due_at = {work: self._due_at.get(work, ticks) for work in due}
         for number, restart in list(self._restarts.items()):
             trial = self._trials[number]
             trial.noted_at = ticks

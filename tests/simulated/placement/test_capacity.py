@@ -229,7 +229,7 @@ def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(slow_run, mo
     [
         (0, 0),
         (0, 6),
-        pytest.param(4, 4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3528")),
+        (4, 4),
     ],
 )
 def test_a_hung_analysis_costs_an_equal_no_step_after_25_seconds(run, start_s, second_start_s, monkeypatch):
