@@ -1,6 +1,6 @@
 # 4533: A large job that starts costs a higher alert steps
 
-State: open. Harm: promise. Found by a model that tested or read `b4ebbfcf`.
+State: partly fixed. Harm: promise. Found by a model that tested or read `b4ebbfcf`.
 
 ## How it showed, and its likely cause
 
@@ -10,9 +10,16 @@ A large job that starts can cost a top-priority alert steps: six in 1 of 16 subm
 
 ## Fix
 
-None has landed.
+A new job's document never shares a link with the run states. The root of the relay tree fetches it from the scheduler on a further link, and run states overtake whatever waits for a download.
+They may, since a run state names a job only once every worker has it.
+
+**What is left** are the six steps in 1 of 16 submits, which came from page faults on the ranks. They were not looked at again.
 
 ## Test
 
-`test_a_lower_job_whose_document_is_long_on_its_way_costs_an_alert_no_step` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. The offers wait 14 s behind the document, and it passes without that wait.
-A wait of 7 s cost steps of 0.1 s, but none of 1 s. The six steps in 1 of 16 submits have no test, since the simulator has no page faults.
+`test_a_lower_job_whose_document_is_long_on_its_way_costs_an_alert_no_step` in `tests/simulated/jobs/test_summaries.py`. Without the fix the offers wait 14 s behind the document.
+What is left has no test, since the simulator has no page faults.
+
+## Cost
+
+One more handshake between the root and the scheduler for each job.

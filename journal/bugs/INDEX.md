@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 35
+## Open: 30
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -18,7 +18,6 @@ This page is generated. [The README](README.md) explains it.
 | [3222](3222-a-step-is-accepted-for-nobody.md) | A step is accepted for a new job that then starts after it | promise | partly fixed |
 | [3522](3522-close-waits-for-a-paused-rank.md) | After a failover, `close` waits for a paused rank | promise | partly fixed |
 | [3525](3525-a-job-after-an-alert-starts-four-steps-late.md) | A job that is submitted after an alert misses the run's first four steps | promise | open |
-| [3528](3528-a-hang-is-suspended-late-under-load.md) | On a busy machine, a hung analysis holds its equals back for over 25 s | promise | partly fixed |
 | [3529](3529-a-firewall-gets-a-living-run-aborted.md) | A firewall that answers with resets gets a living run aborted | stops | open |
 | [4129](4129-uneven-redistribution-stops-a-job.md) | Uneven redistribution stops a job | stops | partly fixed |
 | [4139](4139-skipped-steps-after-the-last-redistribution-vanish.md) | Skipped steps after the last redistribution vanish | promise | partly fixed |
@@ -26,20 +25,16 @@ This page is generated. [The README](README.md) explains it.
 | [4527](4527-open.md) | A job that crashes each scheduler is never set aside | stops | open |
 | [4528](4528-open.md) | With no scheduler, close leaves steps undelivered | stops | open |
 | [4531](4531-alert-waits-for-its-old-results.md) | Alert waits for its old results | promise | open |
-| [4533](4533-open.md) | A large job that starts costs a higher alert steps | promise | open |
+| [4533](4533-open.md) | A large job that starts costs a higher alert steps | promise | partly fixed |
 | [4534](4534-open.md) | A job that starts slowly in a leg skips steps | promise | partly fixed |
 | [4613](4613-workers-use-other-settings.md) | Workers use other settings | wrong | open |
 | [5301](5301-some-records-grow-with-each-leg.md) | `states.json`, the log's folder and the placement grow with the legs | promise | partly fixed |
 | [5526](5526-burst-of-particles-is-skipped.md) | With buffer_bytes set, every burst of particles is skipped on an idle cluster | promise | partly fixed |
 | [5528](5528-two-hung-readers-blind-an-alert.md) | A second hung analysis of particles is never suspended, and its equals skip every step | stops | partly fixed |
 | [5632](5632-reopened-output-loses-its-static-arrays.md) | The engine forgets its static arrays when a code closes its output and appends to it | stops | open |
-| [5635](5635-lower-particles-shrink-a-higher-alerts-buffer.md) | With buffer_bytes, a lower job's particles make a higher alert skip steps | promise | open |
-| [6019](6019-fips-mode.md) | Nothing connects on a machine in FIPS mode | stops | open |
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops | partly fixed |
-| [6022](6022-replacement-waits-after-a-loss-of-power.md) | After a whole cluster has lost power, its replacement waits for a person | stops | open |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6240](6240-open.md) | After a step without waiting, `wait_for_analysis` does not wait for a higher recipe | promise | open |
-| [6761](6761-compiling-executors-pass-the-planned-limit.md) | Executors that compile pass the planned limit | promise | open |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
 
 ## Limits: 11
@@ -58,7 +53,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1180
+## Fixed: 1186
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -687,6 +682,7 @@ This page is generated. [The README](README.md) explains it.
 | [3524](3524-a-restart-follows-the-abandoned-run.md) | With uneven time steps, a restart follows the run that a rollback had abandoned | wrong | fixed |
 | [3526](3526-a-returning-worker-ends-a-ranks-leg.md) | A worker that returns after a redistribution makes a rank drop its steps | lost | fixed |
 | [3527](3527-mistaken-runs-push-the-true-states-out.md) | Several runs that forgot `first_step` push the true run's states out of memory | lost | fixed |
+| [3528](3528-a-hang-is-suspended-late-under-load.md) | On a busy machine, a hung analysis holds its equals back for over 25 s | promise | fixed |
 | [3581](3581-a-hung-step-goes-to-another-sick-worker.md) | A hung step moves to a worker that had hung before | promise | fixed |
 | [3582](3582-a-healed-cut-is-never-reported.md) | A worker stays benched after its pause has ended | stops | fixed |
 | [3583](3583-a-new-job-waits-for-a-slot.md) | A new job stays `starting` until the simulation puts again | stops | fixed |
@@ -1102,6 +1098,7 @@ This page is generated. [The README](README.md) explains it.
 | [5631](5631-one-map-ends-a-whole-dict.md) | A constant that one map takes from a package gets the whole dict refused at a redistribution | stops | fixed |
 | [5633](5633-equal-readers-with-einsum-are-refused.md) | Two readers of a stream that run the same script are refused if its map has an einsum | stops | fixed |
 | [5634](5634-another-dask-fails-after-a-redistribution.md) | With another release of Dask on the analyst's side, a dict's plainest scan fails after a redistribution | lost | fixed |
+| [5635](5635-lower-particles-shrink-a-higher-alerts-buffer.md) | With buffer_bytes, a lower job's particles make a higher alert skip steps | promise | fixed |
 | [5641](5641-run-without-an-analysis-ends-its-readers.md) | `watch` ends, and tables raise KeyError, at a run that lacks one of a recipe's analyses | stops | fixed |
 | [5642](5642-watch-misses-a-later-runs-alert.md) | `watch --on-alert` silently misses an alert that a recipe has only from a later run on | lost | fixed |
 | [5643](5643-run-without-a-step-hides-rows-for-good.md) | A run that puts no step turns recorded rows into `missed` ones, and `--adopt` does not bring them back | hole | fixed |
@@ -1187,7 +1184,9 @@ This page is generated. [The README](README.md) explains it.
 | [6016](6016-hopping-windows-never-meet-again.md) | Two hopping windows never meet again | stops | fixed |
 | [6017](6017-function-inside-a-scans-initial.md) | A function inside a tuple of a scan's `initial` fails every step | stops | fixed |
 | [6018](6018-openssl-of-the-system-and-of-conda.md) | A C code with the system's HDF5 cannot open a bridge from a conda Python | stops | fixed, if `cryptography` comes from its wheel |
+| [6019](6019-fips-mode.md) | Nothing connects on a machine in FIPS mode | stops | fixed |
 | [6020](6020-flooded-link-causes-a-failover.md) | A flooded link causes a false failover | stops | fixed |
+| [6022](6022-replacement-waits-after-a-loss-of-power.md) | After a whole cluster has lost power, its replacement waits for a person | stops | fixed |
 | [6023](6023-advice-that-gives-wrong-averages.md) | The refusal of `sel(time=)` gives advice that spoils an average | promise | fixed |
 | [6024](6024-nfs-hides-a-new-contact-file.md) | NFS hides a new contact file | promise | fixed |
 | [6025](6025-memory-high-is-ignored.md) | A control group's `memory.high` is ignored | promise | fixed |
@@ -1235,6 +1234,7 @@ This page is generated. [The README](README.md) explains it.
 | [6722](6722-ranks-leave-a-busy-primary.md) | Ranks leave a primary that is only busy | stops | fixed |
 | [6740](6740-dropped-legs-make-a-second-candidate.md) | A restart starts afresh, since a crashed run's old legs were dropped | promise | fixed |
 | [6760](6760-a-single-element-is-read-before-it-lands.md) | A single element is read before it has landed | wrong | fixed |
+| [6761](6761-compiling-executors-pass-the-planned-limit.md) | Executors that compile pass the planned limit | promise | fixed |
 | [6820](6820-waiting-analysis-blamed-for-a-hang.md) | An analysis that waited for workers is blamed for a hang | promise | fixed |
 | [6825](6825-retiring-without-a-stand-in-drops-results.md) | Simulated workers without a stand-in retire with a finished job's results | lost | fixed |
 | [6830](6830-waking-worker-is-evicted-by-an-old-count.md) | A worker that wakes is evicted for the pulses that it missed before | promise | fixed |
@@ -1242,3 +1242,4 @@ This page is generated. [The README](README.md) explains it.
 | [6836](6836-an-invariant-counts-a-finished-pipeline.md) | The invariant of priorities counts a pipeline that has finished its run | promise | fixed |
 | [6837](6837-the-judge-expects-a-wait-for-a-joining-recipe.md) | The judge expects ranks to wait for a recipe that joins their run | promise | fixed |
 | [6960](6960-a-rank-ticks-while-its-mail-lies-unread.md) | A rank ticks while its mail lies unread | stops | fixed |
+| [6980](6980-one-slow-step-moves-work-for-ever.md) | One slow step after each move calls for the next move | stops | fixed |

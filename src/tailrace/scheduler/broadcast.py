@@ -4,6 +4,9 @@ A placement goes as its difference from the one before. That may still grow with
 so the scheduler sends both to a few workers only. Each of the others is redirected to a worker nearer the top
 of a tree, and asks the scheduler itself if that one does not answer. The workers that lack the placement
 before need a whole one, and so have a tree of their own.
+
+A new job's document never shares a link with the run states, or all jobs would wait while it is on its way.
+So the root of the relay tree fetches it on a further link.
 """
 
 from collections.abc import Mapping, Sequence
@@ -22,12 +25,13 @@ def sources(members: Sequence[Member]) -> dict[str, str]:
 
 
 class Broadcast:
-    def __init__(self, machine: Machine) -> None:
+    def __init__(self, machine: Machine, address: str) -> None:
+        """`address` is the scheduler's own."""
         self.placement = Placement()
         """The latest that the workers have, and so the base of the next difference."""
         self._encoded: Payload = b""
         """The message that brought it to them."""
-        self._machine = machine
+        self._machine, self._address = machine, address
         self._links: dict[str, Link] = {}
         self._sources: dict[str, str] = {}
         self._items: dict[str, tuple[Message, Payload]] = {}
@@ -70,7 +74,10 @@ class Broadcast:
         self.placement, self._encoded = placement, encoded
         self._add(documents)
         for worker, link in self._links.items():
-            self._send(worker, new)
+            if new and worker == placement.members[placement.root].id:
+                self._machine.send(link, Redirect(self._address, new, is_to_scheduler=True))
+            else:
+                self._send(worker, new)
             self._machine.send(link, message, difference)
 
     def answer(self, link: Link, pull: Pull) -> None:

@@ -83,7 +83,7 @@ class Scheduler(Machine):
             Rendezvous(self),
             RequestHandler(self, self.registry, self._supervisor),
         )
-        self._broadcast = Broadcast(self)
+        self._broadcast = Broadcast(self, self.leader.address)
         self._takeover = Takeover(self, self.membership, self.registry, self._supervisor, self._broadcast)
         self.phase: Sealing | Appending | Running = Sealing(
             self, self.membership, self.absences, self.log, is_first=True
@@ -309,7 +309,7 @@ class Scheduler(Machine):
                     self._request_handler.revision, running.lagging_ticks = progress.revision, 0
                 if progress.revision == self.placement.revision:
                     self._broadcast.clear()
-            case m.Pull() as pull, Running():
+            case m.Pull() as pull, _:
                 self._broadcast.answer(worker.link, pull)
             case campaign_messages.Compiled() as compiled, _:
                 self._supervisor.note_compiled(compiled, payload, name, self.placement.epoch)
@@ -348,6 +348,8 @@ class Scheduler(Machine):
                 self.applicants.call_back(link, message)
             case m.Register():
                 self._register(link, message)
+            case m.Pull():
+                self._broadcast.answer(link, message)
             case m.ListWorkers():
                 self.send(link, m.WorkerList(self.lobby_addresses))
             case m.Describe():

@@ -232,13 +232,7 @@ def test_a_higher_job_that_needs_half_of_a_slow_link_skips_no_step(has_lower_job
     assert {got.status for got in story.results} == {"ok"}
 
 
-@pytest.mark.parametrize(
-    "has_lower_job",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")),
-    ],
-)
+@pytest.mark.parametrize("has_lower_job", [False, True])
 def test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link(has_lower_job):
     """The links carry all that it reads, but not all that the lower job does."""
     with users.rows_by_rank(PIECE_BYTES // 8):
@@ -250,6 +244,16 @@ def test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link
         story.world.run(40 * PERIOD_S)
     assert story.results[-1].step >= story.simulation.position - 3
     assert {got.status for got in story.results} == {"ok"}
+
+
+def test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link():
+    """It was promised more steps than there are slots for the lower one's pieces."""
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story = Story(analysis="eighth", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 1000)
+        SharedLinks(story.world, SIZE * PIECE_BYTES / 6 / PERIOD_S)
+        story.submit(200, "total", priority=-1)
+        story.world.run(40 * PERIOD_S)
+    assert [got.step for got in story.results if got.status != "ok"] == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6021")
@@ -323,7 +327,7 @@ def test_an_alert_and_a_large_job_that_are_submitted_before_the_first_step_both_
 
 @pytest.mark.parametrize(
     "transfer_s",
-    [0, pytest.param(14, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4533"))],
+    [0, 14],
 )
 def test_a_lower_job_whose_document_is_long_on_its_way_costs_an_alert_no_step(transfer_s, monkeypatch):
     story = Story(analysis="peak", period_s=1.0)

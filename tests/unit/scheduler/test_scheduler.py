@@ -215,9 +215,12 @@ def test_a_step_costs_messages_to_the_root_alone(cluster):
 def test_a_second_job_is_an_amendment_and_is_answered_once_its_coordinator_has_started(cluster):
     before = cluster.placement
     cluster.submit(2)
-    for name in "abc":
-        document, difference = cluster.take(f"worker {name}", m.Fetched | m.Difference | m.Seal)
-        assert (document.name, difference) == ("2", m.Difference(cluster.placement.name, before.name))
+    difference = m.Difference(cluster.placement.name, before.name)
+    for place, worker in enumerate(cluster.placement.members):
+        redirect = m.Redirect(cluster.machine.leader.address, ["2"], is_to_scheduler=True)
+        document = redirect if place == cluster.placement.root else m.Fetched("2")
+        kinds = m.Redirect | m.Fetched | m.Difference | m.Seal
+        assert cluster.take(f"worker {worker.id}", kinds) == [document, difference]
     assert (cluster.placement.epoch, [job.id for job in cluster.placement.jobs]) == (before.epoch, [1, 2])
     cluster.progress(loading=frozenset([2]))
     cluster.progress()

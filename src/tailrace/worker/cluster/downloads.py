@@ -1,12 +1,14 @@
 """A worker's part in the scheduler's broadcasts: it gets large messages from a peer, and passes them on.
 
 To the rest of the worker, they seem to come from the scheduler, in their place among its other messages.
+Only run states overtake them, since those name no job that some worker has yet to hear of.
 """
 
 from collections import deque
 from collections.abc import Callable, Set
 
-from tailrace.protocol.state_machine import Link, Machine, Message, Payload
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state_machine import Link, Machine, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Difference, Fetched, Pull, Redirect, Seal
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
@@ -30,6 +32,7 @@ class Downloads:
             find,
         )
         self._missing: list[str] = []
+        self._is_from_scheduler = False
         self._silent_ticks = 0
         self._has_message = False
         """Whether a whole message has come since the last tick."""
@@ -40,8 +43,12 @@ class Downloads:
 
     def receive(self, message: Message, payload: Payload) -> None:
         """Takes a message from the scheduler, or from the peer that it has redirected this worker to."""
+        if isinstance(message, RunState) and self._missing:
+            self._deliver(message, payload)
+            return
         self._has_message = True
-        if isinstance(message, Seal):  # It must not wait, and it makes everything before it obsolete.
+        # A seal waits for no peer. It does wait for the scheduler's document, which the next epoch needs too.
+        if isinstance(message, Seal) and not (self._missing and self._is_from_scheduler):
             self.abandon()
         if isinstance(message, Fetched | Difference) and message.name in self._missing:
             self._missing.remove(message.name)
@@ -55,7 +62,10 @@ class Downloads:
             message, payload = self._queued.popleft()
             if isinstance(message, Redirect):
                 self._missing, self._silent_ticks = list(message.names), 0
-                self.link = self._machine.dial(message.source)
+                self._is_from_scheduler = message.is_to_scheduler
+                self.link = self._machine.dial(
+                    message.source, Use.ANALYST if message.is_to_scheduler else Use.PLAIN
+                )
                 self._machine.send(self.link, Pull(message.names))
             else:
                 self._deliver(message, payload)
@@ -72,7 +82,7 @@ class Downloads:
             self._scheduler_link.tell(Pull(list(self._missing)))
 
     def watch(self, heard: Set[Link]) -> None:
-        if self._scheduler_link.link in heard and not self._has_message:
+        if (self.link in heard or self._scheduler_link.link in heard) and not self._has_message:
             self._scheduler_link.note_download()
         self._has_message = False
         self._silent_ticks = 0 if self.link in heard else self._silent_ticks + 1

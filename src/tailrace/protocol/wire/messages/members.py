@@ -140,6 +140,8 @@ class Redirect(Message):
     source: str
     """The peer's address."""
     names: list[str]
+    is_to_scheduler: bool = False
+    """Whether the source is the scheduler itself, which is asked on a further link."""
 
 
 class Pull(Message):
