@@ -1,6 +1,6 @@
 # 5632: The engine forgets its static arrays when a code closes its output and appends to it
 
-State: open. Harm: stops. Found by the tester `clients`, a model.
+State: fixed. Harm: stops. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -13,11 +13,11 @@ The static arrays belong to the `Feed`. `Series._close` hands only the next step
 
 ## Fix
 
-None holds. Put the static arrays again on the first step after the output is opened anew.
+A run that appends to the same file through the same IO name declares the last run's static arrays as left over. The scheduler, which sees all ranks, uses those blocks only if no rank declares that array anew.
 
 ## Test
 
-`tests/known/cases/clients/reopened_output_loses_its_static_arrays.py`, as an expected failure.
+`test_a_static_array_passes_only_to_an_append_that_does_not_put_it_anew` and `test_a_simulation_outlives_an_append_at_which_only_some_ranks_blocks_move` in `tests/cluster/engine/test_engine_steps.py`.
 
 ## What else was tried or weighed
 
@@ -29,4 +29,4 @@ A run first left its static arrays to the process' next one. Each narrowing of t
 | The output is appended to, and this rank's blocks are the same | A second simulation that appends got the mask (5831). If only some ranks' blocks moved, the gap killed the simulation (5834). |
 
 In 5784 and 5834 a rank sees the same: its blocks have moved, and it has put no static array. It must drop its part in one and keep it in the other, and it cannot see what the other ranks put.
-Both programs work on `b4ebbfcf`, and a killed simulation is worse than this bug. So the fix was undone. The cluster could decide it, if a declaration could mark blocks as left over.
+Both programs work on `b4ebbfcf`, and a killed simulation is worse than this bug. So that fix was undone, until the cluster could decide.

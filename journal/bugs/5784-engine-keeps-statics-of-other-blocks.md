@@ -17,8 +17,8 @@ The fix of 5632 is undone, so no static array passes to a later run. That entry 
 
 ## Test
 
-`test_no_static_array_passes_to_a_new_output_or_to_other_blocks` in `tests/cluster/engine/test_engine_steps.py`.
+`test_a_static_array_passes_only_to_an_append_that_does_not_put_it_anew` in `tests/cluster/engine/test_engine_steps.py`.
 
 ## Cost
 
-5632 is open again.
+5632 was open again, until the scheduler came to decide which blocks count.

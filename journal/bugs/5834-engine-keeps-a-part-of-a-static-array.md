@@ -21,4 +21,4 @@ The fix of 5632 is undone, so no static array passes to a later run. That entry 
 
 ## Cost
 
-5632 is open again.
+5632 was open again, until the scheduler came to decide which blocks count.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 30
+## Open: 29
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -31,7 +31,6 @@ This page is generated. [The README](README.md) explains it.
 | [5301](5301-some-records-grow-with-each-leg.md) | `states.json`, the log's folder and the placement grow with the legs | promise | partly fixed |
 | [5526](5526-burst-of-particles-is-skipped.md) | With buffer_bytes set, every burst of particles is skipped on an idle cluster | promise | partly fixed |
 | [5528](5528-two-hung-readers-blind-an-alert.md) | A second hung analysis of particles is never suspended, and its equals skip every step | stops | partly fixed |
-| [5632](5632-reopened-output-loses-its-static-arrays.md) | The engine forgets its static arrays when a code closes its output and appends to it | stops | open |
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops | partly fixed |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6240](6240-open.md) | After a step without waiting, `wait_for_analysis` does not wait for a higher recipe | promise | open |
@@ -53,7 +52,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1186
+## Fixed: 1187
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1096,6 +1095,7 @@ This page is generated. [The README](README.md) explains it.
 | [5629](5629-map-changes-behind-a-modules-variable.md) | A dict's map still changes its meaning at a redistribution, through a module's or a class's variable | wrong | fixed |
 | [5630](5630-operand-from-h5py-ends-a-dict.md) | A small operand from h5py or netCDF4 ends a whole dict at the first redistribution | stops | fixed |
 | [5631](5631-one-map-ends-a-whole-dict.md) | A constant that one map takes from a package gets the whole dict refused at a redistribution | stops | fixed |
+| [5632](5632-reopened-output-loses-its-static-arrays.md) | The engine forgets its static arrays when a code closes its output and appends to it | stops | fixed |
 | [5633](5633-equal-readers-with-einsum-are-refused.md) | Two readers of a stream that run the same script are refused if its map has an einsum | stops | fixed |
 | [5634](5634-another-dask-fails-after-a-redistribution.md) | With another release of Dask on the analyst's side, a dict's plainest scan fails after a redistribution | lost | fixed |
 | [5635](5635-lower-particles-shrink-a-higher-alerts-buffer.md) | With buffer_bytes, a lower job's particles make a higher alert skip steps | promise | fixed |

@@ -94,9 +94,8 @@ class _Refusal(NamedTuple):
 class Bridge:
     """One rank's connection to an analysis cluster. Trouble in the cluster never raises in `put`."""
 
-    _may_repeat = False
-    """As in `Join`. A simulation that gives `first_step` itself knows where it has restarted."""
-    _first_time: float | None = None
+    _engine_terms: Mapping[str, Any] = {}
+    """The fields of `Join` that only the ADIOS2 engine gives."""
 
     def __init__(
         self,
@@ -156,8 +155,7 @@ class Bridge:
                 launch_id=launch_id,
                 follows=names.follows if self.rank == 0 else "",
                 place=place,
-                may_repeat=self._may_repeat,
-                first_time=self._first_time,
+                **self._engine_terms,
             ),
             blocks,
         )

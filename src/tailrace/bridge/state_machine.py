@@ -53,6 +53,10 @@ class Rank(Machine):
         self.join, self.blocks = join, blocks
         self.id = join.instance[: m.ID_CHARACTERS] if join.rank == 0 else m.UNKNOWN_ID
         """As in `Bridge`."""
+        self.faults: dict[str, str] = {}
+        """As in `Directions`."""
+        self.last_abort = ""
+        """Why the latest run that has ended without this rank was aborted, if it was."""
         self.handoff = Handoff[Reservation](join.first_step)
         self.blocks_since = [join.first_step]
         """The first step of each of its declarations: that of the bridge, and one for each redistribution."""
@@ -515,7 +519,7 @@ class Rank(Machine):
                     self.waiting = m.Wait("a job, and room for it on the workers")
 
     def _join_run(self, directions: m.Directions) -> None:
-        self.id = directions.launch
+        self.id, self.faults = directions.launch, directions.faults
         if self.session is None or self.session.run != directions.run:
             self._leave_run(may_return=True)
             if self.join.earlier_cohort is None and not self.join.cohort.is_same_run(directions.run):
@@ -556,7 +560,8 @@ class Rank(Machine):
             self.join = replace(
                 self.join, instance=f"{self.join.instance[: m.ID_CHARACTERS]}{self.session.run}"
             )
-        cause = self.session.schedule.aborted or "it was replaced"
+        self.last_abort = str(self.session.schedule.aborted)
+        cause = self.last_abort or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
         self.lookup.succeeded()
         self._leave_run(may_return=False)

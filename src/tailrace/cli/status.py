@@ -87,6 +87,8 @@ def _remarks(status: Status) -> Iterator[tuple[str, str]]:
     """The lines below the tables, each with its colour."""
     if status.run and status.run.reason:
         yield f"The run {status.run.end_reason.description}", "red"
+    for name, fault in status.run.faults.items() if status.run else ():
+        yield f"Not served: {name!r}, because {fault}", "yellow"
     if status.run and status.run.state == "running":
         if status.run.simulation:
             yield f"Running simulation: {status.run.simulation!r}", ""

@@ -63,7 +63,7 @@ class Client:
         """Waits for a simulation to declare its arrays."""
         arrays = self.arrays(timeout)
         if name not in arrays:
-            raise KeyError(f"the simulation has no array {name!r}; it has {list(arrays)}")
+            raise KeyError(wait_for_run(self, timeout).why_no_array(name))
         return arrays[name]
 
     def arrays(self, timeout: float | None = None) -> dict[str, "VirtualArray"]:

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import coordinates
-from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.arrays.declaration import Layout, name_ranks
 from tailrace.protocol.arrays.labels import Coordinates, Labels
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import EarlierLegs, Run
@@ -40,8 +40,15 @@ def next_leg(
         )
     if isinstance(verdict, Wait):
         return verdict
-    if change := _changed_array(run, verdict):
-        return Wait(f"redistribute may change only the blocks, but {change}", fatal=True)
+    if changes := _changed_arrays(run, verdict):
+        if verdict.faults is None:
+            return Wait(f"redistribute may change only the blocks, but {changes[min(changes)]}", fatal=True)
+        faults = changes | verdict.faults
+        layouts = {
+            name: replace(old, fault=faults[name]) if name in changes else verdict.layouts[name]
+            for name, old in run.layouts.items()
+        }
+        verdict = replace(verdict, layouts=layouts, faults=faults)
     if not (is_cluster_ready and registry.may_end_leg(step)):
         return Wait("the cluster to take up the new blocks")
     earlier = run.earlier_legs or EarlierLegs(run.first_step, 0, 0)
@@ -57,17 +64,24 @@ def next_leg(
     )
 
 
-def _changed_array(old: Run, new: Run) -> str:
-    for name in sorted(old.layouts.keys() ^ new.layouts.keys()):
-        return f"{name!r} is new" if name in new.layouts else f"no rank declares {name!r} any more"
+def _changed_arrays(old: Run, new: Run) -> dict[str, str]:
+    """By array: how it has changed in more than its blocks."""
+    changes = {
+        name: f"{name!r} is new" if name in new.layouts else f"no rank declares {name!r} any more"
+        for name in sorted(old.layouts.keys() ^ new.layouts.keys())
+    }
     for name, layout in old.layouts.items():
-        for attribute in LASTING:
-            before, now = getattr(layout, attribute), getattr(new.layouts[name], attribute)
-            if before != now:
-                return f"the {attribute} of {name!r} was {before}, and is now {now}"
-        if change := _changed_label(layout.labels or Labels(()), new.layouts[name].labels or Labels(())):
-            return f"the {change} of {name!r} have changed"
-    return ""
+        if name in new.layouts and (change := _change(layout, new.layouts[name])):
+            changes[name] = change
+    return changes
+
+
+def _change(old: Layout, new: Layout) -> str:
+    for attribute in LASTING:
+        if (before := getattr(old, attribute)) != (now := getattr(new, attribute)):
+            return f"the {attribute} of {old.name!r} was {before}, and is now {now}"
+    change = _changed_label(old.labels or Labels(()), new.labels or Labels(()))
+    return change and f"the {change} of {old.name!r} have changed"
 
 
 def _changed_label(old: Labels, new: Labels) -> str:

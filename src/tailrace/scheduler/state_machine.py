@@ -427,6 +427,8 @@ class Scheduler(Machine):
 
         def directions_for(join: m.Join) -> m.Directions:
             directions = directions_to(primary := placement.primaries[join.rank])
+            if run.faults and join.rank == 0:
+                directions = replace(directions, faults=run.faults)
             if join.unreachable == directions.holders[0] and isinstance(self.phase, Running):
                 self.phase.complaints.setdefault(primary, set()).add(join.machine)
             return directions

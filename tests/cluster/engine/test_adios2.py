@@ -13,7 +13,7 @@ import xarray as xr
 import tailrace
 from tests.cluster import commands
 from tests.cluster.native import run, running
-from tests.cluster.native.engine import PLUGIN, launch_command, submitted
+from tests.cluster.native.engine import PLUGIN, RAISE, launch_command, submitted
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S
 
@@ -172,7 +172,7 @@ def test_blocks_move_between_ranks_at_the_given_interval(launch, client, tmp_pat
     ],
 )
 def test_a_series_that_cannot_be_carried_is_refused(series, parameters, words, launch, tmp_path):
-    files = write_series(tmp_path / "data.bp5", **series)
+    files, parameters = write_series(tmp_path / "data.bp5", **series), parameters | RAISE
     with pytest.raises(AssertionError, match=words):
         launch("copier", files, 1, address=tmp_path / "none.json", FirstWait=0, StepWait=0, **parameters)
 
@@ -198,7 +198,14 @@ def test_what_an_iteration_leaves_out_is_not_taken_from_the_one_before(missing, 
         iteration.close()
     series.close()
     with pytest.raises(AssertionError, match=f"'{missing}' (is missing|have changed)"):
-        launch("copier", [tmp_path / "data.bp5"], address=tmp_path / "none.json", FirstWait=0, StepWait=0)
+        launch(
+            "copier",
+            [tmp_path / "data.bp5"],
+            address=tmp_path / "none.json",
+            FirstWait=0,
+            StepWait=0,
+            **RAISE,
+        )
 
 
 SCRIPT = """
@@ -219,7 +226,7 @@ with adios2.Stream(io, "unused", "w") as stream:
 
 
 def fail(environment, parameters, statement="pass"):
-    command = [sys.executable, "-c", SCRIPT, json.dumps(PLUGIN | parameters), statement]
+    command = [sys.executable, "-c", SCRIPT, json.dumps(PLUGIN | RAISE | parameters), statement]
     with running(*command, env=environment, stderr=subprocess.PIPE) as host:
         errors = host.communicate(timeout=PATIENCE_S)[1]
     assert host.returncode == 1

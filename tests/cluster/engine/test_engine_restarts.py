@@ -7,7 +7,7 @@ import pytest
 
 import tailrace
 from tests.cluster.native import HERE
-from tests.cluster.native.engine import python_command, submitted
+from tests.cluster.native.engine import RAISE, python_command, submitted
 from tests.cluster.playing import published
 from tests.system import PATIENCE_S
 
@@ -102,7 +102,7 @@ def test_each_regular_output_counts_once(story, write, client):
 
 def test_outputs_on_another_beat_are_refused_with_the_value_to_set(cluster, environment):
     parameters = {"Address": cluster.address, "Interval": 10, "FirstWait": 0, "StepWait": 0}
-    command = [*python_command([HERE / "adios2_outputs.py"], 1, parameters), "[0, 9, 19]"]
+    command = [*python_command([HERE / "adios2_outputs.py"], 1, parameters | RAISE), "[0, 9, 19]"]
     ended = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
     assert ended.returncode
     assert "set the parameter FirstOutput to 9" in ended.stderr

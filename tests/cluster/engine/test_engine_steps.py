@@ -1,31 +1,10 @@
 """What the ADIOS2 engine takes for a step, and what it does about one that is incomplete."""
 
-import subprocess
-
 import pytest
 
-from tests.cluster.native.engine import python_command, submitted
+from tests.cluster.native.engine import RAISE, submitted
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S
-
-HEAD = """
-import json, os, sys, time, adios2, numpy as np
-from adios2.bindings import Mode
-rank, adios = int(os.environ["PMI_RANK"]), adios2.Adios()
-io = adios.declare_io("output")
-io.set_engine("plugin")
-io.set_parameters(json.loads(sys.argv[1]))
-"""
-
-
-@pytest.fixture
-def launch(environment, cluster, tmp_path):
-    def launch(program, ranks=1, **parameters):
-        command = python_command(["-c", HEAD + program], ranks, {"Address": cluster.address} | parameters)
-        options = {"env": environment, "cwd": tmp_path, "timeout": 4 * PATIENCE_S}
-        return subprocess.run(command, capture_output=True, text=True, **options)
-
-    return launch
 
 
 def peaks(arrays):
@@ -38,9 +17,14 @@ def counts(arrays):
 
 @pytest.mark.parametrize(
     ("has_new_io", "mode", "border", "masses"),
-    [(False, "w", 2, [2, 2, 4, 4]), (True, "a", 2, [2, 2, 4, 4]), (False, "a", 3, [2, 2, 2, 2])],
+    [
+        (False, "a", 2, [2, 2, 2, 2]),
+        (False, "w", 2, [2, 2, 4, 4]),
+        (True, "a", 2, [2, 2, 4, 4]),
+        (False, "a", 3, [2, 2, 2, 2]),
+    ],
 )
-def test_no_static_array_passes_to_a_new_output_or_to_other_blocks(
+def test_a_static_array_passes_only_to_an_append_that_does_not_put_it_anew(
     has_new_io, mode, border, masses, launch, client
 ):
     program = f"""
@@ -64,7 +48,7 @@ for first, mode, border in (0, "w", 2), (2, {mode!r}, {border}):
     def recipe(arrays):
         return {"mass": arrays["u"].sum(axis=1) - (arrays["wall"].sum() if "wall" in arrays else 0)}
 
-    with submitted(client, recipe, f"reopened-{border}-{mode}") as job:
+    with submitted(client, recipe, f"reopened-{border}-{mode}-{has_new_io}") as job:
         results = job.results("mass", timeout=PATIENCE_S)
         ended = launch(program, ranks=2, Static="wall")
         assert ended.returncode == 0, ended.stderr
@@ -82,7 +66,7 @@ for mode, edges in ("w", [0, 2, 4, 6]), ("a", [0, 2, 5, 6]):
                 stream.write(name, np.ones(count), [6], [start], [count])
             stream.end_step()
 """
-    with submitted(client, lambda arrays: {"mass": arrays["u"].sum(axis=1)}, "some-move") as job:
+    with submitted(client, lambda a: {"mass": (a["u"] * a["wall"]).sum(axis=1)}, "some-move") as job:
         results = job.results("mass", timeout=PATIENCE_S)
         ended = launch(program, ranks=3, Static="wall")
         assert ended.returncode == 0, ended.stderr
@@ -193,7 +177,10 @@ def test_rows_that_do_not_make_up_the_global_shape_fail_their_step(launch, clien
 
 def test_an_only_rank_that_leaves_out_its_particles_is_told(launch, tmp_path):
     steps, parameters = [(6, (0, 6)), (6, None)], {"FirstWait": 0, "StepWait": 0, "Particles": "e"}
-    assert "rows of 'e'" in launch(ROWS.format(steps), Address=tmp_path / "none.json", **parameters).stderr
+    assert (
+        "rows of 'e'"
+        in launch(ROWS.format(steps), Address=tmp_path / "none.json", **parameters | RAISE).stderr
+    )
 
 
 @pytest.mark.parametrize("begin", ["engine.begin_step()", "pass"])
@@ -245,7 +232,7 @@ with adios2.Stream(io, "unused", "w") as stream:
     timed_step(stream, 1)
 """
     with submitted(client, peaks, "slower") as job:
-        assert "blocks of 'u' have changed" in launch(TIMED + program, 2).stderr
+        assert "blocks of 'u' have changed" in launch(TIMED + program, 2, **RAISE).stderr
         assert values(published(job.latest())["peak"]) == [1, 1]
 
 
@@ -263,4 +250,4 @@ with adios2.Stream(io, "unused", "w") as stream:
     print(min(timed_step(stream) for _ in range(4)))
 """
     with submitted(client, peaks, "alone"):
-        assert float(launch(TIMED + program, 2, StepWait=2).stdout) < 2
+        assert float(launch(TIMED + program, 2, StepWait=2, **RAISE).stdout) < 2

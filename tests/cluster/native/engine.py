@@ -18,6 +18,7 @@ FLAGS = [
     f"-Wl,-rpath,{ADIOS2}",
 ]
 PLUGIN = {"PluginName": "tailrace", "PluginLibrary": "tailrace_adios2", "StepWait": str(PATIENCE_S)}
+RAISE = {"OnError": "raise"}
 
 
 def plugin_variable(root=ADIOS2):

@@ -32,8 +32,12 @@ class RecipeTrace(NamedTuple):
 
 
 class _Arrays(dict[str, VirtualArray]):
+    def __init__(self, run: Run, fixed_axes: set[str]) -> None:
+        super().__init__(run_sources(run.id, run.layouts, fixed_axes))
+        self._why_missing = run.why_no_array
+
     def __missing__(self, name: str) -> VirtualArray:
-        raise KeyError(f"the simulation has no array {name!r}; it has {list(self)}")
+        raise KeyError(self._why_missing(name))
 
 
 class CapturedValues(Digests):
@@ -87,7 +91,7 @@ class Tracer:
         definitions = Definitions(
             digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
         )
-        arrays = _Arrays(run_sources(run.id, run.layouts, fixed_axes := set[str]()))
+        arrays = _Arrays(run, fixed_axes := set[str]())
         sources = [definitions.add_source(arrays[name], run.layouts[name]) for name in arrays]
         with ExitStack() as stack:
             if not may_write:

@@ -9,7 +9,7 @@ import dataclasses
 import pickle
 from collections.abc import Iterable, Mapping
 from functools import partial
-from typing import Any, NamedTuple, NoReturn, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 from zstandard import ZstdCompressor, decompress
@@ -19,9 +19,9 @@ from tailrace.campaign.legs import imported_texts, kept_calls, noting
 from tailrace.executor import failures
 from tailrace.executor.copies.tables import Table
 from tailrace.graph import Analysis, VirtualArray, compile_job
-from tailrace.graph.api.reactions import Streaming, as_reaction
+from tailrace.graph.api.reactions import Streaming, as_reaction, failing
 from tailrace.graph.api.sources import sources
-from tailrace.graph.ir.fields import TIME, Source
+from tailrace.graph.ir.fields import Source
 from tailrace.graph.ir.moving_windows import sources_behind
 from tailrace.graph.rules.timeline import Timeline
 from tailrace.protocol.control.jobs import JobSpec
@@ -111,7 +111,7 @@ class Transcript:
             elif is_strict or is_stream:
                 raise ValueError(faults[key[0]])
             else:
-                analyses[name] = _failing(dataclasses.replace(timeline, run=leg), faults[key[0]])
+                analyses[name] = failing(dataclasses.replace(timeline, run=leg), faults[key[0]])
         for source in _sources(analyses.values()):
             source.fixed_axes.update(axis for array, axis in self._fixed_axes if array == source.layout.name)
         return analyses
@@ -174,15 +174,6 @@ def as_traced_in(first_leg: Run, x: VirtualArray, leg: Run) -> VirtualArray | No
         transcript.trace_anew(sources(first_leg.id, first_leg.layouts), anew)
         again: VirtualArray = transcript.replay(sources(leg.id, leg.layouts), is_strict=True)["x"]
     return again
-
-
-def _failing(timeline: Timeline, reason: str) -> VirtualArray:
-    """Stands in for an analysis during one leg. Its state waits meanwhile, as `Span.left_out` says."""
-    return VirtualArray(TIME.view(), timeline).apply(partial(_fail, reason), shape=(), dtype=bool)
-
-
-def _fail(reason: str, _time: float) -> NoReturn:
-    raise ValueError(reason)
 
 
 def _sources(analyses: Iterable[Analysis]) -> list[Source]:

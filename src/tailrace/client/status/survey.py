@@ -248,6 +248,7 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
         period_s,
         run.simulation,
         is_unconfirmed=schedule.aborted.ending == "unconfirmed",
+        faults=run.faults or {},
     )
 
 

@@ -2,8 +2,9 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import partial
 from numbers import Integral
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple, NoReturn, TypeAlias
 
 import numpy as np
 
@@ -11,12 +12,14 @@ from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray, common_timeline
 from tailrace.graph.api.base import Unchanging
 from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.fields import TIME
 from tailrace.graph.ir.history import Ticks
 from tailrace.graph.ir.samples.combined import as_arrays
+from tailrace.graph.rules.timeline import Timeline
 from tailrace.graph.templates.tasks import SMALL_BYTES
 from tailrace.protocol.control import steering
 from tailrace.protocol.state.captures import MAX_STEPS
-from tailrace.protocol.state.public_calls import public_call
+from tailrace.protocol.state.public_calls import observed_by, public_call
 
 
 class Capturing(NamedTuple):
@@ -111,6 +114,16 @@ def capture(x: VirtualArray, when: VirtualArray, before: int = 0, after: int = 0
 
 def as_reaction(analysis: Analysis) -> Reaction:
     return analysis if isinstance(analysis, Reaction) else Reaction(analysis)
+
+
+def failing(timeline: Timeline, reason: str) -> VirtualArray:
+    """Stands in for an analysis during one leg. Its state waits meanwhile, as `Span.left_out` says."""
+    with observed_by(None):
+        return VirtualArray(TIME.view(), timeline).apply(partial(_fail, reason), shape=(), dtype=bool)
+
+
+def _fail(reason: str, _time: float) -> NoReturn:
+    raise ValueError(reason)
 
 
 def one_look(x: VirtualArray) -> Analysis:

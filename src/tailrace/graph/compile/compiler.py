@@ -13,7 +13,7 @@ from tailrace.executor.kernels import ranges
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, STEPS, TIMESTAMP
 from tailrace.graph.api import fallbacks
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.reactions import Analysis, Reaction, as_reaction
+from tailrace.graph.api.reactions import Analysis, Reaction, Streaming, as_reaction, failing
 from tailrace.graph.blockwise.applied_scans import AppliedScan
 from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing
 from tailrace.graph.compile.capture_tasks import Sharding
@@ -41,6 +41,7 @@ from tailrace.graph.templates.homes import ANYWHERE
 from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph, without_collecting
 from tailrace.graph.templates.uses import uses_of
+from tailrace.protocol.arrays.declaration import faults_of, not_served
 from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Sharer
@@ -78,6 +79,8 @@ def compile_job(
     expressions = [x for reaction in reactions.values() for x in reaction.expressions]
     with fallbacks.settled(expressions):
         layouts = {x.layout.name: x.layout for x in sources_behind(expressions)}
+        if faults_of(layouts):
+            reactions = {label: _unless_faulty(reaction) for label, reaction in reactions.items()}
         if goes_on := is_recipe or is_dict:
             reactions = {label: _with_carried_trigger(reaction) for label, reaction in reactions.items()}
         resumed = {n for n, x in reactions.items() if goes_on and resumable.has_past_to_keep(x.expressions)}
@@ -87,6 +90,15 @@ def compile_job(
         ]
     order = list(analyses) if len(specs) < len(analyses) else []
     return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
+
+
+def _unless_faulty(reaction: Reaction) -> Reaction:
+    """An analysis of an array that is not served fails on each step. A stream has no such result."""
+    for layout in (source.layout for source in sources_behind(reaction.expressions) if source.layout.fault):
+        if isinstance(reaction, Streaming) or reaction.array.static:
+            raise ValueError(not_served(layout.name, layout.fault))
+        return Reaction(failing(reaction.array.timeline, not_served(layout.name, layout.fault)))
+    return reaction
 
 
 def _with_carried_trigger(reaction: Reaction) -> Reaction:

@@ -1,16 +1,46 @@
 """What the engine needs of a bridge, beyond what a simulation does."""
 
+from collections.abc import Callable, Mapping
 from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
 
 from tailrace.bridge import Bridge
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 
+STOP = "stop"
+
 
 class EngineBridge(Bridge):
-    def __init__(self, address: str, *, may_repeat: bool, first_time: float | None, **options: Any) -> None:
-        self._may_repeat, self._first_time = may_repeat, first_time
+    def __init__(self, address: str, terms: Mapping[str, Any], **options: Any) -> None:
+        """`terms` are further fields of its `Join`."""
+        self._engine_terms = terms
         super().__init__(address, **options)
+
+    @property
+    def faults(self) -> dict[str, str]:
+        """By array: why the run does not serve it. Only rank 0 is told."""
+        return self._machine.faults
+
+    @property
+    def why_aborted(self) -> str:
+        session = self._machine.session
+        return str(session.schedule.aborted) if session else self._machine.last_abort
+
+    def call_once_stopped(self, call: Callable[[], None]) -> None:
+        """The background thread calls it as soon as the steering value `stop` is true."""
+        machine, shell, after_flush = self._machine, self._shell, self._shell.after_flush
+
+        def look() -> None:
+            after_flush()
+            value = machine.session and machine.session.schedule.steering.get(STOP)
+            if value and not machine.closing and np.nan_to_num(value.decode()).any():
+                shell.after_flush = after_flush
+                call()
+
+        shell.after_flush = look
 
     @property
     def position(self) -> int:
@@ -40,10 +70,13 @@ class EngineBridge(Bridge):
         self.mark_step_before()
         self._machine.irregular_step = self.position
 
-    def redistribute_and_skip(self, arrays: dict[str, Any], steps: int) -> None:
+    def redistribute_and_skip(
+        self, arrays: dict[str, Any], faults: dict[str, str] | None, steps: int
+    ) -> None:
         """A redistribution voids the ranks' votes, so steps that pass right after it are never admitted."""
         with self._step_lock, self._lock:
             self.redistribute(arrays)
+            self._machine.join = replace(self._machine.join, faults=faults)
             for _ in range(steps):
                 self.give_up_step()
 

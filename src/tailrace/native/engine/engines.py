@@ -1,5 +1,6 @@
 """The engines that a process has open, and the steps that they are collecting."""
 
+import os
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from operator import attrgetter
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 from tailrace.native.engine import messages as m
 from tailrace.native.engine.feed import Feed
 from tailrace.native.engine.series import OutputSeries
-from tailrace.native.engine.settings import Settings, read_settings
+from tailrace.native.engine.settings import Settings, raises_errors, read_settings
 from tailrace.native.engine.steps import AdiosStep, AdiosVariable, Chunk
 
 ALIGNMENT_BYTES = 64
@@ -44,11 +45,14 @@ class Staging:
 @dataclass
 class Engine:
     settings: Settings
+    series: OutputSeries
     staging: Staging
     staged: list[tuple[m.Put, NDArray[Any]]] = field(default_factory=list)
     """This step's puts in the program's order, with their values."""
     dropped_for: tuple[Feed, int | None] | None = None
     """The run that did not need some of the values, which were therefore not kept, and its last iteration."""
+    unreadable: dict[str, str] = field(default_factory=dict)
+    """As in `AdiosStep`."""
     steps: int = 0
 
 
@@ -59,8 +63,9 @@ class OpenEngines:
         self._report = report
         self._decoder = msgspec.json.Decoder(m.AnyCall)
         self._open: dict[int, Engine] = {}
-        self._series: dict[str, OutputSeries] = {}
-        """By the address of their cluster."""
+        self._series: dict[tuple[str, str], OutputSeries] = {}
+        """By `Address` and `Output`."""
+        self._said: set[str] = set()
         self._spare: list[Staging] = []
         """The memory of closed engines. With a file for each step, the next engine takes it over."""
 
@@ -68,46 +73,84 @@ class OpenEngines:
         """An error aborts the run, so that the analyst sees it too."""
         call = self._decoder.decode(message.decode(errors="replace"))
         if isinstance(call, m.Open):
-            staging = self._spare.pop() if self._spare else Staging()
-            self._open[call.engine] = Engine(read_settings(call.parameters), staging)
-        if (engine := self._open.get(call.engine)) is None:
-            return  # It has failed. A second error, from one of the program's destructors, would hide why.
-        if (series := self._series.get(engine.settings.address)) is None:
-            series = self._series[engine.settings.address] = OutputSeries(engine.settings, self._report)
-        try:
-            match call:
-                case m.Put() if call.type != m.TEXT and 0 not in call.count:
-                    self._put(engine, series, call)
-                case m.EndStep():
-                    self._end_step(engine, series, call)
-                case m.Close():
-                    del self._open[call.engine]
-                    if engine.steps > 1:
-                        series.end_run()
-                    else:
-                        self._spare.append(engine.staging)
-        except BaseException as error:
-            self._open.pop(call.engine, None)
-            series.end_run(str(error) or type(error).__name__)
-            raise
+            self._open_engine(call)
+        elif engine := self._open.get(call.engine):  # Otherwise it has failed, and has said why.
+            try:
+                self._carry_out(engine, call)
+            except BaseException as error:
+                self._open.pop(call.engine, None)
+                engine.series.fail(error)
 
     def close_all(self, failure: str) -> None:
         for series in self._series.values():
-            series.end_run(failure)
+            try:
+                series.end_run(failure)
+            except Exception as error:
+                series.fail(error)
 
-    def _put(self, engine: Engine, series: OutputSeries, call: m.Put) -> None:
-        values, feed = call.view(), series.feed
+    def _open_engine(self, call: m.Open) -> None:
+        try:
+            series = self._series_for(settings := read_settings(call.parameters))
+        except ValueError as error:
+            if raises_errors(call.parameters):
+                raise
+            if str(error) not in self._said:  # The program may open a file for each step.
+                self._said.add(str(error))
+                self._report(f"no live output: {error}")
+            return
+        if not series.is_dropped:
+            series.note_file(call.file, call.appends)
+            self._open[call.engine] = Engine(
+                settings, series, self._spare.pop() if self._spare else Staging()
+            )
+
+    def _series_for(self, settings: Settings) -> OutputSeries:
+        address = settings.address
+        if (key := (address, settings.output)) not in self._series:
+            is_pool = address.endswith("/") or os.path.isdir(address)
+            if not is_pool and any(other == address for other, _ in self._series):
+                raise ValueError(
+                    f"the cluster {address} has another output than {settings.output!r} already: "
+                    "start `tailrace pool FOLDER`, which takes any number, and give FOLDER/ as Address"
+                )
+            self._series[key] = OutputSeries(settings, self._report)
+        return self._series[key]
+
+    def _carry_out(self, engine: Engine, call: m.Put | m.EndStep | m.Close) -> None:
+        match call:
+            case _ if engine.series.is_dropped:
+                del self._open[call.engine]
+            case m.Put() if call.type != m.TEXT and 0 not in call.count:
+                self._put(engine, call)
+            case m.EndStep():
+                self._end_step(engine, call)
+            case m.Close():
+                del self._open[call.engine]
+                if engine.steps > 1:
+                    engine.series.end_run()
+                else:
+                    self._spare.append(engine.staging)
+
+    def _put(self, engine: Engine, call: m.Put) -> None:
+        try:
+            values, feed = call.view(), engine.series.feed
+        except ValueError as error:
+            engine.unreadable[call.name] = str(error)
+            engine.staged.append((call, np.broadcast_to(m.dtype_of(call.type).type(), call.count)))
+            return
         # A single value may be the time. If several files are open, any of them may be the next step.
-        if feed and values.size > 1 and len(self._open) == 1 and not feed.may_read(call.name):
+        is_alone = sum(other.series is engine.series for other in self._open.values()) == 1
+        if feed and values.size > 1 and is_alone and not feed.may_read(call.name):
             engine.dropped_for = engine.dropped_for or (feed, feed.latest_iteration)
             values = np.broadcast_to(values.dtype.type(), values.shape)  # Only its shape will be looked at.
         else:
             values = engine.staging.copy(values, call.order)
         engine.staged.append((call, values))
 
-    def _end_step(self, engine: Engine, series: OutputSeries, call: m.EndStep) -> None:
-        output = AdiosStep(_variables(call.variables, engine.staged), m.Attributes(call.attributes))
-        dropped_for, engine.dropped_for, engine.staged = engine.dropped_for, None, []
+    def _end_step(self, engine: Engine, call: m.EndStep) -> None:
+        series, variables = engine.series, _variables(call.variables, engine.staged)
+        output = AdiosStep(variables, m.Attributes(call.attributes), engine.unreadable)
+        dropped_for, engine.dropped_for, engine.staged, engine.unreadable = engine.dropped_for, None, [], {}
         if dropped_for and dropped_for != (series.feed, series.feed and series.feed.latest_iteration):
             raise ValueError("a step ended in the middle of an earlier one: close each file before the next")
         series.settings = engine.settings

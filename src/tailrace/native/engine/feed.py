@@ -5,17 +5,21 @@ only the regular outputs count, which the settings name. Codes add others where 
 told to write a checkpoint, and where they restart.
 """
 
+import os
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import replace
+from functools import partial
+from pathlib import Path
 from typing import Any
 
+from tailrace.bridge.arrays.blocks import checked_declaration
 from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
-from tailrace.native.engine.bridge import EngineBridge
+from tailrace.native.engine.bridge import STOP, EngineBridge
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import AdiosVariable, Chunk, SortedStep, without_iteration
-from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.arrays.declaration import Block, not_served
 from tailrace.protocol.arrays.labels import MOST_COORDINATES
 from tailrace.protocol.arrays.row_tallies import not_whole
 
@@ -29,6 +33,7 @@ class Feed:
         first: SortedStep,
         number: int,
         is_flowing: bool,
+        left_over: Mapping[str, AdiosVariable],
         report: Callable[[str], None],
     ) -> None:
         self.is_flowing = is_flowing
@@ -47,36 +52,53 @@ class Feed:
         """The arrays whose values the present output has not kept."""
         self._has_waited = False
         self._has_waited_for_new_run = False
-        self._arrays, self._species = first.arrays, set(first.particles)
-        self._statics = {
-            name: replace(field, chunks=[Chunk(start, values.copy("K")) for start, values in field.chunks])
-            for name, field in first.fields.items()
-            if matches(name, settings.static)
-        }
-        """The program may put them only once, but the bridge needs them again whenever blocks have moved."""
-        self._forms, self._boxes = _forms(first), self._boxes_in(first)
+        self._faults: dict[str, str] = {}
+        """Why this rank has left some arrays out. That holds for the rest of the run."""
+        self._latest_fault = ""
+        """One for which this rank has asked for a new leg, and has yet to be given it."""
+        self._said: set[str] = set()
+        self._forms: dict[str, object] = {}
         self._moving = settings.window_starts_m()
         self._grids = {name: at_start(grid, self._moving) for name, grid in first.grids.items()}
         if unknown := self._moving.keys() - {label for grid in self._grids.values() for label in grid.axes}:
             raise ValueError(
                 f"the parameter Moving names {min(unknown)!r}, which is no axis of an openPMD mesh"
             )
+        self.statics = {
+            name: replace(field, chunks=[Chunk(start, values.copy("K")) for start, values in field.chunks])
+            for name, field in first.fields.items()
+            if matches(name, settings.static)
+        }
+        """The program may put them only once, but the bridge needs them again whenever blocks have moved."""
+        old_names = tuple(name for name in left_over if name not in first.fields | first.faults)
+        self.statics |= {name: left_over[name] for name in old_names}
+        self._arrays, declared = first.arrays, self._declaration(first)
+        self._adopt(first)
+        terms = {
+            "may_repeat": settings.may_repeat(first.iteration),
+            "first_time": None if first.time is None else float(first.time),
+            "faults": self._stated_faults(),
+            "left_over": old_names,
+            "steering": (STOP,) if settings.stop_signal else (),
+        }
         # As in tailrace_open, the bridge's threads start with the host's signals blocked.
         host_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         try:
             self.bridge = EngineBridge(
                 settings.address,
-                arrays=self._declaration(first),
+                terms,
+                arrays=declared,
+                simulation=settings.simulation(),
                 rank=settings.rank,
                 size=settings.ranks,
                 put_timeout=settings.put_timeout,
                 buffer_bytes=settings.buffer_bytes,
                 first_step=number,
-                may_repeat=settings.may_repeat(first.iteration),
-                first_time=None if first.time is None else float(first.time),
             )
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
+        if settings.rank == 0 and (stop_signal := settings.signal_to_stop()):
+            self.bridge.call_once_stopped(partial(self._stop_program, stop_signal))
 
     @property
     def has_fields(self) -> bool:
@@ -96,7 +118,7 @@ class Feed:
         if is_wanted := name in self._boxes or name in self._species:  # Others are ignored, or static.
             self._wait_once(self._settings.step_wait)
             is_wanted = self.bridge.wants(name)
-        if not (is_wanted or name in self._statics):
+        if not (is_wanted or name in self.statics):
             self._dropped.add(name)
         return is_wanted
 
@@ -107,7 +129,13 @@ class Feed:
         if latest is not None and iteration <= latest:
             raise ValueError(
                 f"iteration {iteration} comes after iteration {latest}: "
-                "give the engine one series, and close its iterations in order"
+                "give each series its own Output, and close its iterations in order"
+            )
+        stop_signal = settings.signal_to_stop() if latest is None and settings.rank == 0 else None
+        if stop_signal and not _is_handled(stop_signal):
+            raise ValueError(
+                f"the program has no handler for {stop_signal.name}, so StopSignal would only kill it: "
+                "in WarpX, set warpx.break_signals"
             )
         self.latest_iteration = iteration
         if latest is not None:
@@ -162,18 +190,49 @@ class Feed:
         skipped_steps = self._number_of(iteration) - self.bridge.position
         may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
         self._regular_iteration = iteration
-        if may_have_moved:
-            self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)
-        self._check_declared(step)
-        if is_new_leg := may_have_moved or skipped_steps > 0:
-            self.bridge.redistribute_and_skip(self._declaration(step), skipped_steps)
+        self._leave_out_changed(step, may_have_moved)
+        lost = step.faults.keys() & {*self._boxes, *self._species, *self.statics}
+        if is_new_leg := bool(lost) or may_have_moved or skipped_steps > 0:
+            self._latest_fault = step.faults[min(lost)] if lost else self._latest_fault
+            declared = self._declaration(step)
+            self._adopt(step)
+            self.bridge.redistribute_and_skip(declared, self._stated_faults(), skipped_steps)
             self._has_waited = False
+        self._note_faults(step)
         return is_new_leg
+
+    def _adopt(self, step: SortedStep) -> None:
+        """From now on, each step must have the arrays and the blocks of this one."""
+        self._note_faults(step)
+        self._forms = _forms(replace(step, fields=step.fields | self.statics)) | self._forms
+        self._boxes, self._species = self._boxes_in(step), set(step.particles)
+
+    def _note_faults(self, step: SortedStep) -> None:
+        if step.faults and self._settings.on_error == "raise":
+            raise ValueError(next(iter(step.faults.values())))
+        self._faults = step.faults | self._faults
+
+    def _stated_faults(self) -> dict[str, str] | None:
+        return dict(self._faults) if self._settings.on_error == "drop" else None
+
+    def _tell_of_faults(self) -> None:
+        faults = self._faults | self.bridge.faults
+        news = [not_served(name, fault) for name, fault in faults.items() if name not in self._said]
+        if (reason := self.bridge.why_aborted) and reason not in self._said:
+            news.append(f"the live run is aborted, and the program goes on: {reason}")
+        self._said.update(faults, [reason])
+        for line in news:
+            self._report(line)
+
+    def _stop_program(self, stop_signal: signal.Signals) -> None:
+        if _is_handled(stop_signal):  # A program that is ending may have given its handlers up.
+            self._report(f"an analysis stops the program with {stop_signal.name}")
+            os.kill(os.getpid(), stop_signal)
 
     def _put(self, step: SortedStep, is_patient: bool, is_checkpoint: bool) -> None:
         bridge = self.bridge
         self._wait_once(self._patience_s(is_patient))
-        fields = {name: field for name, field in (step.fields | self._statics).items() if bridge.wants(name)}
+        fields = {name: field for name, field in (step.fields | self.statics).items() if bridge.wants(name)}
         arrays = {name: _unlisted(field.values()) for name, field in fields.items()}
         arrays |= {
             name: TalliedColumns(species.table(), species.tally)
@@ -194,6 +253,8 @@ class Feed:
         else:  # The output came after a pause, so its values were sorted out for another step.
             bridge.give_up_step(is_checkpoint)
         self._dropped, self._has_waited = set(), False
+        if self._settings.rank == 0:
+            self._tell_of_faults()
 
     def _patience_s(self, is_patient: bool) -> float:
         settings = self._settings
@@ -205,7 +266,11 @@ class Feed:
             timeout_s = 0
         # With no timeout this still raises if the ranks' blocks clash, which is one cause of skipped steps.
         if not self._has_waited and (timeout_s or not self.is_flowing):
-            self.bridge.wait_for_analysis(timeout_s)
+            try:
+                if self.bridge.wait_for_analysis(timeout_s):
+                    self._latest_fault = ""
+            except ValueError as error:  # Other ranks have not met that fault, and so begin no leg.
+                raise ValueError(self._latest_fault or str(error)) from None
             self._has_waited_for_new_run = self.bridge.has_lost_its_run
         self._has_waited = True
 
@@ -220,15 +285,18 @@ class Feed:
         return shift if self._settings.rank == 0 else {}
 
     def _declaration(self, step: SortedStep) -> dict[str, Any]:
-        fields = {
-            name: _unlisted(self._blocks(name, field))
-            for name, field in (step.fields | self._statics).items()
-        }
-        return fields | {name: species.declaration for name, species in step.particles.items()}
+        """It leaves the fields out of the step that no bridge would take."""
+        declared: dict[str, Any] = {}
+        for name, field in (step.fields | self.statics).items():
+            with step.left_out_on_error(name):
+                if name not in step.faults:
+                    declared |= checked_declaration({name: _unlisted(self._blocks(name, field))}, 0, 1)
+        self.statics = {name: field for name, field in self.statics.items() if name in declared}
+        return declared | {name: species.declaration for name, species in step.particles.items()}
 
     def _blocks(self, name: str, field: AdiosVariable) -> list[Block]:
         units = {"": field.units} if field.units else {}
-        options: dict[str, Any] = {"static": name in self._statics}
+        options: dict[str, Any] = {"static": name in self.statics}
         if grid := self._grids.get(name):
             coords = {
                 label: axis.coords() for label, axis in grid.axes.items() if axis.length <= MOST_COORDINATES
@@ -248,29 +316,46 @@ class Feed:
         return {
             name: [(start, values.shape) for start, values in field.chunks]
             for name, field in step.fields.items()
-            if name not in self._statics
+            if name not in self.statics
         }
 
-    def _check_declared(self, step: SortedStep) -> None:
-        if missing := self._species - step.particles.keys():
-            raise ValueError(f"{min(missing)!r} is missing from this step: name it in Ignore")
-        for name, species in step.particles.items():
-            # Among several ranks, only the analyses that read the rows can add up their tallies.
-            if self._settings.ranks == 1 and species.tally and not species.tally.is_whole:
+    def _leave_out_changed(self, step: SortedStep, may_have_moved: bool) -> None:
+        settings = self._settings
+        for name, fault in self._faults.items():
+            step.leave_out(name, fault)
+        for name in sorted(self._species - step.particles.keys()):
+            step.leave_out(name, f"{name!r} is missing from a step: name it in Ignore")
+        for name, species in [*step.particles.items()]:
+            # Otherwise the analyses that read the rows add up their tallies, and fail for this step alone.
+            if (
+                settings.on_error == "raise"
+                and settings.ranks == 1
+                and species.tally
+                and not species.tally.is_whole
+            ):
                 raise ValueError(not_whole(name))
         for name, form in _forms(step).items():
-            if name not in self._forms:
-                raise ValueError(f"{name!r} was not in the first step: put it there, or name it in Ignore")
-            if form != self._forms[name]:
-                raise ValueError(
-                    f"{name!r} has changed from {self._forms[name]} to {form}: name it in Ignore"
+            if name not in self._forms and not may_have_moved:
+                step.leave_out(
+                    name, f"{name!r} was not in the first step: put it there, or name it in Ignore"
                 )
-        if (boxes := self._boxes_in(step)) != self._boxes:
-            name = min(name for name in boxes | self._boxes if boxes.get(name) != self._boxes.get(name))
-            raise ValueError(
-                f"this rank's blocks of {name!r} have changed: if it is not put on every step, name it in "
-                "Static or Ignore, and if blocks move between ranks, set RedistributeInterval"
-            )
+            elif form != (first := self._forms.get(name, form)):
+                step.leave_out(name, f"{name!r} has changed from {first} to {form}: name it in Ignore")
+        if not may_have_moved and (boxes := self._boxes_in(step)) != self._boxes:
+            for name in sorted(
+                name for name in boxes | self._boxes if boxes.get(name) != self._boxes.get(name)
+            ):
+                step.leave_out(
+                    name,
+                    f"this rank's blocks of {name!r} have changed: if it is not put on every step, name it "
+                    "in Static or Ignore, and if blocks move between ranks, set RedistributeInterval",
+                )
+
+
+def _is_handled(own_signal: signal.Signals) -> bool:
+    """Python's own `getsignal` knows only the handlers that were there as it started."""
+    caught = Path("/proc/self/status").read_bytes().partition(b"SigCgt:")[2].split()[0]
+    return bool(int(caught, 16) >> (own_signal - 1) & 1)
 
 
 def _forms(step: SortedStep) -> dict[str, object]:

@@ -36,6 +36,9 @@ class Call(Struct, tag=True, tag_field="call"):
 
 class Open(Call):
     parameters: dict[str, str]
+    file: tuple[str, str]
+    """The names of the program's IO object and of the file that it opens."""
+    appends: bool
 
 
 class Put(Call):

@@ -89,9 +89,10 @@ def read_step(output: AdiosStep, settings: Settings) -> SortedStep | None:
         if matches(name, settings.ignore):
             continue
         position = component.attributes.get("position", [0.0])
-        step.grids[name] = standard.grid_of(component.record, position, component.variable.shape)
-        if component.is_written or (component.is_constant and settings.rank == 0):
-            step.fields[name] = _mesh(component)
+        with step.left_out_on_error(name):
+            step.grids[name] = standard.grid_of(component.record, position, component.variable.shape)
+            if component.is_written or (component.is_constant and settings.rank == 0):
+                step.fields[name] = _mesh(component)
 
     particles_path = f"{base}/{output.attributes.first('/particlesPath', 'particles/')}"
     by_species: dict[str, dict[str, _Component]] = {}
@@ -101,7 +102,9 @@ def read_step(output: AdiosStep, settings: Settings) -> SortedStep | None:
         step.arrays[without_iteration(particles_path + path)] = name if is_column else path
         if is_column:
             by_species.setdefault(name, {})[column] = component
-    step.particles = {name: _species(name, columns, settings) for name, columns in by_species.items()}
+    for name, columns in by_species.items():
+        with step.left_out_on_error(name):
+            step.particles[name] = _species(name, columns, settings)
     if shared := step.grids.keys() & {standard.ITERATION, *step.particles}:
         raise ValueError(f"the mesh {min(shared)!r} has the name of a species or of the iteration's number")
     return step

@@ -24,7 +24,8 @@ def read_step(output: AdiosStep, settings: Settings) -> SortedStep:
     step.arrays = {name: name for name in output.variables}
     for name in listed(settings.particles):
         step.arrays |= {path: name for path in output.variables if path.startswith(f"{name}/")}
-        step.particles[name] = _species(name, output, settings)
+        with step.left_out_on_error(name):
+            step.particles[name] = _species(name, output, settings)
     for name, variable in output.variables.items():
         # Many programs put a single value on every rank. As in a file, rank 0's is the one that counts.
         if not variable.chunks or (variable.kind == GLOBAL_VALUE and settings.rank != 0):
@@ -37,10 +38,12 @@ def read_step(output: AdiosStep, settings: Settings) -> SortedStep:
             cell = Chunk((settings.rank,), variable.chunks[-1].values.reshape(1))
             variable = AdiosVariable(GLOBAL_ARRAY, variable.dtype, (settings.ranks,), [cell])
         elif variable.kind != GLOBAL_ARRAY:
-            raise ValueError(
+            step.leave_out(
+                name,
                 f"{name!r} has no global shape and start, so its blocks have no place: "
-                "name it in the parameter Ignore, or its group in Particles"
+                "name it in the parameter Ignore, or its group in Particles",
             )
+            continue
         step.fields[name] = replace(variable, units=_units(name, output))
     return step
 

@@ -2,13 +2,15 @@
 
 import difflib
 import re
+import signal
 from collections.abc import Mapping
 from functools import cache
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
 from tailrace.bridge.launch import process_in_launch
+from tailrace.bridge.names import stated_names
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 
 Count = Annotated[int, msgspec.Meta(ge=1)]
@@ -40,10 +42,27 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     redistribute_interval: Count | None = None
     put_timeout: float = PUT_TIMEOUT_S
     buffer_bytes: int | None = None
+    on_error: Literal["drop", "raise"] = "drop"
+    output: str = ""
+    stop_signal: str = ""
 
     def __post_init__(self) -> None:
         if self.first_output and not self.interval:
             raise ValueError("FirstOutput needs Interval, the number of iterations between outputs")
+        self.signal_to_stop()
+
+    def signal_to_stop(self) -> signal.Signals | None:
+        try:
+            name = self.stop_signal.upper().removeprefix("SIG")
+            return signal.Signals[f"SIG{name}"] if name else None
+        except KeyError:
+            raise ValueError(
+                f"StopSignal must name a signal, such as USR1, not {self.stop_signal!r}"
+            ) from None
+
+    def simulation(self) -> str:
+        """Each output is a simulation of its own to a cluster, and so a member of its own to a pool."""
+        return ".".join(filter(None, (stated_names(None, None, None).simulation, self.output)))
 
     def is_regular(self, iteration: int) -> bool:
         """A code that writes its initial values does so at iteration 0, whatever its other outputs."""
@@ -114,6 +133,11 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
             f"the output begins at iteration {iteration}, so the engine cannot tell which step that is: "
             "set the parameter Interval to the number of iterations between outputs, or give FirstStep"
         )
+
+
+def raises_errors(parameters: Mapping[str, str]) -> bool:
+    """It holds for a mistake in the other parameters too."""
+    return any(key.lower() == "onerror" and value != "drop" for key, value in parameters.items())
 
 
 def read_settings(parameters: Mapping[str, str]) -> Settings:

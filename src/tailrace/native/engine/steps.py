@@ -1,7 +1,8 @@
 """One rank's step: as the program wrote it, and as Tailrace's arrays."""
 
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -41,6 +42,8 @@ class AdiosStep(NamedTuple):
     variables: dict[str, AdiosVariable]
     """All that are defined and hold numbers, whether or not this rank has put them."""
     attributes: Attributes
+    unreadable: dict[str, str]
+    """By variable: why its values are only a placeholder."""
 
 
 class Species(NamedTuple):
@@ -63,6 +66,20 @@ class SortedStep:
     time: float | None = None
     iteration: int | None = None
     """The program's own number for the step, if it tells one."""
+    faults: dict[str, str] = field(default_factory=dict)
+    """Why some fields and species are not among the others."""
+
+    def leave_out(self, name: str, fault: str) -> None:
+        self.faults.setdefault(name, fault)
+        for by_name in self.fields, self.particles, self.grids:
+            by_name.pop(name, None)
+
+    @contextmanager
+    def left_out_on_error(self, name: str) -> Iterator[None]:
+        try:
+            yield
+        except (ValueError, TypeError) as error:
+            self.leave_out(name, str(error))
 
 
 def without_iteration(variable: str) -> str:

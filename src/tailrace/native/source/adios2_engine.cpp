@@ -6,8 +6,10 @@
 #include <adios2/plugin/PluginEngineInterface.h>
 
 #include <dlfcn.h>
+#include <strings.h>
 
 #include <cstdint>
+#include <cstdio>
 #include <cstring>
 #include <memory>
 #include <mutex>
@@ -111,8 +113,21 @@ class Engine : public adios2::plugin::PluginEngineInterface {
         if (mode != adios2::Mode::Write && mode != adios2::Mode::Append)
             throw std::invalid_argument("tailrace: the engine only writes, but " + io.Name() + " reads");
         Members parameters;
-        for (const auto &[key, value] : io.Parameters()) parameters.emplace_back(key, json(value));
-        send("Open", {{"parameters", object(parameters)}});
+        bool raises = false;
+        for (const auto &[key, value] : io.Parameters()) {
+            parameters.emplace_back(key, json(value));
+            raises |= strcasecmp(key.c_str(), "OnError") == 0 && value != "drop";
+        }
+        try {
+            send("Open", {{"parameters", object(parameters)},
+                          {"file", json(std::vector<std::string>{io.Name(), name})},
+                          {"appends", mode == adios2::Mode::Append ? "true" : "false"}});
+        } catch (const std::runtime_error &error) { // Python, which drops any other error, has not started.
+            if (raises) throw;
+            static std::once_flag said;
+            std::call_once(said, [&] { std::fprintf(stderr, "tailrace: no live output: %s\n", error.what()); });
+            is_dropped = true;
+        }
     }
 
     adios2::StepStatus BeginStep(adios2::StepMode, float) override {
@@ -148,7 +163,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
   private:
     const std::string order;
     size_t steps = 0;
-    bool has_begun_step = false, has_puts = false;
+    bool has_begun_step = false, has_puts = false, is_dropped = false;
 
     void end_step(bool is_explicit) {
         has_begun_step = has_puts = false;
@@ -203,6 +218,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
     }
 
     void send(const std::string &call, Members members) {
+        if (is_dropped) return;
         members.emplace_back("call", json(call));
         members.emplace_back("engine", json(reinterpret_cast<uintptr_t>(this)));
         if (tailrace_engine(object(members).c_str()) == TAILRACE_ERROR)

@@ -7,7 +7,7 @@ work grows with the ranks plus the arrays, and not with their product.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cache
 from typing import Annotated, Any, NamedTuple
 
@@ -78,18 +78,54 @@ def assemble(declared: Sequence[Declaration]) -> dict[str, Layout]:
     return assemble_packed(list(map(pack, declared)))
 
 
-def assemble_packed(declared: Sequence[PackedDeclaration]) -> dict[str, Layout]:
-    """Joins each rank's declaration. Raises ValueError, naming the ranks, if they do not fit."""
-    by_outline: dict[bytes, list[int]] = defaultdict(list)
+def assemble_packed(
+    declared: Sequence[PackedDeclaration],
+    faults: Mapping[str, str] | None = None,
+    left_over: Sequence[tuple[str, ...]] = (),
+) -> dict[str, Layout]:
+    """Joins each rank's declaration. Raises ValueError, naming the ranks, if they do not fit.
+
+    Given the ranks' `faults`, such an array gets a fault instead. That and `left_over` are as in `Join`.
+    """
+    by_outline: dict[tuple[bytes, tuple[str, ...]], list[int]] = defaultdict(list)
     for rank, packed in enumerate(declared):
-        by_outline[packed.outline].append(rank)
+        by_outline[packed.outline, left_over[rank] if left_over else ()].append(rank)
     arrays: dict[str, list[tuple[_Table, _Entry]]] = defaultdict(list)
-    for ranks in by_outline.values():
+    old_arrays: dict[str, list[tuple[_Table, _Entry]]] = defaultdict(list)
+    for (_, old_names), ranks in by_outline.items():
         table = _Table(ranks, [declared[rank] for rank in ranks])
         for entry in table.entries:
-            arrays[entry.name].append((table, entry))
-    assembler = _Assembler()
-    return {name: assembler.layout(name, parts) for name, parts in arrays.items()}
+            (old_arrays if entry.name in old_names else arrays)[entry.name].append((table, entry))
+    assembler, layouts = _Assembler(), {}
+    for name, parts in (old_arrays | arrays).items():
+        try:
+            if faults and name in faults:
+                raise ValueError(faults[name])
+            layouts[name] = assembler.layout(name, parts)
+        except ValueError as error:
+            if faults is None:
+                raise
+            layouts[name] = _faulty(name, parts[0][1].empty_block, str(error))
+    return layouts
+
+
+def _faulty(name: str, block: Block, fault: str) -> Layout:
+    """It has enough of the array for most recipes to be traced, so that their other analyses can run."""
+    shape = np.array([block.global_shape], INTEGER)
+    whole = Decomposition.of_corners(np.zeros(1, INTEGER), 0 * shape, shape)
+    labels = block.dims and Labels(block.dims)
+    return Layout(
+        name,
+        block.global_shape,
+        block.dtype,
+        whole,
+        block.every,
+        block.static,
+        labels,
+        block.columns,
+        (),
+        fault,
+    )
 
 
 def _alike(blocks: list[Block]) -> Iterable[tuple[Block, tuple[int, ...], list[Block]]]:

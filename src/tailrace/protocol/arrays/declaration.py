@@ -147,6 +147,8 @@ class Layout(Struct, frozen=True):
     columns: tuple[ColumnSpec, ...] = ()
     """Only particles have these. The array then has one cell for each rank."""
     moving: tuple[str, ...] = ()
+    fault: str = ""
+    """Why it is not served. Its blocks then mean nothing, and an analysis that reads it fails instead."""
 
     @property
     def nbytes(self) -> int:
@@ -158,6 +160,14 @@ class Layout(Struct, frozen=True):
 
     def rank_boxes(self) -> list[tuple[int, Box]]:
         return self.blocks.rank_boxes()
+
+
+def faults_of(layouts: Mapping[str, Layout]) -> dict[str, str]:
+    return {name: layout.fault for name, layout in layouts.items() if layout.fault}
+
+
+def not_served(name: str, fault: str) -> str:
+    return f"the array {name!r} is not served: {fault}"
 
 
 def as_list(held: Block | list[Block]) -> list[Block]:

@@ -107,6 +107,8 @@ class RunStatus(Struct, frozen=True):
     """The simulation's name, if it has one."""
     is_unconfirmed: bool = False
     """Whether it counts as aborted only because its end is not confirmed."""
+    faults: dict[str, str] = {}
+    """By array: why it is not served, although the simulation writes it."""
 
     @property
     def end_reason(self) -> EndReason:

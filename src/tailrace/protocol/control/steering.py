@@ -82,3 +82,10 @@ def why_too_many(names: Collection[str]) -> str:
     if len(names) <= MAX_NAMES:
         return ""
     return f"a run has {MAX_NAMES} steering names at most. Put related values in one array."
+
+
+def why_unheard(name: str) -> str:
+    return (
+        f"steering {name!r} would reach nobody: the simulation writes through the ADIOS2 engine, "
+        "which hears only 'stop', and only with the parameter StopSignal"
+    )

@@ -9,7 +9,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import boxes, index_lists
-from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.declaration import Layout, not_served
 from tailrace.protocol.arrays.decomposition import Decomposition, SharedTables
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.particles import ColumnRead
@@ -74,6 +74,10 @@ class Run(Struct, frozen=True):
     """As in `Join`. Another start of the simulation may have the same, unlike `launch`."""
     follows: str = ""
     """The `launch` of the run that the simulation restarts from, if rank 0 has stated it."""
+    faults: dict[str, str] | None = None
+    """By array: why it is not served. It may lack a layout too. None if any such fault stops the ranks."""
+    steering: tuple[str, ...] | None = None
+    """As in `Join`."""
 
     @property
     def size(self) -> int:
@@ -83,6 +87,11 @@ class Run(Struct, frozen=True):
     def launch(self) -> str:
         """The part of rank 0's name that it keeps from run to run. Users know it as `Bridge.id`."""
         return self.instances[0][:16]
+
+    def why_no_array(self, name: str) -> str:
+        if fault := (self.faults or {}).get(name):
+            return not_served(name, fault)
+        return f"the simulation has no array {name!r}; it has {list(self.layouts)}"
 
     def has_rank(self, rank: int, instance: str) -> bool:
         return rank < self.size and self.instances[rank] == instance

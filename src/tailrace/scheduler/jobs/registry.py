@@ -201,6 +201,9 @@ class JobRegistry:
 
     def why_not_steer(self, names: Sequence[str]) -> str:
         """Why the run cannot take these steering names too. Empty if it can."""
+        heard = self.run.steering if self.run else None
+        if heard is not None and (unheard := set(names) - {"", *heard}):
+            return steering.why_unheard(min(unheard))
         taken = [analysis.steers for spec in self.specs.values() for analysis in spec.analyses]
         return steering.why_too_many({*names, *taken, *self.admission.run_state.schedule.steering} - {""})
 

@@ -148,7 +148,7 @@ def _can_read(table: BoxTable[Read], lists: index_lists.Table, run: Run) -> bool
         return False
     for form, (number, rows) in zip(table.forms, by_form.items(), strict=True):
         layout, own = run.layouts.get(form.array), table.take(table.form_numbers == number)
-        if layout is None or not len(layout.shape) == len(form.box) <= len(table.spans):
+        if layout is None or layout.fault or not len(layout.shape) == len(form.box) <= len(table.spans):
             return False
         blocks = layout.blocks
         firsts = blocks.ranks.searchsorted(own.partitions).clip(max=len(blocks) - 1)

@@ -8,7 +8,7 @@ from operator import attrgetter
 from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.arrays.assembly import assemble_packed
-from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.arrays.declaration import faults_of, name_ranks
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
@@ -147,8 +147,13 @@ def _disagreement(joins: list[Join], attribute: str) -> str:
 
 def make_run(ordered: list[Join]) -> Run | Wait:
     """Returns the run of a whole simulation, still without an id, or the mistake in its declarations."""
+    faults = None
+    if ordered[0].faults is not None:
+        faults = {name: fault for join in ordered[::-1] for name, fault in (join.faults or {}).items()}
     try:
-        layouts = assemble_packed([join.declared for join in ordered])
+        layouts = assemble_packed(
+            [join.declared for join in ordered], faults, [join.left_over for join in ordered]
+        )
     except (ValueError, IndexError) as error:  # The latter comes only from numbers that no bridge has packed.
         return Wait(str(error), fatal=True)
     return Run(
@@ -166,4 +171,6 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         first_time=ordered[0].first_time,
         launch_id=ordered[0].launch_id,
         follows=ordered[0].follows,
+        faults=None if faults is None else faults | faults_of(layouts),
+        steering=ordered[0].steering,
     )

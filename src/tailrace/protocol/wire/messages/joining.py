@@ -61,6 +61,12 @@ class Join(Message):
     """Its cohort before, until an admitted step or an abort shows that the latest run was no false start."""
     first_time: float | None = None
     """With `may_repeat`: the simulation's time at its first output."""
+    faults: dict[str, str] | None = None
+    """Why the rank has left some arrays out. If it is None, an array that does not add up is fatal."""
+    left_over: tuple[str, ...] = ()
+    """Static arrays that the rank has kept from its last run. They count if no rank declares them anew."""
+    steering: tuple[str, ...] | None = None
+    """The only steering names that the simulation listens to. None stands for any."""
 
 
 class Directions(Message):
@@ -76,6 +82,8 @@ class Directions(Message):
     """As in the run's document. The rank gives it to the simulation as `Bridge.id`."""
     fence: int = 0
     """As in the log's latest entry. No run of an earlier epoch comes back."""
+    faults: dict[str, str] = {}
+    """As in the run's document, for rank 0 only."""
 
 
 class Wait(Message):
