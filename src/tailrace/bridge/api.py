@@ -27,10 +27,10 @@ from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.pool_member import Applicant, Description, checked_parameters
 from tailrace.bridge.receipt import Receipt, limit_s
-from tailrace.bridge.shell import MIN_QUIET_S, RankShell
+from tailrace.bridge.shell import RankShell
 from tailrace.bridge.shortcut import forms_of
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing import AcceptancePredictor
+from tailrace.bridge.timing import MIN_QUIET_S, AcceptancePredictor
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block

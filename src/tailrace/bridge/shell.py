@@ -22,7 +22,7 @@ from tailrace.bridge.pool_member import Applicant
 from tailrace.bridge.rest import REST_TICKS, Habit, Rest
 from tailrace.bridge.shortcut import Forms, Ready
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing import StarvationDetector
+from tailrace.bridge.timing import MIN_QUIET_S, StarvationDetector, pause_after
 from tailrace.net import frames, logs, loops
 from tailrace.net.connection import REJECTED, Connection
 from tailrace.net.shell import Shell
@@ -33,21 +33,6 @@ from tailrace.protocol.state_machine import TICK_S, DeferredTask, Ending, Link, 
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat, Directions, Route, TileCopy, Wait
 
-MIN_QUIET_S = 0.003
-MAX_QUIET_S = 0.05
-"""Bounds on the pause between a put's copy and the sending of its elements.
-
-The pause lasts as long as the copy took, because sending would compete with the ranks that are still copying.
-"""
-SUMMARY_QUIET_S = 0.012
-SUMMARY_QUIET_COPIES = 4
-SUMMARY_QUIET_SHARE = 1 / 16
-"""A step with summaries pauses for this long at least, and for this many times as long as its copy took.
-
-The workers must deal with all the summaries before any elements take up their cores, and the slowest rank of
-a node may copy for three times as long as the quickest. In a fast simulation the pause is only this share of
-a step, or it would lower the highest rate.
-"""
 NO_LINKS: frozenset[Link] = frozenset()
 
 _Put: TypeAlias = tuple[int, float, Shift, Reservation, Orders, Arrays | None, Forms | None, float, float]
@@ -381,12 +366,10 @@ class RankShell(Shell[Rank]):
             self.machine.finish(step, time, tiles, shift, sent_with=checkpoints)
         (last_step, last_began), self._last_put = self._last_put, (step, began)
         copy_s = copied_at - began
-        pause_s = max(copy_s, MIN_QUIET_S)
-        if cut.has_summaries:
-            step_s = (began - last_began) / max(1, step - last_step)
-            alone_s = max(SUMMARY_QUIET_COPIES * copy_s, SUMMARY_QUIET_S)
-            pause_s = max(pause_s, min(alone_s, SUMMARY_QUIET_SHARE * step_s))
-        self._quiet_until = copied_at + (pause_s := min(pause_s, MAX_QUIET_S))
+        step_s, session = (began - last_began) / max(1, step - last_step), self.machine.session
+        sizes = session.assignment.block_bytes if session else (0, 0)
+        pause_s = pause_after(copy_s, step_s, *sizes, has_summaries=cut.has_summaries)
+        self._quiet_until = copied_at + pause_s
         if lent is None:
             self.machine.stall_s = copy_s
         habit = self._habits.get(cut)

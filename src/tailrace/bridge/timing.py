@@ -1,4 +1,4 @@
-"""When `put` should wait, for a verdict or for the background thread, judging by the steps before."""
+"""When `put` should wait, for a verdict or for the background thread, and when its elements should leave."""
 
 import os
 import sys
@@ -11,6 +11,7 @@ from typing import NamedTuple
 from tailrace.bridge import _copy
 from tailrace.bridge.receipt import Receipt
 from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire.documents import COPY_BYTES_PER_S
 
 LONG_STEP_S = 4.0
 """With steps this long, a starved rank should wait: otherwise it resends a piece only in its next put."""
@@ -18,6 +19,31 @@ TRIES, RETRY_STEPS = 3, 16
 """A rank tries until this many steps in a row were late, and then once in this many steps."""
 LEAST_GIL_WAIT_S = 0.02
 """A late thread that has slept for less than this was short of a core, and not of the GIL."""
+MIN_QUIET_S = 0.003
+MAX_QUIET_S = 0.05
+"""Bounds on the pause between a put's copy and the sending of its elements."""
+SUMMARY_QUIET_S = 0.012
+SUMMARY_QUIET_COPIES = 4
+"""A step with summaries pauses for this long at least, and for this many times as long as the longest copy.
+
+The workers must deal with all the summaries before any elements take up their cores, and a rank may copy for
+three times as long as its like.
+"""
+QUIET_SHARE = 1 / 16
+"""Beyond the time of its own copy, a rank pauses for only this share of a step, or the rate would fall."""
+
+
+def pause_after(
+    copy_s: float, step_s: float, own_bytes: float, most_bytes: float, *, has_summaries: bool
+) -> float:
+    """How long a step's elements wait, since sending them would slow the ranks that are still copying.
+
+    The sizes are those of `Assignment.block_bytes`. A tiny copy's time says little about that of a large one.
+    """
+    longest_s = max(copy_s, min(copy_s * most_bytes / max(1, own_bytes), most_bytes / COPY_BYTES_PER_S))
+    if has_summaries:
+        longest_s = max(SUMMARY_QUIET_COPIES * longest_s, SUMMARY_QUIET_S)
+    return min(MAX_QUIET_S, max(MIN_QUIET_S, copy_s, min(longest_s, QUIET_SHARE * step_s)))
 
 
 class AcceptancePredictor:

@@ -213,3 +213,9 @@ def test_an_offer_passes_a_higher_priority_only_if_that_has_steps_of_its_run_lef
     after = replace(before, schedule=replace(before.schedule, offers=[*before.schedule.offers, offer]))
     complaints = [*broken(before, after, story.scheduler.placement.fed(), None)]
     assert complaints == [f"step {offer.step} was offered past a higher priority"] * is_broken
+
+
+def test_a_rank_is_told_of_the_largest_blocks_on_its_machine():
+    sessions = [node.machine.session for node in Story().simulation.nodes]
+    own, most = zip(*(session.assignment.block_bytes for session in sessions), strict=True)
+    assert len(set(own)) > 1 and list(most) == [max(own[rank // 3 * 3 :][:3]) for rank in range(SIZE)]

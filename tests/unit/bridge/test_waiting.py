@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.timing import AcceptancePredictor
+from tailrace.bridge.timing import AcceptancePredictor, pause_after
 from tailrace.net.pump import Turn
 from tailrace.protocol.wire.messages import Key, Kind
 from tailrace.worker.ingest.intake import Intake
@@ -64,3 +64,17 @@ def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():
     clock.return_value = 5.0625
     intake.end(1)
     assert intake.slowest_s == 0.0625
+
+
+@pytest.mark.parametrize(
+    ("copy_s", "step_s", "own_bytes", "most_bytes", "pause_s"),
+    [
+        (0.002, 1, 5e6, 5e6, 0.003),
+        (0.002, 1, 5e6, 5e7, 0.02),
+        (0.002, 0.16, 5e6, 5e7, 0.01),
+        (0.0001, 1, 100, 4e6, 0.004),
+        (0.02, 0.1, 5e7, 5e7, 0.02),
+    ],
+)
+def test_elements_wait_for_the_machines_largest_copy(copy_s, step_s, own_bytes, most_bytes, pause_s):
+    assert pause_after(copy_s, step_s, own_bytes, most_bytes, has_summaries=False) == pytest.approx(pause_s)

@@ -19,6 +19,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.tiles import Clause
+from tailrace.worker.ingest.block_sizes import BlockSizes
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.excess import Excess
 from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news, routine_offers
@@ -69,6 +70,7 @@ class Ranks:
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
         self._beat_number = 0
+        self._sizes: BlockSizes | None = None
         self._late_until = 0
         """Until this tick, ranks may complain only because this worker has left out heartbeats."""
         self._delivered = frozenset[int]()
@@ -475,7 +477,12 @@ class Ranks:
                 brought.update(lists, sums)
                 terms = static_step, pipeline.steps, reads, priority, pipeline.depth
                 clauses.append(Clause(pipeline.id, *terms, lists, sums))
-        return m.Assignment(view.epoch, view.placement.revision, clauses, self._is_run_small())
+        if view.run and not (self._sizes and self._sizes.run == view.run.id):
+            self._sizes = BlockSizes(view.run)
+        sizes = self._sizes.of(rank) if self._sizes else (0, 0)
+        return m.Assignment(
+            view.epoch, view.placement.revision, clauses, self._is_run_small(), block_bytes=sizes
+        )
 
     def _is_run_small(self) -> bool:
         """Whether a default `put` should wait for its verdict.

@@ -69,6 +69,8 @@ class Assignment(Message):
     """The run is so small that a default `put` may have its piece forwarded, and wait for that."""
     intake_s: float = 0.0
     """As in `Beat`, for the steps that come before the first."""
+    block_bytes: tuple[float, float] = (0, 0)
+    """What the rank's changing arrays have, and the most that those of any rank on its machine have."""
 
 
 class Complaint(Message):
