@@ -3,7 +3,8 @@
 Each member is a new Python process, which waits for the analysis once and then never again.
 
 first_step_s  from a member's launch to its first step's `accepted`. A member is launched only once the pool
-              has a free place, so this has no time in the queue.
+              has a free place, so this has no time in the queue. `first_wave` is for the members that are
+              all launched at once at the start. Members differ in pace, so the later ones come singly.
 idle          what a member's cluster takes while its simulation is in a run and puts nothing
 leaving_s     from the end of a member's simulation until its place is free
 cpu_s         what one member costs from its launch to its end, in the pool and in its own process
@@ -32,10 +33,11 @@ from tailrace.pool.folder import PoolFolder
 
 IDLE_S = PROGRESS_S = 10.0
 MEMBER = """
-import json, sys, time
+import json, logging, sys, time
 import numpy as np
 import tailrace
 
+logging.disable(logging.WARNING)
 address, number, steps, period_s = sys.argv[1], int(sys.argv[2]), int(sys.argv[3]), float(sys.argv[4])
 block = tailrace.Block((64, 64), (0, 0), (64, 64), "float64")
 with tailrace.Bridge(
@@ -109,7 +111,8 @@ def measure(options: argparse.Namespace, local: tailrace.LocalPool, keep: str) -
         return np.array([usage.cpu_seconds(roles)["pool"], agent_s, own.children_user + own.children_system])
 
     def play(number: int) -> tuple[float, float]:
-        member, first_step_s = launch(local.address, number, options.steps, options.period)
+        period_s = options.period * np.random.default_rng(number).uniform(0.5, 1.5)
+        member, first_step_s = launch(local.address, number, options.steps, period_s)
         return first_step_s, finish(folder, member, number)
 
     pool.submit(recipe, "scan", keep=keep)
@@ -140,7 +143,8 @@ def measure(options: argparse.Namespace, local: tailrace.LocalPool, keep: str) -
         "setup": {"members": options.members, "at_once": options.at_once, "steps": options.steps},
         "first_step_s": {
             "alone": round(float(np.median([delay_s for _, delay_s in resting])), 2),
-            **spread(delays_s),
+            "first_wave": round(float(np.median(delays_s[: options.at_once])), 2),
+            **spread(delays_s[options.at_once :] or delays_s),
         },
         "leaving_s": spread(leavings_s),
         "cpu_s": {"pool": pool_s, "of_that_agent": agent_s, "simulation": own_s},
@@ -165,7 +169,7 @@ def main() -> None:
     add("--at-once", type=int, default=64)
     add("--idle", type=int, default=8, help="so many of the members first start one by one, and rest")
     add("--steps", type=int, default=30)
-    add("--period", type=float, default=0.5, help="seconds a step")
+    add("--period", type=float, default=0.5, help="the mean seconds a step")
     options = parser.parse_args()
     if options.idle > options.at_once:
         parser.error("--idle cannot be more than --at-once")
