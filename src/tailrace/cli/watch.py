@@ -48,6 +48,8 @@ class Printer:
         """The first step that is news, by run and analysis. Earlier alerts are history."""
         self.next_steps: dict[tuple[str, str], int] = {}
         """By run and analysis. A member's results may be read twice, and are printed once."""
+        self.finished_run = ""
+        """The latest run or leg that has ended, and whose results have all been shown."""
         self._command: AlertCommand | None = None
 
     def begin(self, analyses: Iterable[str], live_from: dict[tuple[str, str], int]) -> None:
@@ -117,8 +119,13 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
                 feed.finish(section)
         for analysis in reading if start and start < 0 else ():
             shell.count_back(analysis, -(start or 0))
+        latest_run = ""
         while not feed.has_ended:
-            watch.see(shell.next_event())
+            watch.see(event := shell.next_event())
+            if isinstance(event, events.Began):
+                latest_run = str(event.run)
+            elif not (event or feed.sections):
+                output.finished_run = latest_run
     if output.notifier and not output.member and client.directory.caller.has_ended:
         output.notifier.see_stop(client.directory.placement)
     return watch.end_reason

@@ -1,18 +1,21 @@
 """`tailrace watch` on a pool: a thread watches each member that has a cluster."""
 
+import secrets
 import threading
 import time
 from contextlib import nullcontext, suppress
 from dataclasses import replace
 
+from tailrace import storage
 from tailrace.cli.notify.notifier import Notifier, Notify
 from tailrace.cli.text import note
 from tailrace.cli.watch import POLL_S, Form, Printer, follow
 from tailrace.client import Client
 from tailrace.errors import ClusterError
+from tailrace.net import contact
 from tailrace.net.calls import ClusterStopped
 from tailrace.net.loops import raise_file_limit
-from tailrace.pool.folder import SILENT_S, PoolFolder, PoolJob, read
+from tailrace.pool.folder import SILENT_S, PoolFolder, PoolJob, PoolWatcher, read
 from tailrace.protocol.state import legs
 from tailrace.recording import manifest, schemas, stores
 from tailrace.recording.members import MemberRecordings
@@ -30,6 +33,11 @@ class PoolWatch:
         self._errors: list[Exception] = []
         """Those that end the command, such as a closed pipe."""
         self._failed_commands: list[int] = []
+        self._printers: dict[str, Printer] = {}
+        """By cluster."""
+        self._file = self._pool.watchers_folder / f"{secrets.token_hex(8)}.json"
+        self._announced: PoolWatcher | None = None
+        self._renewed_at = 0.0
 
     def print_results(self, name: str, start: int | None) -> None:
         """Ends when the job is cancelled or the pool is stopped."""
@@ -38,6 +46,7 @@ class PoolWatch:
         earlier_stop, job = read(pool.stop_file, str), pool.jobs().get(name)
         if job and job.is_cancelled:
             raise ValueError(f"job {name!r} is cancelled")
+        self._announce(name)
         note(f"Waiting for {'results of job' if job else 'a job named'} {name!r}")
         earlier_clusters = {seat.cluster for seat in pool.plan().seats.values() if job}
         threads: dict[str, threading.Thread] = {}
@@ -53,8 +62,10 @@ class PoolWatch:
                     arguments = job, key, cluster, own.name, first_step
                     threads[cluster] = threading.Thread(target=self._watch, args=arguments, daemon=True)
                     threads[cluster].start()
+            self._announce(name)
             time.sleep(POLL_S)
         self._seats = {}
+        self._file.unlink(missing_ok=True)
         for thread in threads.values():
             while thread.is_alive() and not self._errors:
                 thread.join(POLL_S)
@@ -63,12 +74,22 @@ class PoolWatch:
         if failures := sum(self._failed_commands):
             raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
 
+    def _announce(self, job: str) -> None:
+        """A member whose results are only in memory keeps its cluster until this says that they are read."""
+        own = PoolWatcher(
+            job, {cluster: printer.finished_run for cluster, printer in [*self._printers.items()]}
+        )
+        if own != self._announced or time.monotonic() >= self._renewed_at + storage.RENEWAL_S:
+            with suppress(ClusterError):  # A folder that cannot be written only costs that wait.
+                contact.write(self._file, own)
+            self._announced, self._renewed_at = own, time.monotonic()
+
     def _watch(self, job: PoolJob, key: str, cluster: str, member: str, start: int | None) -> None:
         address = str(self._pool.clusters / cluster / "contact.json")
         notifier = self._notify and Notifier(
             self._notify, address, job.name, member, has_history=start is None
         )
-        output = Printer(self._form, self._on_alert, notifier, member)
+        output = self._printers[cluster] = Printer(self._form, self._on_alert, notifier, member)
         try:
             with notifier or nullcontext():
                 earlier_run = self._pool.report(key).run
@@ -82,6 +103,8 @@ class PoolWatch:
                 self._failed_commands.append(failures)
         except Exception as error:
             self._errors.append(error)
+        finally:
+            del self._printers[cluster]
 
     def _follow(self, job: PoolJob, key: str, cluster: str, output: Printer, start: int | None) -> None:
         """One member's trouble ends no other's watch."""

@@ -169,12 +169,13 @@ class Agent:
                 time.sleep(POLL_S)
 
     def _sweep(self, plan: SeatingPlan, now: float) -> None:
-        """Removes the requests of simulations that have died, and the folders of clusters that have ended."""
+        """Removes the files of simulations and watches that have died, and the folders of ended clusters."""
         self._swept_at = time.monotonic()
-        for key in self.pool.requests():
-            with suppress(FileNotFoundError), (request := self.pool.member(key).request).open() as file:
+        requests = [self.pool.member(key).request for key in self.pool.requests()]
+        for path in [*requests, *self.pool.watchers_folder.iterdir()]:
+            with suppress(FileNotFoundError), path.open() as file:
                 if os.fstat(file.fileno()).st_mtime < now - SILENT_S:
-                    request.unlink()
+                    path.unlink()
         for cluster in set(os.listdir(self.pool.clusters)) - {seat.cluster for seat in plan.seats.values()}:
             shutil.rmtree(self.pool.clusters / cluster, ignore_errors=True)
 

@@ -7,6 +7,7 @@ jobs/NAME.json      each job, with its recipe beside it
 clusters/ID/        a member's cluster, while it runs
 members/NAME/       as `bridge/pool_member.py` has it, with what the member's last cluster has left to say
 queue/NAME          a member's request
+watchers/ID.json    how far a `tailrace watch` has read, which it keeps fresh
 """
 
 import os
@@ -66,6 +67,12 @@ class MemberReport(Struct, frozen=True):
     """By job: why that is not served or not recorded."""
 
 
+class PoolWatcher(Struct, frozen=True):
+    job: str
+    finished_runs: dict[str, str]
+    """By cluster: the latest run whose results it has all printed."""
+
+
 def read(path: Path, kind: type[T]) -> T | None:
     """None if there is no such file."""
     try:
@@ -82,6 +89,7 @@ class PoolFolder:
         self.plan_file, self.stop_file = self.path / "plan.json", self.path / "stop.json"
         self.machines_folder, self.jobs_folder = self.path / "machines", self.path / "jobs"
         self.clusters, self.processes = self.path / "clusters", self.path / "processes"
+        self.watchers_folder = self.path / "watchers"
 
     def lay_out(self) -> None:
         if self.path.is_file():
@@ -90,7 +98,13 @@ class PoolFolder:
             raise ValueError(f"{self.path} holds recorded results, and a pool needs a folder of its own")
         for name in MEMBERS, QUEUE:
             storage.make_folders(self.path / name)
-        for folder in self.machines_folder, self.jobs_folder, self.clusters, self.processes:
+        for folder in (
+            self.machines_folder,
+            self.jobs_folder,
+            self.watchers_folder,
+            self.clusters,
+            self.processes,
+        ):
             storage.make_folders(folder)
         storage.check_guarded(self.path, self.jobs_folder)
 
@@ -112,6 +126,9 @@ class PoolFolder:
                 if os.fstat(file.fileno()).st_mtime > now - SILENT_S:
                     found.append(msgspec.json.decode(file.read(), type=PoolMachine))
         return found
+
+    def watchers(self) -> list[PoolWatcher]:
+        return list(filter(None, (read(path, PoolWatcher) for path in self.watchers_folder.glob("*.json"))))
 
     def requests(self) -> set[str]:
         return set(os.listdir(self.path / QUEUE))

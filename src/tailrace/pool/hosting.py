@@ -1,6 +1,7 @@
 """What a member's home does: it gives the cluster its jobs, opens it to the ranks, and stops it at last."""
 
 import secrets
+import time
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
@@ -41,6 +42,8 @@ class Home:
         self.is_idle = False
         """Whether the cluster only stays for results that are in its memory alone."""
         self.has_ended = False
+        self._due_at: float | None = None
+        """Since when the cluster could be stopped. A watch that is stuck holds its place only for a while."""
 
     def turn(self, seat: MemberSeat, jobs: Mapping[str, PoolJob], may_start: bool) -> None:
         self.is_idle = False
@@ -74,7 +77,21 @@ class Home:
             self.is_idle = not holding and any(not listing.saved for listing in listings.submitted(placement))
         self._note(MemberReport(self._report.run, holding, errors))
         if not (overview.open_run or is_requested or holding) and (seat.is_wanted_back or not self.is_idle):
-            self._stop(client, placement)
+            self._due_at = self._due_at or time.monotonic()
+            if time.monotonic() >= self._due_at + folder.SILENT_S or not self._is_being_read(
+                placement, active
+            ):
+                self._stop(client, placement)
+        else:
+            self._due_at = None
+
+    def _is_being_read(self, placement: Placement, active: Mapping[str, Listing]) -> bool:
+        """Whether a watch has yet to print results that no directory has."""
+        return any(
+            watcher.finished_runs.get(self._cluster.name) != str(placement.run)
+            for watcher in self._pool.watchers()
+            if (job := active.get(watcher.job)) and not job.saved and job.programs_in(placement.run)
+        )
 
     def close(self) -> None:
         if self._client:

@@ -318,7 +318,7 @@ class Scheduler(Machine):
                 self._plan_seal(running)
             case campaign_messages.Unreadable(pipeline, error), Running():
                 self._supervisor.origins.note_unreadable(pipeline, error)
-            case m.Broken(self._epoch, peers), Running():
+            case m.Broken(self._epoch, peers), Running() if not self.is_stopping:
                 self.membership.broken = {(name, peer) for peer in peers}
                 self.membership.news.append(
                     f"the epoch ends, because worker {worker.member.name} has lost a link"

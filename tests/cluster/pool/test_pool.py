@@ -10,6 +10,7 @@ import pytest
 
 import tailrace
 from tailrace.net import loops
+from tailrace.pool.agent import LOOK_S
 from tailrace.pool.folder import PoolFolder
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
@@ -301,3 +302,30 @@ def test_launches_that_end_in_the_queue_leave_one_description_for_their_member(p
             put(paused_launch, range(1))
             eventually(lambda: "member.json" in files("a"))
     assert pool.members()[0].parameters == {"drive": 3}
+
+
+def test_a_member_whose_results_are_not_kept_waits_for_a_watch_that_is_behind(pool):
+    def is_wanted_back():
+        seat = PoolFolder(pool.address).plan().seats.get("a")
+        return seat is None or seat.is_wanted_back
+
+    pool.submit(latest, "job")
+    with (
+        Command("watch", pool.address, "job", "--json") as watch,
+        bridge_at(pool.address, 0, simulation="b") as b,
+    ):
+        watch.line("Waiting for results of job")
+        put(b, range(1))
+        with bridge_at(pool.address, 0, simulation="a") as a:
+            put(a, range(1))
+            watch.line('"a"')
+            with bridge_at(pool.address, 0, simulation="c") as c:
+                with paused([watch.process.pid]):
+                    put(a, range(1, 4))
+                    a.close()
+                    eventually(is_wanted_back)
+                    c.wait_for_analysis(3 * LOOK_S)  # That is time enough to stop the cluster.
+                put(c, range(1))
+        pool.cancel("job")
+        assert watch.wait() == 0
+    assert [line["step"] for line in map(json.loads, watch.out) if line["member"] == "a"] == [0, 1, 2, 3]
