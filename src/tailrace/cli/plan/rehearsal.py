@@ -97,7 +97,7 @@ def compile_recipes(
             adopt=request.adopt,
             runs=runs if request.resume else [],
         )
-        known = {recipe_document(campaign): recipe, run.id: packed_run}
+        known = {recipe_document(campaign): recipe, str(run.id): packed_run}
         ours, theirs = starting.context.Pipe(duplex=False)
         with theirs:
             starting.start(helper := starting.context.Process(target=_help, args=(order, known, theirs)))
