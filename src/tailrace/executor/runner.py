@@ -717,7 +717,7 @@ class Runner:
     def _binds(self, step: _Step, task: _Task) -> bool:
         """Looks for the task's kernel. Returns whether it now waits for a scan.
 
-        One that reads other tasks' large values does not wait, since those would pile up.
+        One that reads other tasks' large values or makes one does not wait, since those would pile up.
         """
         inputs = [step.tables.values[slot] for slot in task.inputs]
         is_passed_over = any(x is ABSENT or type(x) is Summed for x in inputs)
@@ -732,6 +732,7 @@ class Runner:
         own_bytes = sum(size for slot, size in sizes.items() if slot not in self._in_place)
         is_small = own_bytes <= KEPT_VALUE_BYTES and task.partition != COORDINATOR
         task.waits_for_scan = is_small or own_bytes < (1 - LEAST_IN_PLACE) * sum(sizes.values())
+        task.waits_for_scan &= task.binding.output_bytes <= max(RIM_BYTES, task.binding.read_bytes // 4)
         self._wiring.rules[task.slot] = task.binding.rule(task) if task.waits_for_scan else None
         return task.waits_for_scan and step.passes.add(task, task.binding, inputs)
 

@@ -7,7 +7,8 @@ import pytest
 
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import Chain, identity
-from tailrace.executor.kernels.gradients import gradient
+from tailrace.executor.kernels.chunkwise import Search
+from tailrace.executor.kernels.gradients import Slopes
 from tailrace.executor.kernels.reducers import Fold, Variance
 from tailrace.executor.kernels.samples.moments import merge_moments, piece_moments, scatter_kernel
 from tailrace.executor.kernels.samples.statistics import Histogram
@@ -353,4 +354,18 @@ def test_a_gradient_equals_numpy_to_the_bit(rng, layout, dtype, shape, axis, mon
         chunks = [layout(chunk) for chunk in np.split(values, seams, axis)]
         kept = slice(rng.integers(2), shape[axis] - rng.integers(2), rng.integers(1, 3))
         expected = np.gradient(values, spacing, axis=axis, edge_order=order)[*[slice(None)] * axis, kept]
-        np.testing.assert_array_equal(gradient(axis, order, 0, kept, spacing, *chunks), expected, strict=True)
+        np.testing.assert_array_equal(
+            Slopes(axis, order, 0, kept).run(spacing, *chunks), expected, strict=True
+        )
+
+
+@pytest.mark.parametrize("find", [np.argmax, np.argmin])
+@pytest.mark.parametrize("order", "CF")
+def test_the_first_extreme_or_nan_is_found_across_memory_too(find, order):
+    values = np.random.default_rng(0).choice([-np.inf, -0.0, 0, 1, 1, 2, np.inf], (7, 33, 20))
+    values[1::2, ::5, ::3] = np.nan
+    chunk = np.asarray(values, "f4", order)
+    for axis in range(3):
+        search = Search(find, axis, skips_nan=False)
+        found = search.finish(search.start(10, chunk))
+        np.testing.assert_array_equal(found, 10 + find(chunk, axis, keepdims=True), strict=True)

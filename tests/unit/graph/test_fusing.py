@@ -300,7 +300,7 @@ def test_a_reduction_computes_gradients_as_it_goes_with_numpys_bits(monkeypatch)
         )
         with monkeypatch.context() as patch:
             if sim["x"].shape[axis] > 3:
-                patch.setattr("tailrace.executor.kernels.gradients.gradient", None)
+                patch.setattr("tailrace.executor.kernels.gradients.Slopes.run", None)
             found, expected = (
                 np.flip(np.gradient(x, spacing, axis=axis, edge_order=1 + number % 2)[part], -1)[
                     ..., None

@@ -2,11 +2,13 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache
 from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.chains import DOUBLE, DTYPES, FEW_ELEMENTS, Chain, identity
+from tailrace.executor.kernels.reducers import Array, Fold
 
 Found: TypeAlias = tuple[Array, Array, Array]
 """For each line: its extreme, the index of that, and whether the line has an element that counts."""
@@ -31,6 +33,13 @@ def accumulate(ufunc: np.ufunc, axis: int, chunk: Array, before: Array | None = 
     return totals if before is None else ufunc(before, totals, out=totals)
 
 
+@cache
+def _matching(dtype: np.dtype[Any]) -> Chain:
+    """`where((values == extremes) | isnan(values), indices, other)`. A NaN is its line's extreme."""
+    steps = (np.equal, (0, 1)), (np.isnan, (0,)), (np.logical_or, (4, 5)), (np.where, (6, 2, 3))
+    return Chain(4, steps, DOUBLE, (dtype, dtype, np.dtype(bool), DOUBLE))
+
+
 @dataclass(frozen=True)
 class Search:
     """Finds each line's first extreme. `find` is `np.argmax` or `np.argmin`."""
@@ -45,8 +54,19 @@ class Search:
             gaps = np.isnan(chunk)
             counted = ~gaps.all(self.axis, keepdims=True)
             chunk = np.where(gaps, -np.inf if self.find is np.argmax else np.inf, chunk)
+        if chunk.dtype in DTYPES and chunk.size > FEW_ELEMENTS and chunk.strides[self.axis] != chunk.itemsize:
+            values, places = self._across_memory(chunk)
+            return values, places.astype(np.intp) + offset, counted
         places = self.find(chunk, self.axis, keepdims=True)
         return np.take_along_axis(chunk, places, self.axis), places + offset, counted
+
+    def _across_memory(self, chunk: Array) -> tuple[Array, Array]:
+        """NumPy would first copy each line. One pass finds the extremes, and another their first places."""
+        ufunc, length = np.maximum if self.find is np.argmax else np.minimum, chunk.shape[self.axis]
+        extremes = identity(chunk.dtype).reduce(Fold((self.axis,), ufunc, chunk.dtype), chunk)
+        indices = np.arange(float(length)).reshape(-1, *[1] * (chunk.ndim - 1 - self.axis))
+        first = Fold((self.axis,), np.minimum, DOUBLE)
+        return extremes, _matching(chunk.dtype).reduce(first, chunk, extremes, indices, np.inf)
 
     def merge(self, *found: Found) -> Found:
         """The candidates are put in the order of their indices, so that a tie goes to the first."""

@@ -1,7 +1,8 @@
 """`np.gradient` of one chunk, with the very bits that it gives for the whole array."""
 
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import lru_cache, partial
 from itertools import accumulate, pairwise
 from math import prod
@@ -10,11 +11,12 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels import ranges
-from tailrace.executor.kernels.chains import DTYPES, FEW_ELEMENTS, READABLE, Chain, report
+from tailrace.executor.kernels.chains import DTYPES, READABLE, Chain, report
 from tailrace.executor.kernels.reducers import Array
-from tailrace.executor.kernels.scanning import MOST_ARRAYS
+from tailrace.executor.kernels.scanning import MOST_ARRAYS, Scan, Scannable
 from tailrace.simd.binding import Bound, Box, OperandLayout, bind_boxes, order_of
 
+FEW_ELEMENTS = 256
 _CENTRAL_DIFFERENCE = ((np.subtract, (0, 1)), (np.divide, (3, 2)))
 _WEIGHTED_SUM = (
     *((np.multiply, (0, 3)), (np.multiply, (1, 4)), (np.add, (6, 7))),
@@ -22,27 +24,61 @@ _WEIGHTED_SUM = (
 )
 
 
-def gradient(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any, *chunks: Array) -> Array:
+@dataclass(frozen=True, eq=False)
+class Slopes(Scannable):
     """The chunks lie end to end on the axis, from `start`. On each inner side, one plane is not kept.
 
     One kernel computes all planes, from the chunks where they lie.
     NumPy keeps small arrays, for which it is quicker, and the types that a chain does not have.
     """
-    spacing, dtype = np.asarray(spacing), chunks[0].dtype
-    if spacing.ndim and spacing.dtype.kind in "iu":
-        spacing = spacing.astype(float)
-    is_plain = dtype in READABLE and dtype.kind in "fc" and all(chunk.dtype == dtype for chunk in chunks)
-    is_plain &= (spacing.dtype in DTYPES or spacing.dtype.kind in "iu") and len(chunks) < MOST_ARRAYS
-    count = sum(chunk.shape[axis] for chunk in chunks)
-    if max(chunk.size for chunk in chunks) <= FEW_ELEMENTS or count < 3 or not is_plain:
-        whole = chunks[0] if len(chunks) == 1 else np.concatenate(chunks, axis)
-        return _by_numpy(axis, edge_order, start, kept, spacing, whole)
-    wanted, distances = range(count)[kept], (spacing.dtype, spacing.shape, spacing.tobytes())
-    planes = range(wanted[0], wanted[-1] + 1)
-    kernel, weights = _kernel(axis, int(edge_order), start, planes, distances, *map(OperandLayout.of, chunks))
-    (slopes,) = kernel.empty()
-    report(kernel.run(*chunks, weights, slopes))
-    return slopes if wanted.step == 1 else _planes(slopes, axis, slice(None, None, wanted.step))
+
+    axis: int
+    edge_order: Any
+    start: int
+    kept: slice
+
+    def run(self, spacing: Any, *chunks: Array) -> Array:
+        spacing = np.asarray(spacing)
+        if spacing.ndim and spacing.dtype.kind in "iu":
+            spacing = spacing.astype(float)
+        if not (compiled := self._compiled(spacing, chunks)):
+            whole = chunks[0] if len(chunks) == 1 else np.concatenate(chunks, self.axis)
+            return _by_numpy(self.axis, self.edge_order, self.start, self.kept, spacing, whole)
+        kernel, weights = compiled
+        (slopes,) = kernel.empty()
+        report(kernel.run(*chunks, weights, slopes))
+        return self._picked(slopes)
+
+    def scan(self, *arguments: Any) -> Scan | None:
+        """Coordinates have none, since their values decide on the formula."""
+        spacing, *chunks = map(np.asarray, arguments)
+        if spacing.ndim or not (compiled := self._compiled(spacing, chunks)):
+            return None
+        return Scan(
+            compiled[0], (*[(1 + n, 0) for n in range(len(chunks))], None), self._operands, self._picked
+        )
+
+    def _operands(self, spacing: Any, *chunks: Array) -> list[Array]:
+        compiled = self._compiled(np.asarray(spacing), chunks)
+        assert compiled
+        return [*chunks, compiled[1]]
+
+    def _picked(self, slopes: Array) -> Array:
+        return (
+            slopes
+            if self.kept.step in (None, 1)
+            else _planes(slopes, self.axis, slice(None, None, self.kept.step))
+        )
+
+    def _compiled(self, spacing: Array, chunks: Sequence[Array]) -> tuple[Bound, Array] | None:
+        dtype, count = chunks[0].dtype, sum(chunk.shape[self.axis] for chunk in chunks)
+        is_plain = dtype in READABLE and dtype.kind in "fc" and all(chunk.dtype == dtype for chunk in chunks)
+        is_plain &= (spacing.dtype in DTYPES or spacing.dtype.kind in "iu") and len(chunks) < MOST_ARRAYS
+        if max(chunk.size for chunk in chunks) <= FEW_ELEMENTS or count < 3 or not is_plain:
+            return None
+        wanted, distances = range(count)[self.kept], (spacing.dtype, spacing.shape, spacing.tobytes())
+        planes, layouts = range(wanted[0], wanted[-1] + 1), map(OperandLayout.of, chunks)
+        return _kernel(self.axis, int(self.edge_order), self.start, planes, distances, *layouts)
 
 
 def in_range(

@@ -332,7 +332,7 @@ class Gradient(Shifting, Stencil):
 
     def _stencil(self, along: range) -> Callable[..., Any]:
         start = self._with_halo(along).start
-        stencil = partial(gradients.gradient, self._axis, self._order, start, as_slice(along, start))
+        stencil = gradients.Slopes(self._axis, self._order, start, as_slice(along, start)).run
         if self.original and self.rounds_as_original:
             return partial(gradients.in_range, stencil, self._axis, self.original.dtype)
         return stencil

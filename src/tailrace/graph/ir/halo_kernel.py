@@ -147,7 +147,7 @@ class HaloKernel(Scannable):
         return result
 
     def scan(self, *arguments: Any) -> Scan | None:
-        return self._scan(arguments[0], arguments[1:]) if self.reducer else None
+        return self._scan(arguments[0], arguments[1:])
 
     def _scan(self, counts: Sequence[Sequence[int]], chunks: Sequence[Any]) -> Scan | None:
         arrays = [*map(np.asarray, chunks)]
