@@ -216,11 +216,15 @@ def bind_boxes(
     walks, table = [], []
     fastest = next((axis for axis in reversed(order) if shape[axis] > 1), None)
     for program, lengths, operands, places, start in boxes:
-        if (
-            fastest is not None and lengths[fastest] == 1
-        ):  # Any stride will do, and the usual one saves compiling.
-            operands = tuple([_with_stride(x, fastest - len(shape), x.dtype.itemsize) for x in operands])
-        walks.append(_walk(program, [*operands, output], lengths, order, shape))
+        own = order
+        if fastest is not None and lengths[fastest] == 1:
+            # Each element of such a rim would take a whole vector, so those lie along another axis.
+            if along := [axis for axis in order if lengths[axis] >= LANES][-1:]:
+                own = sorted(order, key=lambda axis: (axis != fastest) + (axis in along))
+                operands = tuple([_within(x, lengths) for x in operands])
+            else:  # Any stride will do, and the usual one saves compiling.
+                operands = tuple([_with_stride(x, fastest - len(shape), x.dtype.itemsize) for x in operands])
+        walks.append(_walk(program, [*operands, output], lengths, own, shape))
         offset = sum(index * output.stride(axis, len(shape)) for axis, index in enumerate(start))
         table += [walks[-1].ctypes.data, *chain(*places), len(arrays), offset]
     head = plan(
@@ -233,6 +237,14 @@ def bind_boxes(
         *table,
     )
     return bound_by([head, *walks], arrays, [output], ())
+
+
+def _within(layout: OperandLayout, lengths: Sequence[int]) -> OperandLayout:
+    """Its part in a box, which is too small to be fetched ahead. Two elements still tell it from a number."""
+    own = lengths[len(lengths) - len(layout.shape) :]
+    return layout._replace(
+        shape=tuple([min(whole, max(2, part)) for whole, part in zip(layout.shape, own, strict=True)])
+    )
 
 
 def _with_stride(layout: OperandLayout, axis: int, stride: int) -> OperandLayout:
