@@ -15,6 +15,7 @@ from copy import deepcopy
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import count
+from operator import attrgetter
 from typing import Any, Literal, Protocol, TypeAlias
 
 import numpy as np
@@ -555,7 +556,6 @@ class Runner:
     def _begin(self, step: _Step, window: list[int]) -> None:
         step.window = window
         self._changes.begin(step.number)
-        step.ready += self._sources
         for need, by_origin in reversed(self._external.items()):
             if (arrival := self._arrival_for(step, need)) is None:
                 slots = [
@@ -569,6 +569,8 @@ class Runner:
             if missing := len(by_origin) - len(origins):
                 self._waiting.setdefault(arrival, []).append((step.number, by_origin))
                 step.awaited += missing * (arrival[0] == PIECE)
+        step.ready.sort(key=attrgetter("slot"), reverse=True)  # One rank's tasks run before the next one's.
+        step.ready[:0] = self._sources
         self._wake(step)
 
     def _supply(self, step: _Step, recipients: _Recipients, arrived: Any) -> None:
