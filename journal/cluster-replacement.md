@@ -21,7 +21,7 @@ The scheduler keeps its living recipes in one file beside the log. One that some
 | A recipe keeps its id. | Every reader finds its job by id, so the dashboard and the recorder needed no change. The feed only has to notice that spans are counted anew. Following the name would have made the change a replacement, at which `job.results` ends. |
 | The recipes are in the new cluster's first placement. | A reader that saw a placement without its job would take it for forgotten. Restoring them only once ranks had come would also have let a batch script's `submit` get in first, under a new id. |
 | A file for each scheduler, and not an entry of the log. | A submit must not wait for the file system, and a recipe can be large. A deposed scheduler writes only its own file. The price is that a kill within about 0.1 s of a submit or a cancel can undo it. |
-| A restored recipe gives way to any submit of its name. | Batch scripts for 0.7.0 repeat their `tailrace submit`, perhaps of an edited file, and would otherwise fail with "a job of that name is running". |
+| A restored recipe gives way to any submit of its name. | Batch scripts for 0.7.0 repeat their `tailrace submit`, perhaps of an edited file, and would otherwise fail with "a job of that name is running". At first even the very same recipe replaced it, and the study's script showed its readers ending there. So that now changes nothing. |
 | `tailrace stop` forgets the recipes. | In 0.7.0 it ends the jobs, and `watch` and recorders with them. SIGTERM is the orderly end that expects a successor. |
 | A list of runs is kept only for a recipe without a directory. | Without any, tables and the dashboard would hide all earlier rows. With a directory, a second list would undo a user's restoring of a backup. |
 | Readers get a warning, and no `ResultsMissed`. | That error would end a plain loop, which is the reader that has nobody beside it. |
@@ -83,3 +83,13 @@ What a memory-bound solver loses to such workers has not been measured.
 
 `tests/cluster/test_replacement.py` runs one simulation through four clusters: the first has SIGTERM, the second is killed, and the third is frozen and later woken. Each rank's block is 1 at the step's number, so a sum over time shows exactly which steps it has.
 Every value that a plain reader gets, and every recorded row, is compared with what its `since`, its `reason` and the skipped results say. Frozen processes stand in for a loss of power, so their kernel still accepts connections. The simulator has the truly silent case.
+
+The study's own script cuts the machines' network namespaces off, with four steps a second and a new cluster 5 s later. These are single runs on four busy cores.
+
+| Fault | The kept analyses went on after | Steps left `pending` |
+|---|---|---|
+| All killed | 12 s | 6, where 0.7.0 left 27 |
+| All without power | 27 s, where 0.7.0 still waited after 90 s | 9 |
+| Both holders killed | 5 s, from the save after step 25, with one step `lost` | 0 |
+
+In the first two, only the alert got the steps that the ranks held. The kept job had a lower priority, and was ready 2 s later.

@@ -39,3 +39,5 @@ The root could keep an admission from the ranks until a second worker has it. Th
 `test_close_does_not_wait_for_a_paused_rank_under_a_new_scheduler_either` in `tests/simulated/recovery/test_stories.py`, and `test_only_doubted_offers_wait_for_an_absent_rank_once_another_leaves`. The former has what is left as an expected failure.
 `test_no_closing_rank_skips_a_step_whose_admission_only_a_paused_rank_has_heard` fails if nothing is ever doubted.
 After the first fix, none of 44 runs failed with `python -m tests.promises.endings DIRECTORY --endings close-beside-a-paused-rank --faults kill cut-with-ranks`, with the two faults repeated 15 times.
+
+`tests/model/test_verdicts.py` visits every state of one offer. The survivors see the same whether the paused rank has heard `admitted` or has skipped the step, so no rule of theirs is safe. The second round trip would remove that doubt.

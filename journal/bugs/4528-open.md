@@ -22,3 +22,5 @@ It kills the scheduler as an offer reaches a rank, so that step never gets its v
 A rank that has voted yes cannot tell a scheduler that died before it decided from one that has admitted the step, or declined it, and is only cut off. So `undelivered` is the one true answer, and the step was never `accepted`.
 Having the relay tree's root decide was considered, and not built. It has all the votes, but a scheduler that still runs declines an offer once a rank leaves, and the two verdicts could differ.
 Fencing that scheduler off takes the log, which is what a stand-in does. The bug therefore needs workers that cannot write beside the contact file, or the loss of all stand-ins, for which see [4521](4521-nobody-goes-on-unattended.md).
+
+`tests/model/test_verdicts.py` shows that a rank and its primary see the same whichever verdict another rank has had.

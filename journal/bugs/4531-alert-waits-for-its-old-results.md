@@ -31,3 +31,5 @@ The second promise has an analysis publish each step once, and in order. So befo
 
 Only the last loses nothing. It takes a second stretch of results, and readers that accept a late one, which changes the client's interface. It was not built.
 Submitting the alert under another name gives it holders that are present.
+
+A replacement of the job would give that second stretch with the feed as it is. But it would end `job.results`, make the job's states leave out their steps, and need a recipe, so the cluster does not submit one by itself. `tailrace status` now says what to do.

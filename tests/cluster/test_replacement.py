@@ -202,6 +202,9 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
             simulation.await_skip()
             replaced_at = max(simulation.steps("pending"))
             cluster = stack.enter_context(Allocation(path))
+            assert end is Allocation.kill or eventually(
+                lambda: "`tailrace give-up`" in run("status", path)[1]
+            )
             saved, first = last_save(kept), reader.await_values(runs)[0]
             assert (first.since, first.value[0, saved]) == (0, 1)
             # The ranks had promised steps beyond the cluster's end, and have given those to the new one.
@@ -236,6 +239,7 @@ def test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_s
         eventually(lambda: held[-1] in simulation.steps("accepted"))
         assert first.since == first.step > before[-1].step
         assert "starts afresh" in first.reason
+        assert run("submit", path, tmp_path / "edge.py", "--priority", 3)[0] == 0
         assert [(own.name, own.priority) for own in client.status().jobs] == [("edge", 3)]
         assert run("submit", path, tmp_path / "edge.py")[0] == 0
         assert "is running: pass --replace" in run("submit", path, tmp_path / "edge.py")[2]
@@ -263,7 +267,14 @@ def test_no_recipe_comes_back_that_somebody_has_ended(stack, path, ending):
     eventually(lambda: not has_recipes(path))
 
 
-@pytest.mark.parametrize("lost", ["a rank's holders", "the coordinators", "a rank's holders and the files"])
+@pytest.mark.parametrize(
+    "lost",
+    [
+        "a rank's holders",
+        "the coordinators",
+        pytest.param("a rank's holders and the files", marks=pytest.mark.slow),
+    ],
+)
 def test_a_state_whose_holders_are_both_killed_goes_on_from_its_last_save(stack, path, tmp_path, lost):
     cluster = stack.enter_context(tailrace.LocalCluster(workers=4))
     client, kept = stack.enter_context(tailrace.Client(cluster.address)), tmp_path / "kept"
@@ -305,7 +316,7 @@ def listens_on(pid, ports):
     )
 
 
-@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize("is_edited", [False, pytest.param(True, marks=pytest.mark.slow)])
 def test_a_batch_script_repeats_its_submit_after_the_recorder_was_killed_too(
     stack, path, tmp_path, is_edited
 ):

@@ -12,7 +12,7 @@ from rich.text import Text
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.text import duration, plain
 from tailrace.dashboard.views.figures import Figure, Row, tables
-from tailrace.protocol.control.status import Status
+from tailrace.protocol.control.status import LAST_COPIES, Status
 
 if TYPE_CHECKING:
     from tailrace.pool.api import Pool, PoolMember
@@ -117,6 +117,8 @@ def _remarks(status: Status) -> Iterator[tuple[str, str]]:
         yield line, "yellow"
     if status.waiting_for:
         yield f"Waiting for {status.waiting_for}", "yellow"
+    if status.waiting_for.endswith(LAST_COPIES):
+        yield "Bring them back. If they are gone for good, name each to `tailrace give-up`.", "yellow"
 
 
 def table(subject: str, rows: list[Row]) -> Table:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.control.status import SchedulerStatistics
+from tailrace.protocol.control.status import LAST_COPIES, SchedulerStatistics
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -108,7 +108,7 @@ class Scheduler(Machine):
         if isinstance(self.phase, Appending) and self.log.is_stalled:
             return f"the contact file's file system: {self.log.error or 'it does not answer'}"
         if awaited := self._awaited():
-            return f"{name_workers(awaited)}, which may hold the only copies of some data"
+            return f"{name_workers(awaited)}, {LAST_COPIES}"
         if self.membership.are_all_leaving:
             return "another worker to take the leaving workers' data, or `tailrace stop`"
         if isinstance(self.phase, Sealing) and self.phase.awaits_rank:

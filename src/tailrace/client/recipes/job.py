@@ -55,7 +55,8 @@ def propose(
     answer, _ = loops.call(directory.ask(request, m.Reply, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")
-    if (listing := listings.find(loops.call(directory.present_placement()), request.campaign)) is None:
+    placement = loops.call(directory.present_placement())
+    if (listing := listings.find(placement, answer.job or request.campaign)) is None:
         raise ClusterError(
             f"the cluster that took job {request.name!r} has since been replaced: submit it again"
         )

@@ -9,6 +9,8 @@ from tailrace.protocol.control.jobs import Steps
 
 NAMED_WORKERS = 4
 """The most workers that one line for an operator names."""
+LAST_COPIES = "which may hold the only copies of some data"
+"""It ends `Status.waiting_for` while the cluster waits for silent workers."""
 
 
 class WorkerStatus(Struct, frozen=True):

@@ -115,7 +115,7 @@ class Reply(Message):
     last_step: int | None = None
     """For `Cancel`: the last step that may include the job."""
     job: int | None = None
-    """For the `Submit` of a stream: the job that its readers share."""
+    """For the `Submit` of a stream: the job that its readers share. For a `Propose`: one that it repeats."""
 
 
 AboutRequests: TypeAlias = (
