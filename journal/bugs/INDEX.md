@@ -52,7 +52,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1187
+## Fixed: 1188
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1241,5 +1241,6 @@ This page is generated. [The README](README.md) explains it.
 | [6835](6835-a-scheduler-that-was-cut-off-ends-a-stream.md) | A scheduler that was cut off takes a stream's reader for gone | promise | fixed |
 | [6836](6836-an-invariant-counts-a-finished-pipeline.md) | The invariant of priorities counts a pipeline that has finished its run | promise | fixed |
 | [6837](6837-the-judge-expects-a-wait-for-a-joining-recipe.md) | The judge expects ranks to wait for a recipe that joins their run | promise | fixed |
+| [6940](6940-half-voted-invitation-holds-a-leg.md) | An invitation across a redistribution holds the next leg up for good | stops | fixed |
 | [6960](6960-a-rank-ticks-while-its-mail-lies-unread.md) | A rank ticks while its mail lies unread | stops | fixed |
 | [6980](6980-one-slow-step-moves-work-for-ever.md) | One slow step after each move calls for the next move | stops | fixed |

@@ -456,10 +456,14 @@ def test_close_leaves_no_step_undelivered_though_the_scheduler_died_during_a_vot
     world, simulation, scheduler = story.world, story.simulation, story.cluster.scheduler
 
     def kill_once_an_offer_is_out(node):
-        if scheduler.alive and node is simulation.nodes[0] and node.machine.session.schedule.offers:
+        if (
+            scheduler.alive
+            and node is simulation.nodes[0]
+            and {*node.machine.session.schedule.offers} - known
+        ):
             world.kill(scheduler)
 
-    assert world.run(5, lambda: not simulation.nodes[0].machine.session.schedule.offers)
+    known = {*simulation.nodes[0].machine.session.schedule.offers}
     world.check = kill_once_an_offer_is_out
     assert world.run(20, lambda: not scheduler.alive)
     if is_replaced:

@@ -919,3 +919,11 @@ def test_a_step_that_only_a_standing_vote_has_promised_is_not_sent_before_its_of
         driven.put()
     driven.rank.prepare_for_pause()
     assert max(sent.message.key.step for sent in driven.flush()) == 11
+
+
+def test_a_rank_that_redistributes_declines_an_invitation_that_it_has_voted_for_in_part():
+    driven = Driven(offers=[Offer(5, 0, (1,)), Offer(5, 1, (1,), revision=2)])
+    driven.put()
+    assert not driven.sent(m.RankStatus)[-1].no
+    driven.rank.redistribute(BLOCKS, assembly.pack(BLOCKS), driven.rank.statics)
+    assert driven.sent(m.RankStatus)[-1].no == {5}

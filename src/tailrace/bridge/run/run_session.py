@@ -325,6 +325,8 @@ class RunSession:
         # A new scheduler may use an id again, if only workers that are gone knew of its offer.
         offers = schedule.offers if schedule.epoch == self.assignment.epoch else []
         yes, no = self.voter.votes(offers, solver.position)
+        if self.leg_end is not None:  # It votes no more, and an invitation may reach past the leg's end.
+            no = frozenset(offer.id for offer in offers if offer.step < solver.position) - yes
         low = min([solver.position, *(step for step, entry in entries.items() if not entry.admitted)])
         status = m.RankStatus(
             self.assignment.epoch,
