@@ -33,11 +33,12 @@ The placement's cause is not known. It keeps each leg until that is recorded, so
 
 `states.json` and the placement [drop old legs](../serving-and-proposed.md#old-legs) that have no checkpoint and no state. Over 1,000 legs they stayed at 32 and 34 kB, and the pause stayed level.
 
-**Still open:** that holds only until the ranks mark a checkpoint, as the tester `jobs`, a model, found. Each timestamp carries their last marks, so every later leg seems to have a checkpoint, and stays.
-`states.json` then grows as before, and the placement up to 256 legs. A leg should count only for the marks that no earlier leg knows. That would drop legs in nearly every campaign, so it needs the generator with small limits first: see [6740](6740-dropped-legs-make-a-second-candidate.md).
+That held only until the ranks marked a checkpoint, as the tester `jobs`, a model, found: each timestamp carries their last marks, so every later leg seemed to have one.
+An old leg now stays only if it is the first to have something that the clock of a run without legs would hold: one of the last two checkpoints, or one of a few times. So a run keeps about ten legs beside those in use, however many checkpoints it marks.
+Dropping legs once caused [6740](6740-dropped-legs-make-a-second-candidate.md), so a unit test compares each restart's parent with and without them, over random runs.
 
-Also, the log's folder gains an empty file for each leg, and a recording's manifest an entry, since its rows name their legs.
+**Still open:** the log's folder gains an empty file for each leg, and a recording's manifest an entry, since its rows name their legs.
 
 ## Test
 
-`test_the_logs_folder_does_not_gain_a_file_for_each_leg` in `tests/cluster/client/test_legs.py`, as an expected failure. `test_neither_the_placement_nor_the_saved_history_grows_with_the_legs` in `tests/simulated/jobs/test_records.py` passes without a checkpoint, and is an expected failure with one.
+`test_the_logs_folder_does_not_gain_a_file_for_each_leg` in `tests/cluster/client/test_legs.py`, as an expected failure. `test_neither_the_placement_nor_the_saved_history_grows_with_the_legs` in `tests/simulated/jobs/test_records.py` passes with and without a checkpoint.

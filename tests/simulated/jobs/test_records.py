@@ -173,13 +173,7 @@ def test_a_worker_resumes_the_small_states_of_built_in_analyses_in_one_process()
     assert len(orders) <= len(story.cluster.workers)
 
 
-@pytest.mark.parametrize(
-    "has_checkpoint",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5301")),
-    ],
-)
+@pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_neither_the_placement_nor_the_saved_history_grows_with_the_legs(
     monkeypatch, tmp_path, has_checkpoint
 ):

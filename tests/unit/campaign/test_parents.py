@@ -1,6 +1,6 @@
 """Which run a restart follows: the one that it names, or else the only one that it can have come from."""
 
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from random import Random
 
 import pytest
@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.restarts import orphans
 from tailrace.protocol.state import lineage, snapshots
-from tailrace.protocol.state.legs import Leg
+from tailrace.protocol.state.legs import Leg, whole_run
 from tailrace.protocol.state.snapshots import History, Moment, Segment
 from tests.unit.campaign.test_lineage import checkpoint, restarted, timed
 
@@ -123,8 +123,26 @@ def test_a_run_that_crashed_before_its_first_mark_is_no_candidate_once_its_old_l
     crashed = [ran("b", 40, 41, (), "a"), *(ran(f"b+{n}", 40 + n, 41 + n, (), "b") for n in range(1, 20))]
     crashed.append(ran("b+20", 60, 60 + steps_in_last_leg, (), "b"))
     runs = [PRODUCTION, *crashed, ran("d", 40, 45, (45,), "a")]
-    assert len(fewer := lineage.recent(runs)) < 6
+    assert len(fewer := lineage.recent(runs)) < 7
     assert parent(fewer, 45, 45) == parent(runs, 45, 45) == "d"
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_dropping_old_legs_changes_no_restarts_parent_however_many_checkpoints_they_mark(seed, monkeypatch):
+    monkeypatch.setattr(lineage, "RECENT_LEGS", 1)
+    random, runs, without_legs = Random(seed), [], []
+    for name, first in [("a", 0), ("b", 20), ("d", random.choice([0, 20, 40]))]:
+        ends = [*accumulate((random.randint(0, 3) for _ in range(40)), initial=first)]
+        marks = range(first + 10, ends[-1] - random.choice([0, 30]), random.choice([2, 10]))
+        for number, (start, end) in enumerate(pairwise(ends)):
+            follows = str(runs[-1].run) if number else "a" * bool(first)
+            runs.append(ran(f"{name}+{number}", start, end, marks, follows, has_ended=number == 39))
+        without_legs.append(ran(name, first, ends[-1], marks, "a" * bool(first)))
+    assert len(fewer := lineage.recent(runs)) <= 3 * 10
+    for step in range(0, 120, 2):
+        assert whole_run(parent(fewer, step, step)) == whole_run(parent(runs, step, step)), step
+        # A wrong time is found out at least where it would be in runs without legs.
+        assert whole_run(parent(fewer, step, step - 15)) in ("", parent(without_legs, step, step - 15)), step
 
 
 def uneven(run, seed, first_step, end, start=0, **facts):

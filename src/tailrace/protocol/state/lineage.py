@@ -5,6 +5,7 @@ A run and those before it are its ancestry, and only their steps count towards i
 """
 
 from collections.abc import Sequence, Set
+from functools import reduce
 
 from msgspec.structs import replace
 
@@ -132,19 +133,22 @@ def interleaved(older: Sequence[Leg], newer: Sequence[Leg]) -> list[Leg]:
 
 
 def without_old_legs(segments: Sequence[Segment], in_use: Set[Leg]) -> list[Segment]:
-    """Leaves out the old legs that know of no checkpoint, and are not in use.
+    """Leaves out the old legs that are not in use, and that add nothing to what is known of their run.
 
-    A run's first leg, its last, and its last with a timestamp speak for them.
+    That is what the clock of a run without legs would hold: its last checkpoints, and a few of its times.
     """
-    last_legs = {segment.run.whole_run: segment.run for segment in segments}
-    needed = {
-        *map(Leg, last_legs),
-        *last_legs.values(),
-        *in_use,
-        *(segment.run for segment in segments[-RECENT_LEGS:]),
-    }
-    needed.update({leg.run.whole_run: leg.run for leg in segments if leg.clock.times}.values())
-    return [segment for segment in segments if segment.run in needed or segment.clock.checkpoints]
+    by_run: dict[str, list[Segment]] = {}
+    for segment in segments:
+        by_run.setdefault(segment.run.whole_run, []).append(segment)
+    needed = {*in_use, *(segment.run for segment in segments[-RECENT_LEGS:])}
+    for run, legs in by_run.items():
+        needed |= {Leg(run), legs[-1].run}
+        clock = reduce(Clock.merge, (leg.clock for leg in legs))
+        first_with = {
+            fact: leg.run for leg in legs[::-1] for fact in (*leg.clock.checkpoints, *leg.clock.times)
+        }
+        needed.update(first_with[fact] for fact in (*clock.checkpoints, *clock.times))
+    return [segment for segment in segments if segment.run in needed]
 
 
 def recent(segments: Sequence[Segment], in_use: Set[Leg] = frozenset()) -> list[Segment]:
