@@ -1,6 +1,6 @@
 # 6240: After a step without waiting, `wait_for_analysis` does not wait for a higher recipe
 
-State: open. Harm: promise. Found by [the generator](../one-generator.md).
+State: fixed. Harm: promise. Found by [the generator](../one-generator.md).
 
 ## How it showed
 
@@ -13,6 +13,11 @@ The results are `skipped` and say why, but their reason claims that only a lower
 `Campaigns.serve` stops waiting for recipes in a run's first leg once the ranks have passed its first step, so that a slow recipe cannot hold up a simulation that does not wait.
 The scheduler does not know whether the ranks are in `wait_for_analysis`.
 
+## Fix
+
+One condition said both whether offers are held for a recipe and whether `wait_for_analysis` waits for it. Only the first now ends when the ranks pass the first step, since a rank that does not call it is not held up by it.
+The lower jobs have been promised the coming steps by then, so the late recipe is invited to those, as any new job is.
+
 ## Test
 
-`test_ranks_that_wait_only_from_their_second_step_on_still_wait_for_the_highest_priority` in `tests/simulated/jobs/test_borders.py` is expected to fail. The generator's judge excuses these steps, in `_has_waited`.
+`test_ranks_that_wait_only_from_their_second_step_on_still_wait_for_the_highest_priority` in `tests/simulated/jobs/test_borders.py`. The generator's judge still asks for such steps only if the ranks waited at the leg's first, in `_has_waited`.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 29
+## Open: 28
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -33,7 +33,6 @@ This page is generated. [The README](README.md) explains it.
 | [5528](5528-two-hung-readers-blind-an-alert.md) | A second hung analysis of particles is never suspended, and its equals skip every step | stops | partly fixed |
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops | partly fixed |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
-| [6240](6240-open.md) | After a step without waiting, `wait_for_analysis` does not wait for a higher recipe | promise | open |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
 
 ## Limits: 11
@@ -52,7 +51,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1188
+## Fixed: 1189
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1193,6 +1192,7 @@ This page is generated. [The README](README.md) explains it.
 | [6027](6027-dashboard-details.md) | The dashboard goes blank when zoomed on a moving window, and has wrong labels | promise | fixed |
 | [6200](6200-new-submission-learns-late-of-changes.md) | A new submission says only at its first change that a function began again | wrong | fixed |
 | [6220](6220-skipped-results-change-their-leg.md) | Old `skipped` results name another leg when they are read again | wrong | fixed |
+| [6240](6240-open.md) | After a step without waiting, `wait_for_analysis` does not wait for a higher recipe | promise | fixed |
 | [6241](6241-replacement-drops-a-partial-state.md) | A replacement just after a redistribution drops a partial state | lost | fixed |
 | [6242](6242-two-results-for-a-step.md) | A replacement reports steps as skipped that the old job has served | wrong | fixed |
 | [6280](6280-abandoned-request-comes-late.md) | A request that was given up takes effect after a later one | wrong | fixed |

@@ -393,7 +393,7 @@ class Analysis:
 
 
 def _has_waited(run, leg):
-    """Whether the ranks have waited for every job at the start of that leg. By bug 6240, later is too late.
+    """Whether the ranks have waited for every job at the start of that leg. A later wait is not judged.
 
     To the cluster it may still be the run's first leg, unless a step has been accepted before.
     """

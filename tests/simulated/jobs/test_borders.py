@@ -235,7 +235,6 @@ def test_steps_before_a_close_are_reported_as_skipped_although_their_leg_is_slow
     test_steps_between_a_redistribution_and_a_quick_close_are_reported_as_skipped(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6240")
 def test_ranks_that_wait_only_from_their_second_step_on_still_wait_for_the_highest_priority():
     story = Borders(0)
     story.submit(alert, "alert", priority=1, compile_s=2)

@@ -26,7 +26,7 @@ One that waits only for the cluster has no such limit. See `verdicts.is_on_its_w
 class Newcomers:
     def __init__(self) -> None:
         self._compiling: Collection[int] = ()
-        self._may_wait = self._is_any_on_its_way = False
+        self._may_wait = self._may_hold = self._is_any_on_its_way = False
         self.is_any_starving = False
         """Whether `wait_for_analysis` is to wait for a recipe that owes no step, and so holds none back."""
         self._first_offer_at: float | None = None
@@ -37,12 +37,16 @@ class Newcomers:
     def is_inviting(self) -> bool:
         return any(self._invitations.values())
 
-    def await_recipes(self, compiling: Collection[int], *, may_wait: bool, is_any_on_its_way: bool) -> None:
+    def await_recipes(
+        self, compiling: Collection[int], *, may_wait: bool, is_any_on_its_way: bool, may_hold: bool = True
+    ) -> None:
         """Notes the priorities of the recipes that came before the run's first put, and have no job yet.
 
-        `may_wait` says whether the run's first step should still wait for the recipes that are not ready.
+        `may_wait` says whether `wait_for_analysis` should still wait for the recipes that are not ready, and
+        `may_hold` whether the other jobs' offers should too.
         """
         self._compiling, self._may_wait, self._is_any_on_its_way = compiling, may_wait, is_any_on_its_way
+        self._may_hold = may_hold
 
     def unready(self, run_state: RunState, running: Sequence[JobEntry]) -> list[int]:
         """The priorities of the recipes that owe a result for every step, and have yet to start."""
@@ -54,12 +58,13 @@ class Newcomers:
     ) -> bool:
         """Whether nothing is to be offered yet, because no job has started above every awaited recipe."""
         started = [job.priority for job in running if job is invited or run_state.has_started(job)]
-        awaited = self.unready(run_state, running) if self._may_wait else []
+        awaited = self.unready(run_state, running) if self._may_hold else []
         return not started or any(priority >= max(started) for priority in awaited)
 
     def holds_priority(self, priority: int, run_state: RunState, running: Sequence[JobEntry]) -> bool:
         """Whether its jobs get no offer yet, because an equal or higher recipe is about to start too."""
-        return self._is_any_on_its_way and any(own >= priority for own in self.unready(run_state, running))
+        unready = self.unready(run_state, running) if self._may_hold and self._is_any_on_its_way else []
+        return any(own >= priority for own in unready)
 
     def is_preparing(self, run_state: RunState, running: Sequence[JobEntry], now: float) -> bool:
         """As `Schedule.preparing`. It holds back no offer, so a higher job gets whatever is put meanwhile."""
@@ -68,10 +73,10 @@ class Newcomers:
         if self.is_any_starving:
             return True
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
-        is_awaiting = self._may_wait and bool(self.unready(run_state, running))
-        return is_awaiting and (
-            is_early or self._is_any_on_its_way or self.holds_first_step(run_state, running)
-        )
+        if not (awaited := self.unready(run_state, running) if self._may_wait else []):
+            return False
+        is_highest = all(job.priority <= max(awaited) for job in running if run_state.has_started(job))
+        return is_early or self._is_any_on_its_way or is_highest
 
     def next_in_line(
         self, run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport
@@ -89,7 +94,7 @@ class Newcomers:
     def may_invite(self, job: JobEntry, first: int, run_state: RunState) -> bool:
         """The jobs that are ready before a run's first offer simply start together."""
         is_any_left = first < run_state.schedule.after_promised or not self._invitations[job.id]
-        return run_state.next_offer > 0 and is_any_left and job.due_from is None
+        return run_state.next_offer > 0 and is_any_left and (job.due_from is None or not self._may_hold)
 
     def note_invited(self, job: JobEntry) -> None:
         self._invitations[job.id] += 1

@@ -410,7 +410,7 @@ class Supervisor:
         # Jobs that ran together in the leg before go on together, even if the ranks do not wait for them.
         # So do those that have come to a new cluster together, until it has had a step.
         is_new_cluster = not admission.run_state.accepted and any(version.restored_in for version in starting)
-        may_wait &= (
+        may_hold = may_wait and (
             run.id.is_later
             or (run.is_sequel and is_new_cluster)
             or admission.run_state.schedule.reached <= run.first_step
@@ -419,8 +419,10 @@ class Supervisor:
         is_any_on_its_way = may_wait and any(
             verdicts.is_on_its_way(registry, version) for version in starting if version.joined != run.id
         )
-        admission.newcomers.await_recipes(compiling, may_wait=may_wait, is_any_on_its_way=is_any_on_its_way)
-        admission.newcomers.is_any_starving = may_wait and any(self._is_starving(n, run.id) for n in starting)
+        admission.newcomers.await_recipes(
+            compiling, may_wait=may_wait, may_hold=may_hold, is_any_on_its_way=is_any_on_its_way
+        )
+        admission.newcomers.is_any_starving = may_hold and any(self._is_starving(n, run.id) for n in starting)
 
     def _is_starving(self, version: JobVersion, leg: Leg) -> bool:
         """Whether ranks should wait for a recipe that joins the run, since whole legs were too short for it.
