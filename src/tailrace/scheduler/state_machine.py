@@ -489,7 +489,7 @@ class Scheduler(Machine):
         """Applies the progress reports and the analysts' requests, and sends a run state if one is due.
 
         Planning a job for many ranks takes a while. So a turn ends once it has taken one on, and the next
-        goes on from there. All those jobs still share one amendment.
+        goes on from there. All those jobs share one amendment, unless the ranks move on meanwhile.
         """
         registry, admission = self.registry, self.registry.admission
         if not phase.is_taking_on_jobs:
@@ -498,10 +498,12 @@ class Scheduler(Machine):
         if self.log.latest.crashes < CRASHES_BEFORE_REQUESTS_WAIT:
             self._request_handler.serve(self.placement)
         self._supervisor.serve(self.placement, self.ticks)
-        phase.is_taking_on_jobs = not known_jobs.issuperset(registry.jobs)
-        if phase.is_taking_on_jobs:
+        phase.is_taking_on_jobs = False
+        if not known_jobs.issuperset(registry.jobs):
             self.ask_for_turn()
-            return
+            phase.is_taking_on_jobs = not self._owes_offers(phase)
+            if phase.is_taking_on_jobs:
+                return
         if registry.table.revision != self.placement.revision:
             if (amended := registry.amend(self.placement)) is None and self.log.is_stalled:
                 amended = registry.amend(self.placement, avoids_move=True)
@@ -517,6 +519,15 @@ class Scheduler(Machine):
         if admission.progress and (run_state := admission.publish(now)):
             self._run_state = run_state
             self.send(phase.root, run_state)
+
+    def _owes_offers(self, phase: Running) -> bool:
+        """Whether a job is running, and the ranks have put a step since the last run state."""
+        run_state = self.registry.admission.run_state
+        reached = max(
+            [run_state.schedule.reached, *(progress.reached for progress in phase.progress_reports)]
+        )
+        is_any_running = any(not cursor.is_draining for cursor in run_state.cursors.values())
+        return is_any_running and reached > self._run_state.schedule.reached
 
     def _follow_progress(self, phase: Running, now: float) -> None:
         registry, admission = self.registry, self.registry.admission

@@ -3,9 +3,9 @@
 All of a store's parts read it. Only the store itself changes it, by `follow`, `commit`, `amend` and `seal`.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from operator import attrgetter
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -16,7 +16,8 @@ from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
 from tailrace.protocol.wire.messages import Key, Kind
 
-form_of = attrgetter("kind", "step", "pipeline", "readers")
+Form: TypeAlias = tuple[Kind, int, int, tuple[int, ...]]
+form_of: Callable[[Key], Form] = attrgetter("kind", "step", "pipeline", "readers")
 """Items whose keys have one form differ only in their partition, so the same leases cover them."""
 
 
@@ -51,7 +52,7 @@ class View:
         """Whether the epoch is over, or there has been none. A sealed worker starts no work."""
         self.committed: dict[int, Watermark] = {}
         """By pipeline: the commits that the root has announced since it lost the scheduler."""
-        self._verdicts: dict[object, bool]
+        self._verdicts: dict[Form, bool]
         """What `is_obsolete` has found since the last change."""
         self.amend(placement, specs)
 

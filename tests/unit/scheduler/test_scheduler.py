@@ -18,6 +18,7 @@ from tailrace.scheduler.state_machine import Running, Sealing
 from tests.unit.machines import (
     DrivenScheduler,
     Driver,
+    altered,
     job_document,
     member,
     new_scheduler,
@@ -49,14 +50,28 @@ def test_workers_that_start_together_get_one_epoch_and_a_whole_simulation_the_ne
     assert cluster.machine.waiting_for == "a job"
 
 
-def test_recipes_that_are_compiled_together_take_a_turn_each_and_share_one_amendment(cluster):
+def compile_three_recipes(cluster):
     scheduler, numbers = cluster.machine, [100, 200, 300]
     for number in numbers:
         cluster.hear(f"analyst{number}", Propose(number, f"recipe{number}"), payload=b"a recipe")
     for number in numbers:
         compiled, run = Compiled(number, cluster.placement.run), cluster.placement.run
         scheduler.deliver(cluster.links["worker a"], compiled, job_document(f"recipe{number}", run=run))
-    taken_on_and_announced = []
+
+
+def test_a_running_job_gets_its_offers_while_recipes_are_still_being_taken_on(cluster):
+    compile_three_recipes(cluster)
+    cluster.machine.deliver(
+        cluster.links[cluster.root], altered(cluster.machine.registry.admission.progress, reached=7), b""
+    )
+    actions = cluster.machine.flush(100.0)
+    sent = [action.message for action in actions if type(getattr(action, "message", None)) is RunState]
+    assert [run_state.schedule.reached for run_state in sent] == [7]
+
+
+def test_recipes_that_are_compiled_together_take_a_turn_each_and_share_one_amendment(cluster):
+    compile_three_recipes(cluster)
+    scheduler, taken_on_and_announced = cluster.machine, []
     for _ in range(4):
         scheduler.flush(scheduler.ticks / 10)
         taken_on_and_announced.append((len(scheduler.registry.jobs), len(cluster.placement.jobs)))

@@ -6,6 +6,7 @@ state should go out (`batching`). `invariants` states what must hold from one ru
 """
 
 from collections.abc import Collection, Sequence, Set
+from operator import is_
 
 from msgspec.structs import replace
 
@@ -46,6 +47,8 @@ class Admission:
         """How many coming steps the pace alone calls for."""
         self._lingerers, self._dependencies = leases.Lingerers(), Dependencies()
         self._jobs: Sequence[JobEntry] = []
+        self._hung: tuple[tuple[object, ...], Set[int]] = (None,), frozenset()
+        """What `hung` last went by, and its answer. Every job that waits for its predecessor asks."""
         self._running: list[JobEntry] = []
         """The running jobs that receive this run's steps."""
         self._first_disconnected = frozenset[int]()
@@ -71,10 +74,13 @@ class Admission:
 
     @property
     def hung(self) -> Set[int]:
-        halted = self.progress.pipelines.stuck | self.tried_elsewhere if self.progress else frozenset()
-        if self.progress and self.run_state.awaits_workers:
-            halted |= self.progress.pipelines.lacking
-        return hangs.hung(self.run_state, self._jobs, halted)
+        facts = self.run_state, self.progress, self._jobs, self.tried_elsewhere
+        if not all(map(is_, facts, self._hung[0])):
+            halted = self.progress.pipelines.stuck | self.tried_elsewhere if self.progress else frozenset()
+            if self.progress and self.run_state.awaits_workers:
+                halted |= self.progress.pipelines.lacking
+            self._hung = facts, frozenset(hangs.hung(self.run_state, self._jobs, halted))
+        return self._hung[1]
 
     @property
     def held_up(self) -> Set[int]:

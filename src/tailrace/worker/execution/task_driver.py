@@ -378,7 +378,7 @@ class TaskDriver:
                 b"",
             )
 
-    def _why_missing(self, pieces: Callable[[], Set[tuple[int, int]]], key: m.Key) -> str:
+    def _why_missing(self, pieces: Callable[[int], Set[int]], key: m.Key) -> str:
         """Why an input will never come. Empty if it is here, or may yet come."""
         reason = f"no copy is left of rank {key.partition}'s data for the step"
         if not (draining := self._pipeline.draining):
@@ -389,7 +389,7 @@ class TaskDriver:
         if draining and key.kind is m.Kind.TIMESTAMP:
             is_coming = key.step in self._timestamps
         elif key.kind is m.Kind.PIECE and key.step >= 0:
-            is_coming = (key.step, key.partition) in pieces()
+            is_coming = key.partition in pieces(key.step)
         else:
             is_coming = self._replicas.is_coming(key)
         return reason if not is_coming and self._is_lost(key) else ""

@@ -36,7 +36,7 @@ from tailrace.protocol.wire.messages import (
 )
 from tailrace.protocol.wire.states import Blobs, PackedState
 from tailrace.worker.cluster.peers import Peers, channel_for
-from tailrace.worker.view import View, form_of
+from tailrace.worker.view import Form, View, form_of
 
 FEW_PARTS = 8
 """A part takes about 400 bytes, which no plan counts. So tiles with more than this share equal lists."""
@@ -97,7 +97,7 @@ class Replicas:
         self.items: dict[Key, Item] = {}
         """Every item except the results, which are kept apart because they are many and long-lived."""
         self.results: dict[Key, Item] = {}
-        self._alike: dict[object, dict[Key, Item]] = {}
+        self._alike: dict[Form, dict[Key, Item]] = {}
         """The same as `items`, by the forms of their keys, of which there are far fewer."""
         self._machine, self._peers, self._view = machine, peers, view
         self._added, self._replicated = added, replicated
@@ -126,22 +126,26 @@ class Replicas:
         """The tiles that the pipeline reads, and those of all jobs' static arrays."""
         return [
             item
-            for alike in self._alike.values()
-            if (key := next(iter(alike))).kind is Kind.PIECE and (key.step < 0 or pipeline in key.readers)
+            for (kind, step, _, readers), alike in self._alike.items()
+            if kind is Kind.PIECE and (step < 0 or pipeline in readers)
             for item in alike.values()
         ]
 
-    def pieces_coming(self, pipeline: int) -> set[tuple[int, int]]:
-        """The steps and ranks whose tiles for the pipeline are all here, or partly on their way."""
-        copies = (item.copy for item in self.tiles_for(pipeline) if pipeline in item.copy.key.readers)
-        here = [copy for copy in copies if isinstance(copy, TileCopy)]
-        # A tile of particles may be here twice: as it was before a `Split`, and after.
-        counts = Counter(
-            tile[:2] for tile in {(copy.key.step, copy.key.partition, copy.tile) for copy in here}
-        )
-        needed = {(c.key.step, c.key.partition): c.counts[c.key.readers.index(pipeline)] for c in here}
-        whole = {piece for piece, count in counts.items() if count == needed[piece]}
-        return whole | {(key.step, key.partition) for key in self._expected if pipeline in key.readers}
+    def pieces_coming(self, pipeline: int, step: int) -> set[int]:
+        """The ranks whose tiles of the step for the pipeline are all here, or partly on their way."""
+        here, needed = set[tuple[int, int]](), dict[int, int]()
+        for (_, own_step, _, readers), alike in self._alike.items():
+            if own_step == step and pipeline in readers:
+                place = readers.index(pipeline)
+                for key, item in alike.items():
+                    assert isinstance(item.copy, TileCopy)
+                    # A tile of particles may be here twice: as it was before a `Split`, and after.
+                    here.add((key.partition, item.copy.tile))
+                    needed[key.partition] = item.copy.counts[place]
+        whole = {rank for rank, count in Counter(rank for rank, _ in here).items() if count == needed[rank]}
+        return whole | {
+            key.partition for key in self._expected if key.step == step and pipeline in key.readers
+        }
 
     def blobs_of(self, pipeline: int, partition: int) -> Iterable[Blobs]:
         """Returns the blobs of each of the partition's states that is held here."""
