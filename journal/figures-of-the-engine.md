@@ -43,7 +43,7 @@ Three float32 moments were summed on the ranks then too, and [no longer are](sum
 
 ## What is left
 
-- **Three stalls have risen,** and are marked above. None is traced. The first guess is that the native thread now sends while other ranks on the same cores still copy.
+- **Three stalls have risen,** and are marked above. None is traced. The first guess is that the native thread now sends while other ranks on the same cores still copy. [They have since been looked into](put-in-c.md).
 - On L the stores take two thirds of a worker's time, about 30 ms for each piece. That is the kernel's copy and the tag, and the newer OpenSSL gains little without AVX-512.
 - On S the ranks' pause is 12 ms of the last result, and the stores still handle about 22 messages for each rank and step.
 

@@ -1,5 +1,7 @@
 # A quiet rank
 
+[Standing votes](standing-votes.md) and [a put in C](put-in-c.md) have since been built on this.
+
 ## The problem
 
 A rank's background threads took 2.3 ms for a small step, and [a solver with an allreduce](allreduce.md) lost 1.1%. The goals were 0.5 ms on S, 10 ms on L, and 0.5%.
