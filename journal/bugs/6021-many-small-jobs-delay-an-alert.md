@@ -14,8 +14,11 @@ The scheduler reviewed every recipe on each turn, and each review walked all job
 
 The scheduler reviews [only the jobs that something has happened to](../serving-and-proposed.md#a-job-that-has-not-changed), and built-in analyses share an engine.
 
-**Still open:** on four busy cores the alert takes 0.26 s beside a hundred jobs, and 2.4 s at worst. The hundredth submit takes 1.2 s. The stores' work for each job and rank fills those cores.
+A store's work [no longer grows with the square of the jobs](../crowds.md), and an engine is timed as a whole.
+
+**Still open:** on four busy cores the alert takes 56 to 72 ms beside a hundred jobs, and about 30 ms beside one. The hundredth submit takes 0.6 to 1.0 s, and a restart 45 s.
+The jobs still nearly fill those cores. In some runs ranks are then moved off an equal worker, which delayed the alert by up to 0.7 s.
 
 ## Test
 
-`test_a_job_that_only_takes_in_steps_is_not_reviewed` in `tests/simulated/jobs/test_records.py`. What is left has `test_small_lower_jobs_add_little_to_what_the_stores_do_before_an_alerts_result` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. It counts the stores' calls, and not seconds: 21,397 beside ten lower jobs, and 5,852 beside one.
+`test_a_job_that_only_takes_in_steps_is_not_reviewed` in `tests/simulated/jobs/test_records.py`. What is left has `test_small_lower_jobs_add_little_to_what_the_stores_do_before_an_alerts_result` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. It counts the stores' calls, and not seconds.

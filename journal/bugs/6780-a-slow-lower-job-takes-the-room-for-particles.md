@@ -12,6 +12,7 @@ It is older than the single engine: at `1336f1c7`, 1 of 42 network seeds showed 
 ## Cause
 
 Not found. The reason shows that the worker held more than the top job's room, so the lower jobs' tiles probably counted against it.
+A later search found it in none of over 50 network seeds, and a reading of `worker/ingest/excess.py` found no way for that.
 
 ## Test
 
