@@ -36,6 +36,7 @@ from tailrace.net.system import shared_pages
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.states import Blob
+from tailrace.protocol.wire.tasks import DEPOSIT_BYTES
 from tailrace.simd import compiler
 
 UNTOUCHED_BYTES = 104 << 20
@@ -66,8 +67,6 @@ M_MMAP_THRESHOLD, M_TRIM_THRESHOLD = -3, -1
 INBOX_BYTES = 256 << 10
 JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
-DEPOSIT_BYTES = 1 << 20
-"""A state or a shard of this size is written straight into the store's shared memory."""
 MOST_UNUSED_SHARE = 1 / 32
 """A state keeps a piece's whole buffer only if it needs all but this share of it."""
 NAME_PREFIX = "tr:"

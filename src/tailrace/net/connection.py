@@ -211,6 +211,11 @@ class Connection(asyncio.BufferedProtocol):
         return self.token is not None and self._reader is not None and self._reader.unfilled is not None
 
     @property
+    def has_payload(self) -> bool:
+        """For `allocate` to ask: whether the payload has come over the network with its message."""
+        return bool(self._inner_readers) and cast(FrameReader, self._inner_readers[0]).has_payload
+
+    @property
     def asked_bytes(self) -> int:
         return self._segments.asked_bytes if self._segments else 0
 

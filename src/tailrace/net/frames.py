@@ -57,6 +57,8 @@ class FrameReader(Reader):
         """`shared(offset, size_bytes)` finds a payload in shared memory, where the two ends have any."""
         super().__init__(inbox_bytes)
         self._deliver, self._allocate, self._shared = deliver, allocate, shared
+        self.has_payload = False
+        """For `allocate` to read: whether the payload has come with its message."""
         self._long_message: tuple[memoryview, int, int] | None = None
         """While a long message is coming: its buffer, and its payload's size and offset."""
         self._frame: tuple[Message, memoryview] | None = None
@@ -78,21 +80,28 @@ class FrameReader(Reader):
         head_bytes: int = PREFIX.size + message_bytes
         if len(ready) < head_bytes:
             return 0
-        self._take_message(ready[PREFIX.size : head_bytes], payload_bytes, offset)
-        return head_bytes
+        encoded, rest = ready[PREFIX.size : head_bytes], ready[head_bytes:]
+        return head_bytes + self._take_message(encoded, payload_bytes, offset, rest)
 
-    def _take_message(self, encoded: memoryview, payload_bytes: int, offset: int) -> None:
+    def _take_message(self, encoded: memoryview, payload_bytes: int, offset: int, rest: Payload = b"") -> int:
+        """Returns how many bytes it has used of the `rest`, which follow the message."""
         message = decode(encoded)
         if self._shared and offset != INLINE:
             self._deliver(message, self._shared(offset, payload_bytes))
         elif not payload_bytes:
             self._deliver(message, b"")
         else:
+            self.has_payload = payload_bytes <= len(rest)
             try:
-                self.unfilled = self._allocate(message, payload_bytes)
+                buffer = self._allocate(message, payload_bytes)
             except MemoryError:
                 raise _no_memory(len(encoded) + payload_bytes) from None
-            self._frame = (message, self.unfilled)
+            if self.has_payload:
+                buffer[:] = rest[:payload_bytes]
+                self._deliver(message, buffer)
+                return payload_bytes
+            self.unfilled, self._frame = buffer, (message, buffer)
+        return 0
 
     def _finish(self) -> None:
         """It lets go of the buffer, which an idle link would otherwise keep in use."""

@@ -21,7 +21,6 @@
 
 #include "incoming.h"
 
-#define SMALL_BYTES (16 << 10)   /* `parse` waits for a body of up to this size to come whole. */
 #define STRETCH_BYTES (256 << 10) /* The most that one read takes, so that it is tagged in the core's own cache. */
 #define TURN_STRETCHES 4          /* After these, a thread looks whether an earlier job has bytes. */
 #define BATCH_BYTES (2 << 20)     /* A finished job waits for others while the pump reads this much more at most. */
@@ -251,10 +250,9 @@ static PyObject *tag(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return PyBytes_FromStringAndSize((char *)made, TAG_BYTES);
 }
 
-/* Copies the intact small bodies to `checked`, which has room for SMALL_BYTES. Returns how many bytes it has used.
- * It stops at a large body's beginning, and after its tag. */
-static size_t check_segments(Incoming *incoming, const unsigned char *bytes, size_t count, unsigned char *checked,
-                             size_t *checked_bytes) {
+/* Checks the bodies that have come whole, and moves the intact ones to the front. Returns how many bytes it has
+ * used. It stops at any other body's beginning, and after the tag of one that was read by stretches. */
+static size_t check_segments(Incoming *incoming, unsigned char *bytes, size_t count, size_t *checked_bytes) {
     for (size_t used_bytes = 0, step_bytes;; used_bytes += step_bytes) {
         const unsigned char *ready = bytes + used_bytes;
         if (!incoming->is_in_body) {
@@ -262,32 +260,30 @@ static size_t check_segments(Incoming *incoming, const unsigned char *bytes, siz
             continue;
         }
         size_t body_bytes = bytes_to_come(incoming);
-        step_bytes = body_bytes + TAG_BYTES;
-        bool is_large = incoming->latest.size_bytes > SMALL_BYTES;
-        if (step_bytes > count - used_bytes || body_bytes > (is_large ? 0 : SMALL_BYTES - *checked_bytes))
+        bool lies_elsewhere = incoming->landed_bytes;
+        if ((step_bytes = body_bytes + TAG_BYTES) > count - used_bytes || (lies_elsewhere && body_bytes))
             return used_bytes;
         read_body(incoming, ready, body_bytes);
         if (read_tag(incoming, ready + body_bytes)) {
-            memcpy(checked + *checked_bytes, ready, body_bytes);
+            memmove(bytes + *checked_bytes, ready, body_bytes);
             *checked_bytes += body_bytes;
         }
-        if (is_large) return used_bytes + step_bytes;
+        if (lies_elsewhere) return used_bytes + step_bytes;
     }
 }
 
 static PyObject *parse(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Stream *stream;
     Py_buffer ready;
-    if (!PyArg_ParseTuple(arguments, "O&y*", as_idle_stream, &stream, &ready)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "O&w*", as_idle_stream, &stream, &ready)) return NULL;
     Incoming *incoming = &stream->incoming;
-    unsigned char checked[SMALL_BYTES];
-    size_t checked_bytes = 0, used_bytes = check_segments(incoming, ready.buf, ready.len, checked, &checked_bytes);
+    size_t checked_bytes = 0, used_bytes = check_segments(incoming, ready.buf, ready.len, &checked_bytes);
     PyBuffer_Release(&ready);
     Header *latest = &incoming->latest;
     unsigned int coming_bytes = incoming->is_in_body || incoming->is_oversized ? latest->size_bytes : 0;
-    return Py_BuildValue("nNIKKIIKI", used_bytes, PyBytes_FromStringAndSize((char *)checked, checked_bytes),
-                         coming_bytes, incoming->received, incoming->received_bytes, incoming->damaged,
-                         incoming->failed_tries, latest->received, latest->damaged);
+    return Py_BuildValue("nnIKKIIKI", used_bytes, checked_bytes, coming_bytes, incoming->received,
+                         incoming->received_bytes, incoming->damaged, incoming->failed_tries, latest->received,
+                         latest->damaged);
 }
 
 static PyObject *add(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -442,7 +438,7 @@ static PyObject *end(PyObject *Py_UNUSED(module), PyObject *arguments) {
     }
     pthread_mutex_unlock(&pump->mutex);
     if (!is_own) return PyErr_Format(PyExc_ValueError, "this pump is not reading the stream");
-    PyObject *tail = PyBytes_FromStringAndSize((char *)job->tail, job->tail_bytes);
+    PyObject *tail = PyByteArray_FromStringAndSize((char *)job->tail, job->tail_bytes);
     PyObject *outcome = Py_BuildValue("nNi", job->filled_bytes, tail, job->error);
     free_job(pump, job);
     return outcome;
@@ -473,8 +469,9 @@ static PyMethodDef methods[] = {
     {"new_tagger", new_tagger, METH_O, "new_tagger(key): what makes the tags of a link's outgoing direction."},
     {"tag", tag, METH_VARARGS, "tag(tagger, nonce, contents): their tag."},
     {"parse", parse, METH_VARARGS,
-     "parse(stream, ready): checks segments. Returns the bytes used, the intact small bodies, the size of the body "
-     "that is coming, the counts of received segments, of their bytes, of damaged segments and of failed tries, and "
+     "parse(stream, ready): checks segments. Returns the bytes used, those of the intact bodies that it has moved to "
+     "the front, the size of the body that is coming, "
+     "the counts of received segments, of their bytes, of damaged segments and of failed tries, and "
      "the peer's counts of received and damaged segments."},
     {"add", add, METH_VARARGS, "add(stream, stretch): tags the next stretch of a large body."},
     {"landed", landed, METH_O, "landed(stream): how many bytes of the large body have come."},

@@ -303,7 +303,8 @@ class _StoreShell(Shell[Store]):
             if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
                 self._intake.begin(link, key, size_bytes)
                 return memoryview(bytearray(size_bytes))
-            self.connections[link].turn = Turn(self.machine.view.priority_of(key), key.step)
+            if not (connection := self.connections[link]).has_payload:
+                connection.turn = Turn(self.machine.view.priority_of(key), key.step)
             self._intake.begin(link, key, size_bytes)
             buffer = self._take_buffer(link, size_bytes)
             if size_bytes >= landings.LEAST_BYTES and key.step >= 0:

@@ -55,7 +55,7 @@ def test_trials_copy_one_step_in_sixteen_at_most_however_long_the_backlog_is(bac
 
 def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():
     clock = mock.Mock(return_value=5.0)
-    intake = Intake({1: mock.Mock(turn=Turn())}, clock)
+    intake = Intake({1: mock.Mock(turn=Turn(), has_payload=False)}, clock)
     intake.expect([48_000_000] * 2)
     assert intake.slowest_s < 0.05
     intake.expect([48_000_000] * 16)

@@ -89,10 +89,10 @@ class Receiver:
         while True:
             before = damaged
             # An exact copy lets a sanitizer see a read past the end.
-            used_bytes, checked, coming_bytes, received, received_bytes, damaged, _, *answer = (
-                self.native.parse(self.stream, memoryview(bytearray(ready)))
+            used_bytes, checked_bytes, coming_bytes, received, received_bytes, damaged, _, *answer = (
+                self.native.parse(self.stream, given := bytearray(ready))
             )
-            ready, intact = ready[used_bytes:], intact + checked
+            ready, intact = ready[used_bytes:], intact + given[:checked_bytes]
             if used_bytes and large is not None:
                 intact, large = intact + (large if damaged == before else b""), None
             assert received_bytes == len(intact)
@@ -131,7 +131,7 @@ class Receiver:
                 while self.stream not in self.native.finished(self.pump):
                     select.select([self.finished_fd], [], [])
             filled_bytes, tail, error = self.native.end(self.pump, self.stream)
-            self.wire = tail + near.makefile("rb").read() + self.wire
+            self.wire = bytes(tail) + near.makefile("rb").read() + self.wire
         assert (error, word[0]) == (0, landed_bytes + filled_bytes)
         return bytes(buffer[:filled_bytes])
 

@@ -180,9 +180,28 @@ def test_the_loop_reads_only_the_beginning_of_a_large_payload(monkeypatch):
     uvloop.run(exchange())
 
 
+def test_small_tiles_take_one_read_together_until_a_large_one_has_come(monkeypatch):
+    sizes, original = [], Connection.buffer_updated
+    monkeypatch.setattr(Connection, "buffer_updated", lambda *call: (sizes.append(call[1]), original(*call)))
+
+    async def story(peer):
+        small = [PAYLOAD[:17_000], PAYLOAD[1:19_000], PAYLOAD[2:18_000]]
+        rounds, reads = [small, small, [PAYLOAD], [PAYLOAD]], []
+        for payloads, sent in [(payloads, b"".join(map(peer.frame, payloads))) for payloads in rounds]:
+            peer.receiver.hold(payloads is small)
+            await peer.send(sent)
+            peer.receiver.hold(False)
+            assert [await peer.heard.get() for _ in payloads] == payloads
+            reads.append(sizes.copy())
+            sizes.clear()
+        assert len(reads[1]) == 1 and sum(reads[3]) < 64 << 10
+
+    with_peer(story)
+
+
 def test_the_highest_priority_is_read_first_and_then_the_earliest_step_and_all_come_in_one_batch():
     turns, body = [Turn(0, 5), Turn(0, 4), Turn(1, 9), Turn(0, 4), Turn(-1, 0)], PAYLOAD[:20_000]
-    sent, order = fuzzing.segment(1, 0, 0, body), []
+    sent, order = bytearray(fuzzing.segment(1, 0, 0, body)), []
 
     async def receive(stack):
         openssl.functions()

@@ -25,7 +25,8 @@ PIECE_BYTES, RANKS, TICKS_A_STEP = 10_000_000, 10, 50
 
 
 class Socket:
-    is_in_transfer, is_hopeless, turn, limit_bytes_per_s = False, False, Turn(), inf
+    is_in_transfer = is_hopeless = has_payload = False
+    turn, limit_bytes_per_s = Turn(), inf
 
     def __init__(self):
         self.traffic, self.is_read, self.heard = Traffic(), True, False

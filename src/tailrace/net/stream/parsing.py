@@ -21,7 +21,7 @@ class Reader(ABC):
         self.unfilled: memoryview | None = None
         """The rest of the buffer that is being filled, if there is one."""
         self._inbox = memoryview(bytearray(inbox_bytes))
-        self._unparsed = b""
+        self._unparsed = bytearray()
 
     @abstractmethod
     def _parse(self, ready: memoryview) -> int:
@@ -59,4 +59,5 @@ class Reader(ABC):
             elif not (used_bytes := self._parse(ready)):
                 break
             ready = ready[used_bytes:]
-        self._unparsed = ready.tobytes()
+        if ready or self._unparsed:
+            self._unparsed = bytearray(ready)

@@ -15,7 +15,9 @@ for sending again is go-back-N:
 The link stays open, so the state machines notice only a delay. `net/incoming.h` is the receiver's part.
 """
 
+import mmap
 import struct
+import threading
 from collections import deque
 from typing import NamedTuple
 
@@ -47,6 +49,8 @@ does so at once, and otherwise waits until it has something to send anyway.
 """
 CONFIRMED_TOGETHER_BYTES = 16 << 20
 """Bodies that follow each other closely are confirmed by one header, up to this many bytes of them."""
+INBOX_BYTES = 512 << 10
+"""The most that is read at once while no body has a buffer. A rank's small tiles then take a single read."""
 HOPELESS_TRIES = 3
 """A link counts as silent while the same segment has come damaged this often, so that work moves off it."""
 
@@ -89,6 +93,16 @@ class PayloadProgress(NamedTuple):
     """The payload's place among the bytes of all bodies."""
 
 
+class _Inbox(threading.local):
+    """All the links of an event loop read into one buffer, which so stays in the cache."""
+
+    def __init__(self) -> None:
+        self.room = memoryview(mmap.mmap(-1, INBOX_BYTES, mmap.MAP_PRIVATE))
+
+
+_INBOX = _Inbox()
+
+
 class Segments(Reader):
     """Both directions of one link."""
 
@@ -97,7 +111,9 @@ class Segments(Reader):
 
         What must be sent again is put at the front of `unsent`.
         """
-        super().__init__(READ_BYTES)
+        super().__init__(0)
+        self._whole_inbox = _INBOX.room
+        self._inbox = self._whole_inbox[:READ_BYTES]
         self.owes_header = False
         """Whether the peer waits for a segment, even if that has an empty body."""
         self.unconfirmed: deque[Payload] = deque()
@@ -184,7 +200,7 @@ class Segments(Reader):
     def _parse(self, ready: memoryview) -> int:
         (
             used_bytes,
-            checked,
+            checked_bytes,
             coming_bytes,
             received,
             received_bytes,
@@ -212,14 +228,15 @@ class Segments(Reader):
                 self._reader.filled(len(body))
             elif is_intact:
                 self._reader.feed(body)
-        elif checked:
-            self._reader.feed(checked)
+        elif checked_bytes:
+            self._reader.feed(ready[:checked_bytes])
         if coming_bytes > READ_BYTES:
             self._await_large_body(coming_bytes)
         return used_bytes
 
     def feed(self, data: Payload) -> None:
-        super().feed(data)
+        """It may change the bytes."""
+        super().feed(bytearray(data) if memoryview(data).readonly else data)
         is_due = (
             not self.coming_bytes or self._bytes_to_confirm + self.coming_bytes > CONFIRMED_TOGETHER_BYTES
         )
@@ -228,6 +245,8 @@ class Segments(Reader):
     def _await_large_body(self, size_bytes: int) -> None:
         if size_bytes > MAX_BODY_BYTES:
             raise ClusterError(f"the peer sent an oversized segment ({size_bytes} bytes)")
+        # What the inbox takes of a body is copied once more, which pays only if that saves further reads.
+        self._inbox = self._whole_inbox[: INBOX_BYTES if size_bytes <= INBOX_BYTES // 2 else READ_BYTES]
         room = self._reader.room()
         self._is_in_place = size_bytes <= len(room)
         self.unfilled = room[:size_bytes] if self._is_in_place else memoryview(bytearray(size_bytes))

@@ -19,6 +19,8 @@ from tailrace.protocol.wire.states import Blob, Listed, Recipe
 ONLY_SEAT = 0
 """The seat of a pipeline that has its executor to itself. An engine's seats are numbered from 1."""
 MOST_SEATS = 4096
+DEPOSIT_BYTES = 1 << 20
+"""A state or a shard of this size is written straight into the store's shared memory."""
 
 
 class Seat(Message):

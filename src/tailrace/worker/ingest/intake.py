@@ -101,10 +101,11 @@ class Intake:
 
     def begin(self, link: Link, key: Key, size_bytes: int) -> None:
         """The link's `turn` must be that of the piece."""
-        if size_bytes <= READ_BYTES:  # It has come with its message.
+        connection = self._connections[link]
+        if size_bytes <= READ_BYTES or connection.has_payload:
             self._small_bytes += size_bytes
             return
-        connection, now = self._connections[link], self._clock()
+        now = self._clock()
         if not self._arrivals:
             self._busy_since, self._completed = now, True
         self._arrivals[link] = _Arrival(key, size_bytes, connection, now, connection.traffic.bytes_in)

@@ -17,6 +17,7 @@ from tailrace.net.system import shared_pages
 from tailrace.net.system.memfd import memfd
 from tailrace.net.system.pages import HUGE_PAGE_BYTES
 from tailrace.net.system.pool import Buffer, BufferPool
+from tailrace.protocol.wire.tasks import DEPOSIT_BYTES
 
 IDLE_TICKS = 300
 RELEASE_BYTES = 64 << 20
@@ -59,7 +60,7 @@ class Arena:
         self._pools: dict[int, BufferPool] = {}
         """By buffer size. The pool that was last taken from comes last."""
         self._taken = WeakValueDictionary[int, Buffer]()
-        """The buffers in use, by offset."""
+        """The buffers in use that an executor may hand back, by offset."""
         self._fewest_idle: dict[int, int] = {}
         """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
         self._wanted: Counter[BufferPool] = Counter()
@@ -90,7 +91,7 @@ class Arena:
         self._pools[pool.size_bytes] = self._pools.pop(pool.size_bytes)
         taken = pool.take(size_bytes)
         self._fewest_idle[pool.size_bytes] = min(self._fewest_idle.get(pool.size_bytes, 0), len(pool.idle))
-        if (offset := self.offset(taken)) != INLINE:
+        if size_bytes >= DEPOSIT_BYTES and (offset := self.offset(taken)) != INLINE:
             self._taken[offset] = cast(Buffer, taken.obj)
         return taken
 
