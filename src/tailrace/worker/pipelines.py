@@ -216,12 +216,14 @@ class Pipelines:
 
     def arrivals(self, copy: m.TileCopy, size_bytes: int) -> dict[Link, tasks.Arrived]:
         """One message for each executor, however many of its pipelines read the tile."""
-        key, seats = copy.key, dict[Link, list[tuple[int, int]]]()
-        for pipeline, tiles in zip(key.readers, copy.counts, strict=True):
-            if (driver := self.drivers.get(pipeline)) and driver.takes(copy, size_bytes):
-                seats.setdefault(driver.link, []).append((driver.seat, tiles))
-        tile = key.step, key.partition, copy.parts, copy.tile
-        return {link: tasks.Arrived(*tile, seats=readers) for link, readers in seats.items()}
+        key, drivers = copy.key, self.drivers
+        arrivals: dict[Link, tasks.Arrived] = {}
+        for place, pipeline in enumerate(key.readers):
+            if (driver := drivers.get(pipeline)) and driver.takes(copy, size_bytes):
+                if driver.link not in arrivals:
+                    arrivals[driver.link] = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile)
+                arrivals[driver.link].seats.append((driver.seat, copy.counts[place]))
+        return arrivals
 
     def replicated(self, key: m.Key) -> None:
         """A state or a shard is now on two workers."""

@@ -478,6 +478,9 @@ class _StoreShell(Shell[Store]):
             to.send(message, payload)
 
     def flush(self) -> None:
+        """What the events have called for leaves first, since an alert may wait for it."""
+        if self._timer:
+            self.carry_out(self.machine.take_actions())
         super().flush()
         self._landings.forget_landed()
 
@@ -509,7 +512,7 @@ class _StoreShell(Shell[Store]):
             super().tick()
             return
         self._has_stirred = False
-        for connection in self.connections.values():
+        for connection in self.connections.values() if self.pump.is_busy else ():
             connection.count_pumped()
         self._intake.tick(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)

@@ -309,7 +309,7 @@ class Store(Machine):
             stirred, self._stirred = self._stirred, set()
             self._results.answer(self.running, self._stale, stirred)
             if has_committed or self._ranks.has_news:
-                self._relay.report(self._progress())
+                self._relay.report(self._progress(afresh=False))
             self._pass_up(self._relay)
 
     def _review(self) -> None:
@@ -320,7 +320,7 @@ class Store(Machine):
         self.pipelines.commit(self.pipelines.coordinators)
         self._needs_review, self._stirred = False, set()
         if self._relay:
-            self._relay.report(self._progress())
+            self._relay.report(self._progress(afresh=True))
             self._pass_up(self._relay)
         if self._relay and (broken := self._peers.broken()):
             self._scheduler_link.tell_once(m.Broken(self.view.epoch, broken))
@@ -680,7 +680,7 @@ class Store(Machine):
         elif key.kind is not m.Kind.RESULT:
             self._ranks.replicated(key)
 
-    def _progress(self) -> ProgressReport:
+    def _progress(self, *, afresh: bool) -> ProgressReport:
         view, uploading = self.view, self.pipelines.replicate_programs()
         own = ProgressReport(
             epoch=view.epoch,
@@ -693,4 +693,4 @@ class Store(Machine):
             timings=self.timings,
             clock=self._timestamps.clock if view.me == view.placement.root else None,
         )
-        return own.merge(self._ranks.progress())
+        return own.merge(self._ranks.progress(afresh=afresh))

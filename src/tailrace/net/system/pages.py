@@ -89,6 +89,6 @@ def pass_to_children(array: NDArray[Any], is_passed: bool) -> None:
 
 def behind(view: object) -> Pages | None:
     """The pages that a view or an array lies in, if they came from `allocate`."""
-    while isinstance(view, memoryview | np.ndarray):
+    while isinstance(view, (memoryview, np.ndarray)):
         view = view.obj if isinstance(view, memoryview) else view.base
     return view if isinstance(view, Pages) else None

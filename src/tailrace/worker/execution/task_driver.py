@@ -208,9 +208,11 @@ class TaskDriver:
         key = copy.key
         if self.error or key.partition not in self._reads or not self._uses(key.step):
             return False
-        is_new = (key.partition, copy.tile) not in self.tile_bytes
+        known_bytes = self.tile_bytes.get((key.partition, copy.tile))
+        if known_bytes == size_bytes and not key.particle_tile:
+            return True
         if (
-            is_new
+            known_bytes is None
             and self.analysis.spec.sum_programs
             and copy.counts[key.readers.index(self._pipeline.id)] == 1
         ):

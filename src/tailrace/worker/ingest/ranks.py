@@ -71,6 +71,7 @@ class Ranks:
         """The ranks that were heard since the last heartbeat."""
         self._beat_number = 0
         self._sizes: BlockSizes | None = None
+        self._counted = ProgressReport()
         self._late_until = 0
         """Until this tick, ranks may complain only because this worker has left out heartbeats."""
         self._delivered = frozenset[int]()
@@ -342,11 +343,13 @@ class Ranks:
         if cut_off:
             self._machine.send(link, replace(complaint, machines=sorted(cut_off)))
 
-    def progress(self) -> ProgressReport:
+    def progress(self, *, afresh: bool) -> ProgressReport:
+        """Without `afresh`, it goes by the last count, unless a rank has brought something since."""
+        if afresh or self.has_changed or self.has_news:
+            self._counted = count_votes(self._sessions, self._view.run_state, self._delivered)
         self.has_news = self.has_changed = False
-        votes = count_votes(self._sessions, self._view.run_state, self._delivered)
         pipelines = PipelineSummary(short_of_room=self._excess.readers)
-        return replace(votes, pipelines=pipelines, crowding=self._excess.crowding())
+        return replace(self._counted, pipelines=pipelines, crowding=self._excess.crowding())
 
     def particle_bytes(self, pipelines: Set[int]) -> Counter[int]:
         """By rank: the particles that the pipelines need next, whether or not they have found room."""
@@ -506,7 +509,8 @@ class Ranks:
         self.received_bytes += len(payload)
         self._replicas.add(copy, payload, shared=False)
         session.received.append(copy.key)
-        self._replicate(session, {copy.key})
+        if session.to_replicate:
+            self._replicate(session, {copy.key})
 
     def _tell(self, session: RankSession, message: Message) -> None:
         if session.link is not None:

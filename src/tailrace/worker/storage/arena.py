@@ -6,6 +6,7 @@ import os
 from bisect import bisect_left
 from collections import Counter
 from ctypes import addressof, c_char
+from functools import lru_cache
 from typing import cast
 from weakref import WeakValueDictionary
 
@@ -37,6 +38,12 @@ step is kept in reserve, however large the pieces are.
 def _aligned(offset: int, size_bytes: int) -> int:
     """A large buffer begins at a huge page. Its end has small pages, so no memory is wasted."""
     return offset + -offset % HUGE_PAGE_BYTES if size_bytes >= HUGE_PAGE_BYTES else offset
+
+
+@lru_cache
+def _rounded(size_bytes: int) -> int:
+    """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""
+    return size_bytes + -size_bytes % max(mmap.PAGESIZE, 1 << max(0, size_bytes.bit_length() - 5))
 
 
 class Arena:
@@ -167,9 +174,7 @@ class Arena:
         self._fewest_idle[size_bytes] = min(self._fewest_idle.get(size_bytes, 0), len(pool.idle))
 
     def _pool(self, size_bytes: int) -> BufferPool:
-        """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""
-        unit = max(mmap.PAGESIZE, 1 << max(0, size_bytes.bit_length() - 5))
-        size_bytes += -size_bytes % unit
+        size_bytes = _rounded(size_bytes)
         if size_bytes not in self._pools:
             self._pools[size_bytes] = BufferPool(size_bytes, self._make)
         return self._pools[size_bytes]
