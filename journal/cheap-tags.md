@@ -1,5 +1,7 @@
 # Cheap tags
 
+[short-digests.md](short-digests.md) supersedes what a tag is computed over.
+
 ## The problem
 
 [Tags](tags.md) cost each end about 5 ms for 48 MB, and made the last result 8 to 18% later. A study of 0.7.0 found three causes.
