@@ -236,7 +236,7 @@ class Segments(Reader):
 
     def feed(self, data: Payload) -> None:
         """It may change the bytes."""
-        super().feed(bytearray(data) if memoryview(data).readonly else data)
+        super().feed(memoryview(bytearray(data)) if memoryview(data).readonly else data)
         is_due = (
             not self.coming_bytes or self._bytes_to_confirm + self.coming_bytes > CONFIRMED_TOGETHER_BYTES
         )
