@@ -1,5 +1,7 @@
 # The pump: who reads a store's links
 
+[the-stores-python.md](the-stores-python.md) has a later account of the store, and of the pause.
+
 ## Problem
 
 A study found that the stores' Python was a fifth of the target and most of shape S. The event loop read every piece under 16 MiB itself, and paid Python for each read and each tag.
