@@ -1,5 +1,7 @@
 # How does a code get in without a change of source?
 
+What the engine does about errors has since changed: see [engine-errors.md](engine-errors.md).
+
 Every code had to be edited. WarpX and many others choose their ADIOS2 engine in a settings file, so an engine reaches them as they are.
 A relay that reads SST needs no build, but every byte then leaves the ranks, and neither the bound on `put` nor the promises cover that hop.
 

@@ -51,7 +51,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1189
+## Fixed: 1190
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1244,3 +1244,4 @@ This page is generated. [The README](README.md) explains it.
 | [6940](6940-half-voted-invitation-holds-a-leg.md) | An invitation across a redistribution holds the next leg up for good | stops | fixed |
 | [6960](6960-a-rank-ticks-while-its-mail-lies-unread.md) | A rank ticks while its mail lies unread | stops | fixed |
 | [6980](6980-one-slow-step-moves-work-for-ever.md) | One slow step after each move calls for the next move | stops | fixed |
+| [7020](7020-stopping-scheduler-warns-of-a-lost-link.md) | A scheduler that is being stopped warns that a worker has lost a link | promise | fixed |
