@@ -24,7 +24,7 @@ print("ended")
 def totals(arrays):
     sums = {name: arrays[name].sum(axis=1) for name in ("u", "v")}
     running = tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, sums["u"])
-    return sums | {"both": sums["u"] + sums["v"], "running": running}
+    return sums | {"both": tailrace.time_average(sums["u"] + sums["v"]), "running": running}
 
 
 @pytest.mark.parametrize(
