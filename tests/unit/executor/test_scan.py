@@ -170,3 +170,13 @@ def test_a_new_epoch_opens_only_the_new_partitions_of_a_built_in_program():
     ]
     assert all(old is new for (_, old), (_, new) in zip(before, after, strict=False))
     assert reloader.load(other.pack(), [0], {}, [])[0][1] is not before[0][1]
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "c16"])
+@pytest.mark.parametrize("order", "CF")
+def test_a_small_stencils_variance_is_right_on_a_large_background(dtype, order):
+    steps = (1e3 + np.random.default_rng(0).normal(size=(2, 12, 10, 20))).astype(dtype)
+    sim = Simulation({"x": steps}, (3, 2), order=order)
+    found, right = (np.roll(x, 1, axis=1) + np.roll(x, -1, axis=2) for x in (sim["x"], steps))
+    right = right.astype(np.result_type(dtype, float)).var(axis=(2, 3))
+    np.testing.assert_allclose(sim.values(found.var(axis=(2, 3))), right, 1e-6 if dtype == "f4" else 1e-11)

@@ -7,14 +7,15 @@ Any other kernel is called for each, so its small boxes, such as the rims, are j
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property, lru_cache, reduce
+from functools import cached_property, lru_cache, partial, reduce
 from itertools import accumulate, islice, pairwise, product
 from math import prod
 from typing import Any, Literal, TypeAlias
 
 import numpy as np
 
-from tailrace.executor.kernels.reducers import Array, Reducer
+from tailrace.executor.kernels.chains import identity
+from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.executor.kernels.scanning import Scan, Scannable, as_pass, in_boxes
 from tailrace.executor.kernels.tiles import Index, tiles
 from tailrace.graph.templates.regions import Edges, with_axis
@@ -163,6 +164,14 @@ class HaloKernel(Scannable):
         if not (found := as_pass(self.function)) or not 0 < prod(map(len, spans)) <= MOST_BOXES:
             return None
         shapes = [tuple([edges[n][-1] if n in axes else 1 for n in range(self.ndim)]) for axes in self.axes]
+        if isinstance(self.reducer, Variance) and prod(np.broadcast_shapes(*shapes)) <= SLAB_ELEMENTS:
+            # Boxes cannot share a variance's rough mean. Storing so few values costs less than a join.
+            stored = found.program._replace(
+                outputs=(found.program.outputs[0]._replace(kind="values"),), axes=()
+            )
+            found = found._replace(
+                program=stored, value=partial(identity(self.reducer.dtype).reduce, self.reducer)
+            )
         return in_boxes(
             found, chunks, shapes, [(box, [x.part(box) for x in inputs]) for box in product(*spans)]
         )
