@@ -71,6 +71,10 @@ def profile(a):
     return np.linspace(1, 2, a["n"].shape[2] * a["n"].shape[3]).reshape(a["n"].shape[2:])
 
 
+def metric(shape):
+    return np.linspace(1, 2, np.prod(shape)).reshape(shape)
+
+
 OTHERS = {
     "reynolds": lambda a: (fluctuation(a["n"]) * fluctuation(a["phi"])).mean(axis=ANGLES),
     "enstrophy": lambda a: (laplacian(a["phi"]) ** 2).sum(axis=SPACE),
@@ -102,6 +106,7 @@ OTHERS = {
     "mode": mode_amplitude,
     "shells": shells,
     "shaped": lambda a: (a["n"] * a["T"] * profile(a)).sum(axis=ANGLES),
+    "metric": lambda a: (metric(a["n"].shape[1:]) * a["n"] * a["T"]).sum(axis=ANGLES),
     "hottest": lambda a: a["T"].argmax(axis=3).sum(axis=2),
     "plane": lambda a: (a["n"] * a["T"])[..., 0],
     "poloidal": lambda a: (abs(np.fft.fft(a["phi"], axis=2)) ** 2).mean(axis=(1, 3)),

@@ -12,7 +12,6 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, nullcontext, suppress
-from functools import partial
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NoReturn, TypeAlias, TypeVar, cast
@@ -22,10 +21,11 @@ import psutil
 
 from tailrace.executor import children, failures, packing
 from tailrace.executor.copies import tables
-from tailrace.executor.engine import scan, translating
+from tailrace.executor.engine import scan
 from tailrace.executor.engine.landings import Landings
 from tailrace.executor.engine.seats import Seats
 from tailrace.executor.engine.timesheets import Clocks, Timesheet
+from tailrace.executor.engine.translating import CodeOrders
 from tailrace.executor.kernels import guards
 from tailrace.executor.peaks import Peaks
 from tailrace.executor.reads.imports import ImportReads
@@ -62,6 +62,10 @@ They then share a write. Each write wakes the store, which is likely to take thi
 """
 GATHERED_BYTES = 2 << 20
 """An engine lets small pieces gather up to this size, since a round costs more than their tasks."""
+ENGINE_GARBAGE = 50_000
+"""An engine looks for cycles only after so many new objects. A step makes thousands, and leaves no cycle."""
+CODE_LOOK_MS = 2
+"""The time between two looks for the code that an idle engine has ordered."""
 M_MMAP_THRESHOLD, M_TRIM_THRESHOLD = -3, -1
 """Options of `mallopt`: the size from which a block has its own mapping, and what a heap may keep free."""
 INBOX_BYTES = 256 << 10
@@ -117,10 +121,10 @@ class MemoryLimit:
 
 
 def main(store: socket.socket, translator: socket.socket, arena_fd: int, activity_fd: int) -> None:
-    set_up_after_fork(translator, activity := Activity(activity_fd))
+    orders = set_up_after_fork(translator, activity := Activity(activity_fd))
     arena = shared_pages.map_file(arena_fd, mmap.PROT_READ).data.toreadonly()
     inbox, limit = Inbox(store, arena), MemoryLimit(activity)
-    loop = _TaskLoop(StoreSender(store, inbox, arena_fd), inbox, activity, limit)
+    loop = _TaskLoop(StoreSender(store, inbox, arena_fd), inbox, activity, limit, orders)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
     loop.imports.observe()
     guards.around_apply = activity.applying
@@ -129,15 +133,16 @@ def main(store: socket.socket, translator: socket.socket, arena_fd: int, activit
             _in_new_thread(loop.run)
 
 
-def set_up_after_fork(translator: socket.socket, activity: Activity) -> None:
+def set_up_after_fork(translator: socket.socket, activity: Activity) -> CodeOrders:
     """Prepares a process that a store has started, which is an executor or a helper process."""
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     children.adopt()
     translator.set_inheritable(False)
-    compiler.translate = partial(translating.ask, translator, activity)
+    compiler.translate = (orders := CodeOrders(translator, activity)).translate
     threading.stack_size(STACK_BYTES)
     os.nice(NICENESS)
     np.random.seed()  # Forked from one process, all executors would draw the same numbers.
+    return orders
 
 
 def _in_new_thread(work: Callable[[], None]) -> None:
@@ -177,7 +182,15 @@ _Turn: TypeAlias = tuple[_Pipeline, int]
 class _TaskLoop:
     """Takes the store's messages in, runs the tasks that they make ready, and sends what those emit."""
 
-    def __init__(self, outbox: "StoreSender", inbox: "Inbox", activity: Activity, limit: MemoryLimit) -> None:
+    def __init__(
+        self,
+        outbox: "StoreSender",
+        inbox: "Inbox",
+        activity: Activity,
+        limit: MemoryLimit,
+        orders: CodeOrders,
+    ) -> None:
+        self._code = orders
         self._outbox, self._inbox, self._activity, self._limit = outbox, inbox, activity, limit
         self.imports = ImportReads()
         """Those of a pipeline that runs apart. An engine imports nothing of an analyst's."""
@@ -222,7 +235,13 @@ class _TaskLoop:
 
     def _seat(self, seat: int) -> _Pipeline:
         self._is_engine = seat != tasks.ONLY_SEAT
-        runner = Runner(self._activity, None if self._is_engine else self.imports)
+        if self._is_engine:
+            gc.set_threshold(ENGINE_GARBAGE)
+        runner = (
+            Runner(self._activity, orders=self._code)
+            if self._is_engine
+            else Runner(self._activity, self.imports)
+        )
         (sheet := Timesheet(self._activity.account(seat))).follow_thread(self._clocks.scheduled_ns())
         return _Pipeline(seat, runner, sheet)
 
@@ -243,8 +262,11 @@ class _TaskLoop:
 
     def _take_inputs(self, *, wait: bool) -> None:
         """Its return lets go of the payloads, which an idle executor would otherwise keep."""
-        while not (inputs := self._inbox.take(self._landings.look_ms if wait else 0)):
-            if not wait or self._inbox.has_orders:
+        while True:
+            if self._code.pending and self._code.collect():
+                wait = False
+            look_ms = CODE_LOOK_MS if self._code.pending else self._landings.look_ms
+            if (inputs := self._inbox.take(look_ms if wait else 0)) or not wait or self._inbox.has_orders:
                 break
             self._landings.advance(self._charge_head_starts)
         self._limit.follow()

@@ -10,13 +10,13 @@ Native code does the counting and makes those views (see `engine.flow`).
 
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from copy import deepcopy
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import count
 from operator import attrgetter
-from typing import Any, Literal, Protocol, TypeAlias
+from typing import Any, Literal, Protocol, TypeAlias, cast
 
 import numpy as np
 
@@ -25,6 +25,8 @@ from tailrace.executor.copies.opened import Opened
 from tailrace.executor.engine import _flow, scan
 from tailrace.executor.engine.flow import Tables, ViewRule, Wiring
 from tailrace.executor.engine.landings import Starts
+from tailrace.executor.engine.translating import CodeOrders
+from tailrace.executor.kernels.elementwise import same
 from tailrace.executor.kernels.reducers import contiguous
 from tailrace.executor.kernels.scanning import Pending, Scannable
 from tailrace.executor.kernels.summaries import Summed
@@ -71,6 +73,8 @@ from tailrace.protocol.wire.tasks import (
     ShardMade,
     Value,
 )
+from tailrace.simd.compiler import Uncompiled, only_known_code
+from tailrace.simd.loops import Nest
 
 BATCH_TASKS = 128
 BATCH_BYTES = 4 << 20
@@ -219,7 +223,14 @@ class _Step:
 
 
 class Runner:
-    def __init__(self, stopwatch: Stopwatch | None = None, imports: ImportReads | None = None) -> None:
+    def __init__(
+        self,
+        stopwatch: Stopwatch | None = None,
+        imports: ImportReads | None = None,
+        orders: CodeOrders | None = None,
+    ) -> None:
+        """With `orders`, it has no work while a kernel for a scan is being compiled, in place of waiting."""
+        self._orders, self._ordered = orders, cast(Nest | None, None)
         self._stopwatch, self._reads = stopwatch, TaskReads()
         self.imports = imports or ImportReads()
         self._reloader, self._bindings = program.Reloader(), scan.Bindings()
@@ -268,7 +279,9 @@ class Runner:
 
     def next_step(self) -> int | None:
         """The step that `work` would run tasks of."""
-        step = min(self._runnable, default=None)
+        if self._ordered and self._orders and self._ordered in self._orders.pending:
+            return None
+        step, self._ordered = min(self._runnable, default=None), None
         if step is not None and self.is_overdrawn and step > min(self._unplanned):
             return None
         return step
@@ -384,12 +397,14 @@ class Runner:
         self._changes = CopyWatcher()
         self._external: dict[_Need, dict[int, _Recipients]] = {}
         self._sources: list[_Task] = []
+        self._constants: set[int] = set()
+        """The slots of the analyst's own arrays, as far as those stay on this worker."""
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
         self._turns = count()
         self._static: set[int] = set()
         self._in_place: set[int] = set()
-        """The slots whose values have been views of the store's memory, and so cost none while they wait."""
+        """The slots of constants and of views of the store's memory, which cost none while they wait."""
         self._wiring = Wiring[_Task]([], [], [])
         self._slots: dict[int, int] = {}
         """By the number of the task that makes the value."""
@@ -468,6 +483,12 @@ class Runner:
         )
         self._saving_ranks = sum(task.kind == SAVE and task.partition >= 0 for task in tasks.values())
         self._static = {task.slot for task in listed if task.need and task.need[1] is None}
+        self._constants = {
+            task.slot
+            for task in self._sources
+            if task.kind == CALL and task.details[0] is same and not task.leaves_partition
+        }
+        self._in_place = self._constants.copy()
         self._usable = True
         self._emit(Loaded(load.epoch))
 
@@ -642,6 +663,8 @@ class Runner:
             if task.number in self._remote and self._awaits_caller(step, task):
                 continue
             if task.function and not task.binding and self._binds(step, task):
+                if self._ordered:
+                    break
                 continue
             if task.is_observed:
                 self._reads.observe(True, self._run, step, task)
@@ -717,7 +740,7 @@ class Runner:
             self._unplanned_bytes += size_bytes
 
     def _binds(self, step: _Step, task: _Task) -> bool:
-        """Looks for the task's kernel. Returns whether it now waits for a scan.
+        """Looks for the task's kernel. Returns whether it now waits, for a scan or for its code.
 
         One that reads other tasks' large values or makes one does not wait, since those would pile up.
         """
@@ -726,7 +749,16 @@ class Runner:
         if task.function is None or task.function is contiguous or is_passed_over:
             return False
         with suppress(Exception):  # The ordinary call raises it again.
-            task.binding = self._bindings.find(task.function, inputs)
+            try:
+                with only_known_code() if self._orders else nullcontext():
+                    found = self._bindings.find(task.function, inputs)
+                    task.binding = found and self._with_turned_constants(task, found, inputs)
+            except Uncompiled as lacking:
+                assert self._orders
+                self._orders.order(*lacking.args)
+                (self._ordered,) = lacking.args
+                step.ready.append(task)
+                return True
         if task.binding is None:
             task.function = None
             return False
@@ -737,6 +769,35 @@ class Runner:
         task.waits_for_scan &= task.binding.output_bytes <= max(RIM_BYTES, task.binding.read_bytes // 4)
         self._wiring.rules[task.slot] = task.binding.rule(task) if task.waits_for_scan else None
         return task.waits_for_scan and step.passes.add(task, task.binding, inputs)
+
+    def _with_turned_constants(self, task: _Task, binding: scan.Binding, inputs: list[Any]) -> scan.Binding:
+        """An analyst's arrays come in C order. One that only this pass reads takes its pieces' order.
+
+        No bit changes, since the pass keeps the order of its walk. It updates the `inputs` too.
+        """
+        own = {slot: x for slot, x in zip(task.inputs, inputs, strict=True) if slot in self._constants}
+        others = [x for slot, x in zip(task.inputs, inputs, strict=True) if slot not in own]
+        if not (own and others and task.function) or _order_as_sent(max(others, key=np.size)) == "C":
+            return binding
+        turned = {
+            slot: packing.read_only(np.asfortranarray(x))
+            for slot, x in own.items()
+            if x.nbytes > KEPT_VALUE_BYTES
+            and not x.flags.f_contiguous
+            and {*self._wiring.users[slot]} == {task.slot}
+        }
+        given = [turned.get(slot, x) for slot, x in zip(task.inputs, inputs, strict=True)]
+        if not (
+            turned and (better := self._bindings.find(task.function, given)) and better.walks_as(binding)
+        ):
+            return binding
+        for slot, values in turned.items():
+            self._wiring.tasks[slot].details = same, values
+            for step in self._steps.values():
+                if step.tables.values[slot] is not None:
+                    step.tables.values[slot] = values
+        inputs[:], self._reloader = given, program.Reloader()  # Its records would keep the old arrays.
+        return better
 
     def _run(self, step: _Step, task: _Task) -> None:
         inputs, absent = _flow.take_inputs(step.tables, task.slot), False

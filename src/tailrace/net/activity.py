@@ -111,13 +111,9 @@ class Activity:
             self.applying_ns += time.monotonic_ns() - began_ns
             self._words[_IS_APPLYING] = False
 
-    @contextmanager
-    def awaiting_code(self) -> Iterator[None]:
-        self._words[_AWAITS_CODE] = True
-        try:
-            yield
-        finally:
-            self._words[_AWAITS_CODE] = False
+    def await_code(self, awaits: bool) -> None:
+        """Notes whether the translator owes it a kernel."""
+        self._words[_AWAITS_CODE] = awaits
 
     def count_from(self, spent_ticks: float) -> None:
         """Notes for how many of the stores' ticks the marked step has been worked on already."""

@@ -6,7 +6,7 @@ else is added in the order of the walk. Strides only decide how the elements are
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import chain
 from math import ceil, prod
@@ -84,6 +84,8 @@ class Bound:
     walk: tuple[tuple[int, int], ...]
     """Each axis' number and length, from the slowest to the fastest. A kernel of several boxes has none."""
     plans: tuple[Array, ...]
+    order: tuple[int, ...] = ()
+    """That of the axes, if it has several boxes."""
 
     def empty(self) -> list[Array]:
         return [np.ndarray(shape, dtype, None, 0, strides) for dtype, shape, strides in self.outputs]
@@ -236,7 +238,7 @@ def bind_boxes(
         len(boxes),
         *table,
     )
-    return bound_by([head, *walks], arrays, [output], ())
+    return replace(bound_by([head, *walks], arrays, [output], ()), order=tuple(order))
 
 
 def _within(layout: OperandLayout, lengths: Sequence[int]) -> OperandLayout:

@@ -6,8 +6,9 @@ LLVM is loaded only by the process that translates. An executor leaves that to a
 import ctypes
 import mmap
 import re
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from functools import cache
 from pathlib import Path
 from threading import Lock
@@ -22,6 +23,7 @@ _UNCHANGED_MAPPING = re.compile(
 )
 
 _lock = Lock()
+_may_wait = ContextVar("may_wait", default=True)
 _addresses: dict[tuple[Nest, object], int] = {}
 
 
@@ -45,9 +47,25 @@ translate: Callable[[Nest], bytes] = object_code
 """Where this process gets its object code."""
 
 
+class Uncompiled(Exception):
+    """Its one argument is the nest that has no code yet."""
+
+
+@contextmanager
+def only_known_code() -> Iterator[None]:
+    """In this block, `Uncompiled` is raised in place of waiting for a translation."""
+    token = _may_wait.set(False)
+    try:
+        yield
+    finally:
+        _may_wait.reset(token)
+
+
 def compiled(nest: Nest) -> int:
     """The address of the function, which stays for as long as the process."""
     if (key := (nest, translate)) not in _addresses:  # Known code never waits for another thread's compile.
+        if not _may_wait.get():
+            raise Uncompiled(nest)
         with _lock:
             _addresses[key] = _addresses.get(key) or _compile(nest)
     return _addresses[key]

@@ -1,9 +1,13 @@
 """Built-in analyses share one process on each worker."""
 
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import numpy as np
 import psutil
+import pytest
 
 import tailrace
 from tailrace.worker.execution import landings
@@ -68,6 +72,30 @@ def test_only_a_translator_loads_llvm_and_it_leaves_when_the_kernels_are_compile
         assert set(holders()) <= {"tailrace-llvm"}
         eventually(lambda: not holders())
         assert executors(cluster, "engine")
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_translator_that_is_killed_or_stopped_costs_no_step(cluster, client, fault):
+    def strike():
+        for worker in cluster.workers:
+            for child in psutil.Process(worker.pids[0]).children(True):
+                with suppress(psutil.Error):
+                    if child.name() == "tailrace-llvm":
+                        child.send_signal(fault)
+                        return True
+        return bool(done.is_set())
+
+    with run(cluster, {"x": STEPS}, {"x": (4,)}) as ranks, ThreadPoolExecutor(1) as thread:
+        done, x = threading.Event(), client.array("x")
+        job = client.submit({f"{n}": (np.exp(x) ** (n + fault / 32)).sum(axis=(1, n)) for n in (2, 3)})
+        striking = thread.submit(eventually, strike)
+        ranks.put(3)
+        next(job.results("3", start=2, timeout=60))
+        done.set()
+        striking.result()
+    for n, steps in published(job).items():
+        right = (np.exp(STEPS[:3]) ** (int(n) + fault / 32)).sum(axis=(1, int(n)))
+        np.testing.assert_allclose(values(steps), right, 1e-4)
 
 
 def test_a_piece_that_is_scanned_as_it_lands_gives_the_same_bits(cluster, client):

@@ -180,3 +180,20 @@ def test_a_small_stencils_variance_is_right_on_a_large_background(dtype, order):
     found, right = (np.roll(x, 1, axis=1) + np.roll(x, -1, axis=2) for x in (sim["x"], steps))
     right = right.astype(np.result_type(dtype, float)).var(axis=(2, 3))
     np.testing.assert_allclose(sim.values(found.var(axis=(2, 3))), right, 1e-6 if dtype == "f4" else 1e-11)
+
+
+@pytest.mark.parametrize("shift", [0, 1])
+def test_a_constant_takes_the_order_of_fortran_pieces_and_no_bit_changes(monkeypatch, shift):
+    sim, orders, run = simulation("F"), set(), _scan.run
+    weights = np.random.default_rng(1).random(sim.arrays["g"].shape)
+    specs = [sim.compile((weights * (np.roll(sim["x"], shift, 1) if shift else sim["x"])).sum(axis=(1, 2)))]
+    expected = called_plainly(monkeypatch, sim, specs)
+
+    def note_orders(pieces, threads):
+        arrays = [array for piece in pieces for _, _, sources in piece for array in sources]
+        orders.update(array.strides[0] < array.strides[-1] for array in arrays if array.size > 10_000)
+        return run(pieces, threads)
+
+    monkeypatch.setattr(_scan, "run", note_orders)
+    np.testing.assert_equal(in_company(sim, specs), expected)
+    assert orders == {True}

@@ -55,6 +55,10 @@ class Binding:
         except Exception:  # The ordinary call raises it again, and fails the step.
             return None
 
+    def walks_as(self, other: "Binding") -> bool:
+        ours, theirs = self.scan.bound, other.scan.bound
+        return (ours.walk, ours.order) == (theirs.walk, theirs.order)
+
     def rule(self, task: "Bindable") -> PassRule:
         key = (self, *[task.inputs[place] for place in self.singles]) if self.singles else self
         return PassRule(self.layouts, key, self.numbers, task.partition, self)

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tailrace.net.activity import Activity
-from tailrace.simd.compiler import object_code
+from tailrace.simd.compiler import compiled, object_code
 from tailrace.simd.loops import Nest
 
 IDLE_S = 0.3
@@ -33,15 +33,41 @@ class _Order(NamedTuple):
     answer: socket.socket
 
 
-def ask(requests: socket.socket, activity: Activity, nest: Nest) -> bytes:
+class CodeOrders:
     """An executor's side. If the translator fails or cannot start, the executor does its work."""
-    ours, theirs = socket.socketpair()
-    with ours, ours.makefile("rb") as answer, activity.awaiting_code(), suppress(zlib.error):
+
+    def __init__(self, requests: socket.socket, activity: Activity) -> None:
+        self._requests, self._activity = requests, activity
+        self.pending: dict[Nest, socket.socket] = {}
+        """What an engine has ordered, while it goes on with its other pipelines."""
+
+    def translate(self, nest: Nest) -> bytes:
+        answer = self.pending.pop(nest, None) or self._send(nest)
+        try:
+            with answer, answer.makefile("rb") as stream, suppress(zlib.error):
+                return zlib.decompress(stream.read())
+        finally:
+            self._activity.await_code(bool(self.pending))
+        return object_code(nest)
+
+    def order(self, nest: Nest) -> None:
+        if nest not in self.pending:
+            self.pending[nest] = self._send(nest)
+
+    def collect(self) -> bool:
+        """Maps the code that has come, and returns whether there was any."""
+        answered = wait([*self.pending.values()], 0)
+        for nest in [nest for nest, answer in self.pending.items() if answer in answered]:
+            compiled(nest)
+        return bool(answered)
+
+    def _send(self, nest: Nest) -> socket.socket:
+        ours, theirs = socket.socketpair()
         with theirs:
             packet = pickle.dumps((os.getpriority(os.PRIO_PROCESS, 0), nest))
-            socket.send_fds(requests, [packet], [theirs.fileno()])
-        return zlib.decompress(answer.read())
-    return object_code(nest)
+            socket.send_fds(self._requests, [packet], [theirs.fileno()])
+        self._activity.await_code(True)
+        return ours
 
 
 def main(queue: socket.socket, kept_fd: int) -> None:

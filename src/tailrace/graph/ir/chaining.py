@@ -24,7 +24,7 @@ from tailrace.executor.kernels.chains import (
     squared_size,
 )
 from tailrace.executor.kernels.reducers import Fold, Reducer, Variance
-from tailrace.graph.ir.expressions import Elementwise, Expression, in_order
+from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
 from tailrace.graph.ir.precision import Choice, is_cast, is_item, spread
 
 MOST_EXPONENT = 8
@@ -136,7 +136,10 @@ def has_room_for(members: Sequence[Elementwise]) -> bool:
 
 def chain_of(members: Sequence[Elementwise]) -> tuple[Chain, Sequence[Any]]:
     """Returns the chain for these operations, of which the last gives the values, and its operands."""
-    operands = _outside_operands(members)
+    # A kernel follows the memory of the first of its largest operands, which should be the simulation's.
+    operands = sorted(
+        _outside_operands(members), key=lambda x: isinstance(x, Selection) and x.field.constant is not None
+    )
     slots = {_key(operand): slot for slot, operand in enumerate([*operands, *members])}
     steps: list[Step] = []
     for function, dtype, arguments in (found := [*map(_step, members)]):

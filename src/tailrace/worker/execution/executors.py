@@ -234,11 +234,12 @@ class Executor:
         if not self._handle:
             return
         status = psutil.Process(self._activity.thread() or self._handle.pid).status()
+        is_excused = self._activity.awaits_code() and not translator().is_asleep()
         if status == psutil.STATUS_STOPPED:
             self._handle.resume()  # A debugger's stop has another status, and is left alone.
         elif self._activity.step() == IDLE and status != psutil.STATUS_TRACING_STOP:
             self._stuck_s = 0.0
-        elif not self._activity.awaits_code() or translator().is_asleep():
+        elif not is_excused:
             cpu_s, period_s = self.cpu_s(), CHECK_TICKS * TICK_S
             ran_s = 0.0 if self._last_cpu_s is None else min(period_s, cpu_s - self._last_cpu_s)
             self._stuck_s += ran_s if status == psutil.STATUS_RUNNING else period_s
