@@ -13,7 +13,7 @@ import pickle
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum
-from functools import cache, partial
+from functools import partial
 from importlib.metadata import version
 from itertools import groupby, islice
 from operator import itemgetter
@@ -269,7 +269,7 @@ def load(
     The copies of the analyst's code that it opens are added to `copies`.
     """
     program = msgpack.decode(packed, type=Program)
-    open_page = page_opener(program, open_shared, tables, copies)
+    open_page = PageOpener(program, open_shared, tables, copies)
     for number, own in groupby(partitions, lambda partition: partition // program.width):
         if number in program.pages:
             for partition, record in open_page(number).records(list(own)):
@@ -306,37 +306,44 @@ class Reloader:
         return [(partition, record) for partition in partitions for record in records.get(partition, ())]
 
 
-def page_opener(
-    program: Program,
-    open_shared: Callable[[bytes], Any] | None = None,
-    tables: Mapping[int, Payload] = {},
-    copies: list[Opened] | None = None,
-) -> Callable[[int], Page]:
-    """Returns a function that opens a page by its number. What several pages share is opened once."""
+class PageOpener:
+    """Opens a page by its number. What several pages share is opened once, and goes with this object."""
 
-    @cache
-    def fetch(number: int) -> Any:
-        pickled = program.shared[number]
-        value = open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
-        if copies is not None and type(value) is Opened:
-            copies.append(value)
-        return value
+    def __init__(
+        self,
+        program: Program,
+        open_shared: Callable[[bytes], Any] | None = None,
+        tables: Mapping[int, Payload] = {},
+        copies: list[Opened] | None = None,
+    ) -> None:
+        self._program, self._open_shared, self._copies = program, open_shared, copies
+        self.tables = {n: Table(n, contents) for n, contents in {**program.tables, **tables}.items()}
+        self._shared: dict[int, Any] = {}
 
-    by_number = {number: Table(number, contents) for number, contents in {**program.tables, **tables}.items()}
-    lookups = {_shared.__name__: fetch, _table.__name__: by_number.__getitem__}
-
-    class Unpickler(pickle.Unpickler):
-        def find_class(self, module: str, name: str) -> Any:
-            is_lookup = module == __name__ and name in lookups
-            return lookups[name] if is_lookup else super().find_class(module, name)
-
-    def open_page(number: int) -> Page:
-        file = io.BytesIO(decompress(program.pages[number]))
+    def __call__(self, number: int) -> Page:
+        file = io.BytesIO(decompress(self._program.pages[number]))
         with _naming_versions(file.readline().decode().strip()):
-            _, listed, table = Unpickler(file).load()
+            _, listed, table = _PageUnpickler(file, self).load()
         return Page(listed, *unpack_columns(table, decompress))
 
-    return open_page
+    def shared(self, number: int) -> Any:
+        if number not in self._shared:
+            pickled, opener = self._program.shared[number], self._open_shared
+            value = opener(pickled) if opener else _PageUnpickler(io.BytesIO(pickled), self).load()
+            if self._copies is not None and type(value) is Opened:
+                self._copies.append(value)
+            self._shared[number] = value
+        return self._shared[number]
+
+
+class _PageUnpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, opener: PageOpener) -> None:
+        super().__init__(file)
+        self._lookups = {_shared.__name__: opener.shared, _table.__name__: opener.tables.__getitem__}
+
+    def find_class(self, module: str, name: str) -> Any:
+        is_lookup = module == __name__ and name in self._lookups
+        return self._lookups[name] if is_lookup else super().find_class(module, name)
 
 
 def _on_loan(record: Record, slots: Mapping[int, int]) -> Record:

@@ -74,8 +74,10 @@ def test_only_a_translator_loads_llvm_and_it_leaves_when_the_kernels_are_compile
         assert executors(cluster, "engine")
 
 
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_translator_that_is_killed_or_stopped_costs_no_step(cluster, client, fault):
+@pytest.mark.parametrize(("fault", "reduce"), [(signal.SIGKILL, np.sum), (signal.SIGSTOP, np.std)])
+def test_a_translator_that_is_killed_or_stopped_costs_no_step(cluster, client, fault, reduce):
+    """Each case has kernels of its own, since a worker keeps their code."""
+
     def strike():
         for worker in cluster.workers:
             for child in psutil.Process(worker.pids[0]).children(True):
@@ -87,14 +89,14 @@ def test_a_translator_that_is_killed_or_stopped_costs_no_step(cluster, client, f
 
     with run(cluster, {"x": STEPS}, {"x": (4,)}) as ranks, ThreadPoolExecutor(1) as thread:
         done, x = threading.Event(), client.array("x")
-        job = client.submit({f"{n}": (np.exp(x) ** (n + fault / 32)).sum(axis=(1, n)) for n in (2, 3)})
+        job = client.submit({f"{n}": reduce(np.exp(x), axis=(1, n)) for n in (2, 3)})
         striking = thread.submit(eventually, strike)
         ranks.put(3)
         next(job.results("3", start=2, timeout=60))
         done.set()
         striking.result()
     for n, steps in published(job).items():
-        right = (np.exp(STEPS[:3]) ** (int(n) + fault / 32)).sum(axis=(1, int(n)))
+        right = reduce(np.exp(STEPS[:3]), axis=(1, int(n)))
         np.testing.assert_allclose(values(steps), right, 1e-4)
 
 

@@ -24,7 +24,7 @@ class _TaskDigests(Digests):
 
 def digest_of(spec: JobSpec, priority: int) -> str:
     (analysis,) = spec.analyses
-    open_page = program.page_opener(analysis.program)
+    open_page = program.PageOpener(analysis.program)
     pages = [tuple(open_page(number)) for number in sorted(analysis.program.pages)]
     outline = msgpack.encode((spec.run, priority, analysis.steps, analysis.reads.contents, analysis.shards))
     return _TaskDigests({}).of([outline, pages])
