@@ -95,12 +95,15 @@ class Job(ABC):
         `timeout` bounds the wait for workers that are away.
         """
 
-    @abstractmethod
     def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
         """Adds a recipe's states at the last two checkpoints, and its latest, to the directory `path`.
 
         Beyond `keep_bytes`, or by default 100 checkpoints or 50 GB, the older ones there are thinned out.
         """
+        raise TypeError(
+            f"job {self.name!r} ends with its run, so it has no state to save: "
+            "submit a function that returns the dict of analyses"
+        )
 
     def forget(self, run: str) -> None:
         """Says that nobody will restart from a run of a recipe, given its id or its `Bridge.id`.

@@ -1,6 +1,5 @@
 """The job of one run, and the stream of an analysis' results in that run."""
 
-import os
 from collections.abc import Iterator
 from functools import cached_property
 from typing import TYPE_CHECKING
@@ -103,12 +102,6 @@ class RunJob(Job):
             return plan
 
         return RemoteShards(self._directory, pipeline, find_plan)
-
-    def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
-        raise TypeError(
-            f"job {self.name!r} ends with its run, so it has no state to save: "
-            "submit a function that returns the dict of analyses"
-        )
 
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"

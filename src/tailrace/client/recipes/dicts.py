@@ -1,7 +1,5 @@
 """A submitted dict of analyses. Once its ranks have redistributed, the cluster runs it as a recipe."""
 
-import os
-
 from tailrace.client.directory import Directory
 from tailrace.client.feed.listings import Listing
 from tailrace.client.job import Results
@@ -35,9 +33,6 @@ class DictJob(SubmittedJob):
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> Results:
         return JobResults(self, self._known(analysis), start or 0, timeout)
-
-    def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
-        self._first.save(path)  # It says why it cannot.
 
     def __repr__(self) -> str:
         return repr(self._first)

@@ -131,7 +131,7 @@ class RecipeJob(SubmittedJob):
 
     def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
         if self.listing().is_dict:
-            self.latest().save(path)  # It says why it cannot.
+            super().save(path)  # It says why it cannot.
         place = Path(path).expanduser().resolve()
         loops.call(saving.save(self._directory, self.id, self.name, place, keep_bytes))
 

@@ -275,5 +275,6 @@ class Origins:
         return resumed
 
     def _analysis(self, job: JobEntry, pipeline: Pipeline) -> AnalysisSpec:
-        spec = documents.unpack(self._registry.documents[job.outline], JobSpec)
+        registry = self._registry
+        spec = registry.specs.get(job.id) or documents.unpack(registry.documents[job.outline], JobSpec)
         return spec.analyses[pipeline.id - job.id]

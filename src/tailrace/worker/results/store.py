@@ -46,6 +46,7 @@ class ResultStore:
     def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
         self._machine, self._replicas, self._view = machine, replicas, view
         self._logs: dict[int, ResultLog] = {}
+        self._streams: list[int] = []
         self._grown: set[int] = set()
         """The pipelines whose logs have yet to be packed and fitted into the room."""
         self.followed: dict[int, int] = {}
@@ -67,6 +68,7 @@ class ResultStore:
             if item := self._replicas.get(key):
                 self.added(item)
         self._grown = kept
+        self._streams = [pipeline for pipeline in kept if view.pipelines[pipeline].readers]
         self._find_followed()
 
     def _find_followed(self) -> None:
@@ -96,9 +98,9 @@ class ResultStore:
         """As `PipelineSummary.readers`."""
         return frozenset(
             (pipeline, reader)
-            for pipeline, log in self._logs.items()
-            for reader, heard_at in log.readers_heard_at.items()
-            if self._machine.ticks - heard_at < TIMEOUTS.reader and self._view.pipelines[pipeline].readers
+            for pipeline in self._streams
+            for reader, heard_at in self._logs[pipeline].readers_heard_at.items()
+            if self._machine.ticks - heard_at < TIMEOUTS.reader
         )
 
     def recorder_heard_at(self, pipeline: Pipeline) -> int:
@@ -283,11 +285,9 @@ class ResultStore:
     def _thin_out_latest(self) -> None:
         """Drops even the latest results, oldest first, if those of no declared size take too much."""
         view, undeclared = self._view, []
-        for pipeline, log in self._logs.items():
-            declared_bytes = (
-                view.analyses[pipeline].spec.result_bytes if pipeline in view.analyses else FOREVER
-            )
-            if log.watermark and log.latest_bytes > declared_bytes + REPORTED_BYTES:
+        for pipeline, analysis in view.analyses.items():
+            log = self._logs.get(pipeline)
+            if log and log.watermark and log.latest_bytes > analysis.spec.result_bytes + REPORTED_BYTES:
                 undeclared.append((log.watermark.step, pipeline, log))
         room_bytes = UNDECLARED_SHARE * (view.workers[view.me].memory_limit_bytes or FOREVER)
         for _, pipeline, log in sorted(undeclared)[:-1]:
