@@ -246,7 +246,7 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
 def _has_gone_on_elsewhere(campaign: Listing, states: Path, contents: Contents) -> bool:
     """Whether a copy of the directory has taken the job over, and it has had runs that this one lacks."""
     was_renamed = contents.states in ("", campaign.saved) and _own_history(campaign) is None
-    has_runs = {run.id for run in contents.runs}.issuperset(campaign.compiled_runs)
+    has_runs = {Leg.named(run.id) for run in contents.runs}.issuperset(campaign.compiled_runs)
     return bool(campaign.saved) and not (files.leads_to(campaign.saved, states) or was_renamed or has_runs)
 
 
