@@ -67,7 +67,7 @@ A profile of one recorded recipe with 25 time averages, on two workers, showed w
 | The placement grew by 27 kB a leg, to 940 kB, and was encoded, compressed and decoded for each amendment. | Old programs drop their `past`, and defaults are not encoded. It now ends at 280 kB. |
 | After each save, the recorder read its manifest for each of 800 sections. | It does so once for each analysis. |
 | Each progress report asked 800 logs for their sizes. | Only those with large results are asked. |
-| `states.json` and the history kept every leg, or 256. | They drop old legs that have no checkpoint and no state. That works [only until the first checkpoint](bugs/5301-some-records-grow-with-each-leg.md#fix). |
+| `states.json` and the history kept every leg, or 256. | They drop old legs that have no checkpoint and no state. At first that worked [only until the first checkpoint](bugs/5301-some-records-grow-with-each-leg.md#fix). |
 
 Over eight legs of that recipe, the median pause was 1.46, 2.01 and 1.84 s before, and 1.21, 0.92 and 0.76 s after, in turns on four cores of a busy machine.
 That includes the engines. With those and a first version of the shared helper it had been 1.2 s, and 1.6 to 1.8 s after 32 legs. In one run of 40 legs it now rose from 0.9 to 1.2 s, since the stores still decode 800 old pipelines for each amendment.
@@ -80,4 +80,4 @@ The recording had 1,000 `ok` rows and the right last value. The recorder grew fr
 
 - The issue asked for 1,500 lines fewer. The record itself added 205, net. The indexes, the milestones and the verdicts' types cost more than the flags had, and the rules that remain are promises of the manual.
 - [4129](bugs/4129-uneven-redistribution-stops-a-job.md) needs a second program in one leg, [4139](bugs/4139-skipped-steps-after-the-last-redistribution-vanish.md) a span for a leg that never formed, and [4534](bugs/4534-open.md) a way to tell a slow load from a hang. The record gives none of these.
-- A leg is still a parsed text, and `endings.py` and `leases.py` still look at how a reason begins.
+- Legs and reasons got [their types later](types-in-place-of-texts.md).
