@@ -1,7 +1,7 @@
 # Legs, reasons and formats have types
 
 Three things were texts or numbers that many places interpreted for themselves. About ninety calls took `"run+3"` apart. Whether a run was aborted depended on how its reason began.
-And the numbers of stored formats were compared in four packages. Besides, 89 names belonged to two or more classes, such as `Span`, `Seat` and `Output`.
+And the numbers of stored formats were compared in four packages. Besides, 87 names belonged to two or more classes, such as `Span`, `Seat` and `Output`.
 
 ## What was chosen
 
@@ -22,7 +22,8 @@ One simulated story has two recipes, three redistributions, a replacement, a kil
 The hash is the same before and after the renames, before and after the pair, and before and after the reasons and formats.
 
 Strict mypy found about 200 places, but we were wrong to trust it for all. It does not check `x in ("", leg)`, which a search found, nor a dict that is inferred with two types of key.
-The second broke `tailrace plan`, and two other engineers, both models, found that first. For our own test runs we made `Leg` raise when it is compared with a text, but those did not include the plan's tests.
+The second broke `tailrace plan`. Nor does it check `issuperset`, which made `--keep` take a directory's copy for an outdated one. The whole suite showed both, after the change had landed.
+We then listed every comparison and set operation with a leg on only one side, from mypy's inferred types, and found no third. That audit should have come first.
 
 ## What it did not gain
 

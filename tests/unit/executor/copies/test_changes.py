@@ -187,7 +187,7 @@ def test_a_restart_goes_by_what_its_parent_is_known_to_have_done(end, earlier, s
         Segment(Leg("restart"), 10, 10, follows=Leg("parent")),
     ]
     pipeline = Pipeline(1, "x", Steps(start=10, stride=2), depth=0)
-    first = first_copies.in_history(segments, "restart", pipeline, 10, Copies(10, False))
+    first = first_copies.in_history(segments, Leg("restart"), pipeline, 10, Copies(10, False))
     assert (first.since, bool(first.remark)) == (since, has_remark)
 
 
@@ -205,5 +205,7 @@ def test_a_replacement_goes_by_the_job_before_it_and_never_by_itself(account, si
         [Segment(Leg("run"), 0, 0, watched=account)],
         Pipeline(1, "x", Steps(start=10), depth=0),
     )
-    first = first_copies.in_history(segments, "run", pipeline, 10, Copies(10, False), is_replacement=True)
+    first = first_copies.in_history(
+        segments, Leg("run"), pipeline, 10, Copies(10, False), is_replacement=True
+    )
     assert (first.since, bool(first.remark)) == (since, has_remark)

@@ -21,6 +21,7 @@ from tailrace.campaign.legs import noting, transcripts
 from tailrace.executor.copies.installed import lazy_arrays
 from tailrace.executor.copies.taking import Copy, CopyError
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.legs import Leg
 from tests.unit.harness import Simulation
 
 
@@ -64,7 +65,7 @@ def test_a_call_that_would_read_too_much_is_refused(open_file, tmp_path, monkeyp
 def test_an_operand_from_an_opened_file_keeps_its_values_in_a_transcript(open_file, use, tmp_path):
     write(tmp_path, 1.0)
     sim = Simulation({"x": np.ones((1, 8))})
-    run = SimpleNamespace(id="run", layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
+    run = SimpleNamespace(id=Leg("run"), layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
     weighted = use(noting.noted_arrays(run)["x"], open_file(tmp_path)["w"])
     assert np.sum(sim.values(transcripts.rebuilt({"it": weighted}, run)["it"])) == 8
     write(tmp_path, 100.0)
@@ -100,7 +101,7 @@ def delayed_read(path):
 def test_an_operand_that_reads_a_file_by_itself_keeps_its_values_in_a_transcript(open_file, tmp_path):
     np.save(path := tmp_path / "w.npy", np.ones(8))
     sim = Simulation({"x": np.ones((1, 8))})
-    run = SimpleNamespace(id="run", layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
+    run = SimpleNamespace(id=Leg("run"), layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
     weighted = noting.noted_arrays(run)["x"] * open_file(path)
     np.save(path, np.full(8, 100.0))
     assert np.sum(sim.values(transcripts.rebuilt({"it": weighted}, run)["it"])) == 8
@@ -151,7 +152,7 @@ USES = {
 def test_other_arrays_in_files_keep_their_values_or_are_refused(open_file, use, tmp_path):
     weights, writable, close = open_file(tmp_path)
     sim = Simulation({"x": np.ones((1, 8))})
-    run = SimpleNamespace(id="run", layouts=sim.layouts)
+    run = SimpleNamespace(id=Leg("run"), layouts=sim.layouts)
     try:
         weighted = USES[use](noting.noted_arrays(run)["x"], weights)
         writable[:] = 100
@@ -208,7 +209,7 @@ def test_many_small_operands_from_a_file_leave_a_job_its_transcript(tmp_path):
     values = np.random.default_rng(0).random((20, 8000))
     xr.Dataset({"w": (("mode", "x"), values)}).to_zarr(tmp_path, consolidated=False)
     sim = Simulation({"x": np.ones((1, 8000))})
-    run = SimpleNamespace(id="run", layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
+    run = SimpleNamespace(id=Leg("run"), layouts={"x": replace(sim.layouts["x"], labels=Labels(("x",)))})
     x, patterns = noting.noted_arrays(run)["x"], opened(tmp_path, chunks=None)["w"]
     rebuilt = transcripts.rebuilt({str(mode): x * patterns[mode] for mode in range(20)}, run)
     np.testing.assert_array_equal(sim.values(rebuilt["19"]), values[19:])
