@@ -33,6 +33,7 @@ def events(log):
 @pytest.mark.parametrize("keeps", [False, True])
 def test_submit_tells_of_noise_blindness_an_abort_and_the_end(cluster, client, recipe, tmp_path, keeps):
     log = tmp_path / "told"
+    client.submit(lambda arrays: {"old": arrays["phi"]}, name="guard").cancel()
     options = ["--notify", f"cat >> {log}; exit 3", *["--keep", tmp_path / "kept"] * keeps]
     with Command("submit", cluster.address, recipe, *options) as submit:
         submit.line("guard")

@@ -9,9 +9,10 @@ from tailrace.cli.notify.notices import SILENT_S
 from tailrace.cli.notify.notifier import Notifier, Notify
 from tailrace.cli.watch import POLL_S, Printer, follow
 from tailrace.client import Client
-from tailrace.errors import ClusterError
+from tailrace.errors import ClusterError, JobRefused
 from tailrace.net.calls import ClusterStopped
 from tailrace.protocol.control.endings import NO_REASON
+from tailrace.protocol.control.status import JobStatus
 from tailrace.protocol.state import legs
 from tailrace.recording import Until
 
@@ -29,11 +30,21 @@ class SilentWatch(threading.Thread):
         try:
             with suppress(ClusterStopped), Client(self._address, self._timeout_s) as client:
                 client.directory.caller.ends_with_cluster = True
-                while not self._has_job():
+                while not self._follow(client):
                     time.sleep(POLL_S)
-                follow(client, self._job, [], None if self._earlier else 0, self._output)
         except ClusterError as error:
             self._error = error
+
+    def _follow(self, client: Client) -> bool:
+        """Returns False if there is no job to follow yet. All alerts of a new job are news."""
+        if (job := self._own_job()) is None:
+            return False
+        was_there = self._earlier is not None and job.id == self._earlier.id
+        try:
+            follow(client, self._job, [], None if was_there else 0, self._output)
+        except JobRefused:  # It may serve the next run.
+            return False
+        return True
 
     def stay(self, until: Until) -> None:
         """Returns or raises when a recorder would."""
@@ -50,18 +61,18 @@ class SilentWatch(threading.Thread):
     def catch_up(self) -> None:
         """Waits for the results that are published, since the last of them may begin an alert."""
         self._notifier.look()
-        job, deadline = self._notifier.job_status, time.monotonic() + SILENT_S
-        for analysis in job.analyses if job and self._has_job() else ():
+        job, deadline = self._own_job(), time.monotonic() + SILENT_S
+        for analysis in job.analyses if job else ():
             series = legs.whole_run(job.run if job else ""), analysis.name
             while self.is_alive() and time.monotonic() < deadline:
                 if not analysis.steps.between(self._output.next_steps.get(series, 0), analysis.committed):
                     break
                 self.join(POLL_S / 10)
 
-    def _has_job(self) -> bool:
+    def _own_job(self) -> JobStatus | None:
         job = self._notifier.job_status
         is_over = job and job.state in ("finished", "cancelled")
-        return job is not None and not (is_over and self._earlier and job.id == self._earlier.id)
+        return None if job and is_over and self._earlier and job.id == self._earlier.id else job
 
 
 @contextmanager
