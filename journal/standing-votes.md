@@ -59,3 +59,4 @@ A bare C loop sent 48 MiB over loopback with Reno. These are the sender's ms of 
 | The same with 1 MiB | 7.2, 4.8, 6.7 |
 
 So the thread is near loopback's floor, and nothing was changed. Tagging while the copy is hot would move that time into `put`, and was not built. Python still wakes 2.5 times in such a step.
+Telling the ranks of a changed `intake_s` only when it differs by a quarter gave 1.25 wakings against 1.5 on pieces of 4.8 MB, in one pair of runs, and was dropped.

@@ -72,5 +72,7 @@ def test_empty_steps_cost_no_copies_unless_somebody_waits():
     story = Story(workers=3, analysis="corner")
     with mock.patch.object(story.simulation.nodes[3].machine.outbox, "_ship") as ship:
         story.world.run(5)
+        story.simulation.nodes[3].machine.ask_for_news()
+        story.world.run(0.2)
     ship.assert_not_called()
     assert {receipt.status for receipt, _ in story.simulation.receipts[3][3:-3]} == {"accepted"}
