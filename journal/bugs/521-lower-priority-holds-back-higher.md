@@ -5,9 +5,11 @@ State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record test
 ## Since parts are no longer whole pages
 
 A slot was cut into parts of whole pages, so a job that read just half of a piece never got two. Parts now have the tiles' alignment, and the test with half of each block passes.
-**What remains** is on links too slow for the lower job, with only four slots. A higher job that reads over half of a piece gets no parts. And one that itself needs three quarters of the link skips a step or two soon after the lower one starts:
-its earlier promises count as whole slots. `test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link` is the expected failure, and passes without the lower job.
-Counting those promises by their bytes was rejected on paper. A new job may be invited to the same steps, which would then pass `buffer_bytes`.
+Steps that a higher job was promised before a lower one came now move into parts too. They had counted as whole slots, which cost a step or two. The real case skipped none of 25 steps in one run.
+Counting every such promise by its bytes was rejected on paper. An equal job may be invited to the same steps, which would then pass `buffer_bytes`.
+
+**What remains** is a higher job that reads over half of a rank's piece, with only four slots, on links too slow for the lower one. It gets no parts.
+`test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link` has it as an expected failure, which passes without the lower job.
 
 ## Since [grants](../grants.md)
 

@@ -162,6 +162,8 @@ def job_spec(size, names):
         analyses["eighth"] = x[:, ::8].sum(axis=1)
     if "alternate" in names:
         analyses["alternate"] = x[:, ::2].sum(axis=1)
+    if "most" in names:
+        analyses["most"] = x[:, ::2].sum(axis=1) + x[:, 1::4].sum(axis=1)
     if "tail" in names:  # It needs a second rank.
         analyses["tail"] = x[:, length(0) :].sum(axis=1)
     if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.

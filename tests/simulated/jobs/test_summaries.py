@@ -247,17 +247,22 @@ def test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link
 
 
 @pytest.mark.parametrize(
-    ("slowness", "has_lower_job"),
+    ("analysis", "slowness", "has_lower_job"),
     [
-        (6, True),
-        (12, False),
-        pytest.param(12, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")),
+        ("eighth", 12, True),
+        ("alternate", 3.3, True),
+        ("most", 2.2, False),
+        pytest.param(
+            "most", 2.2, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")
+        ),
     ],
 )
-def test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link(slowness, has_lower_job):
+def test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link(
+    analysis, slowness, has_lower_job
+):
     """It was promised more steps than there are slots for the lower one's pieces."""
     with users.rows_by_rank(PIECE_BYTES // 8):
-        story = Story(analysis="eighth", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 1000)
+        story = Story(analysis=analysis, period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 1000)
         SharedLinks(story.world, SIZE * PIECE_BYTES / slowness / PERIOD_S)
         if has_lower_job:
             story.submit(200, "total", priority=-1)

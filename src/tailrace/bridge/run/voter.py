@@ -63,6 +63,8 @@ class Voter:
         if buffers.parts is not None and not any(entry.takes_part for entry in self._holding()):
             buffers.parts = None
         slots = buffers.slots - len(self._outbox.in_slots()) - reserved_slots - (buffers.parts is not None)
+        if slots < 0:
+            slots += self._move_into_parts(position)
         for offer in offers:
             if offer.step < position or offer.step in waiting or self._has_voted_for(offer):
                 continue
@@ -150,6 +152,21 @@ class Voter:
             if not position <= step < schedule.unknown_before:
                 del self._promised[step]
                 self._buffers.release(step)
+
+    def _move_into_parts(self, position: int) -> int:
+        """Packs the steps that were promised before a lower priority made the slots few.
+
+        Returns how many slots that has freed.
+        """
+        buffers, priorities = self._buffers, self._outbox.priorities
+        lowest, freed = min(priorities.values(), default=0), int(buffers.parts is not None)
+        for step, held in sorted(buffers.reserved.items(), reverse=True):
+            is_higher = all(priorities.get(reader, lowest) > lowest for reader in held.readers)
+            if step > position and is_higher and held.entry.takes_slot:
+                if not buffers.fits_part(held.readers, may_split=bool(buffers.pool.idle)):
+                    break
+                freed += buffers.reserve(step, held.readers, takes_part=True)
+        return freed - (buffers.parts is not None)
 
     def _has_voted_for(self, offer: Offer) -> bool:
         return offer.step in self._promised and self._promised[offer.step].issuperset(offer.readers)
