@@ -58,7 +58,7 @@ The scheduler and the workers see only a rank that is quick, and then skips a st
 | **Those put after the primary's link had closed, or had been silent for 1.5 s** | Chosen. Only a cluster that hears the ranks while they do not hear it can have published them, and the new run then supersedes those results. |
 
 In one run with ten steps a second, 64 steps were pending after a kill, and the new cluster accepted 58 of them.
-The simulation's own puts are skipped while a rank catches up. That takes a few round trips, so with a solver that holds the GIL it may cost as many steps as it saves. That was not measured.
+If the new cluster is lost too before a rank has caught up, the rest of those steps stay `pending`. The simulation's own puts are skipped while a rank catches up. That takes a few round trips, so with a solver that holds the GIL it may cost as many steps as it saves. That was not measured.
 
 ## Both holders of a state are dead
 

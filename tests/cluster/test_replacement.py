@@ -197,7 +197,8 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
         assert check_reader(reader) >= set(accepted)
 
         for runs, end in enumerate([Allocation.kill, lambda own: own.send(signal.SIGSTOP)], 3):
-            eventually(lambda first=first: last_save(kept) > first.step)
+            live_step = len(simulation.receipts)
+            eventually(lambda step=live_step: last_save(kept) > step)  # The ranks have then caught up.
             end(powerless := cluster)
             simulation.await_skip()
             replaced_at = max(simulation.steps("pending"))
@@ -326,7 +327,7 @@ def test_a_batch_script_repeats_its_submit_after_the_recorder_was_killed_too(
         recorder.line("Recording job")
         simulation = Simulation(path)
         with simulation:
-            eventually(lambda: last_save(kept) >= 0)
+            recorder.line("Saved the states")  # Only that says that the rows are on disk too.
             recorder.process.kill()
             cluster.kill()
             saved = last_save(kept)
