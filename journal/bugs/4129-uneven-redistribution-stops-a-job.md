@@ -16,11 +16,13 @@ The scheduler took a job on whole or not at all, also when it was already runnin
 
 A running job that does not fit a leg goes on without its largest analyses (`scheduler/jobs/borders/leaving_out.py`). Those keep pipelines that read nothing and are suspended, so each of their steps is `skipped` with the figures. Their states and lags go on in the next leg that has room.
 
+The tester's case still failed in 0.7.0. A left-out analysis kept its claim to the values that it sends, receives, restores and works with, and those alone were too much. It now claims none of them.
+
 The job is still refused whole for that leg while a lost worker has not been replaced, since only a whole job is tried again when one joins. So it is if none of its analyses fits. Its readers then get `JobRefused` once, and `skipped` for each step.
 
 ## Test
 
-`test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing` in `tests/simulated/jobs/test_borders.py`. It plants the plan's refusal. The tester's case, which has real memory limits, passed once.
+`test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing` in `tests/simulated/jobs/test_borders.py`. It plants the plan's refusal. The tester's case, which has real memory limits, passed twice. `tests/unit/scheduler/test_leaving_out.py` fails if an analysis gets a further size that leaving it out does not clear.
 
 `test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_missing`, in the same file, is expected to fail: the same planted refusal stops the whole job for the leg. It passes if no worker is killed.
 

@@ -14,7 +14,7 @@ Each of the 32 legs whose programs are kept made the placement, the progress rep
 
 See [old legs](../serving-and-proposed.md#old-legs). With 25 recorded analyses the pause is about 0.9 s on four busy cores, where it was 1.8 s.
 
-**Still open:** it rises to 1.2 s over the first 32 legs. The recorder gains about 11 kB a leg with one analysis, which was not traced. The dashboard's memory was not measured again.
+**Still open:** it rises to 1.2 s over the first 32 legs. The recorder gains about 11 kB a leg with one analysis, which was not traced. The dashboard's memory was not measured again. [A profile](../types-in-place-of-texts.md#old-legs-again) shows where the rise lies.
 
 ## Test
 
