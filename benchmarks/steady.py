@@ -60,19 +60,6 @@ FAULTS = {
 }
 
 
-class LongChecker(target.CheckerByJob):
-    """Of a POD it checks only the count of samples, since its exact answer costs the cube of that count."""
-
-    _pod_steps = 0
-
-    def check(self, step: int, accepted: bool, results: dict[str, Any]) -> None:
-        if (pod := results.get("pod")) and pod.status != "skipped":
-            self._pod_steps += 1
-            if not (accepted and pod.status == "ok" and pod.value.n_samples == self._pod_steps):
-                self.errors.append(f"pod[{step}] is {pod.status}, or lacks exactly {self._pod_steps} samples")
-        super().check(step, accepted, {name: result for name, result in results.items() if name != "pod"})
-
-
 def parse() -> argparse.Namespace:
     parser = rig.parser(__doc__)
     add = parser.add_argument
@@ -145,7 +132,7 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
     client = stack.enter_context(tailrace.Client(site.address))
     eventually(lambda: len(client.status().workers) == len(machines), "the workers")
 
-    analyst = rig.Analyst(simulation, client, LongChecker(simulation))
+    analyst = rig.Analyst(simulation, client, target.CheckerByJob(simulation))
     jobs = list(map(partial(bridges.submit_recipe, client), options.jobs))
     simulation.join(site.address)
     simulation.wait_for_analysis()
