@@ -31,7 +31,42 @@ The allowance for the last install's time stays, since without UDP it is all tha
 
 ## What it gains
 
-The figures of the loaded runs are in [6960](bugs/6960-a-rank-ticks-while-its-mail-lies-unread.md).
+| Case, without a fault | Before | After |
+|---|---|---|
+| 512 bridges in one process and four workers, beside eight busy processes on two cores ([6960](bugs/6960-a-rank-ticks-while-its-mail-lies-unread.md)) | 24 epochs in two minutes, and no step | No epoch, and the test passes in 131 s |
+| `growth.py`, 4,096 ranks and eight workers on four shared cores | It began after 15 s. Eight epochs in 25 s moved ranks (6722's entry). | Two runs began after 12 s, with no eviction and no complaint upheld. |
+| Its crash and return | Six epochs and two evictions in 0.7.0 (the study) | One epoch each |
+
+These changes were made together, and were not timed one by one. The simulator's stories show the excuses alone.
+86 seeds of four scenarios also kept every promise while each worker was busy for 0.3 to 2 s, about every 10 s.
+
+The 4,096 ranks fill those cores, so their alerts still took 3 to 22 s. In one of the two runs the balance took an equal worker for slow, and moved some of its ranks. That rule is unchanged.
+
+## The alert through a fault
+
+`benchmarks.steady` ran 512 ranks of 4.8 MB and ten jobs on a 32-core host, with a fault every 12 s that lasted 4 s. Each of three runs had 84 steps and every fault once, about 0.1 s before a put, which is the worst moment.
+That host has no packet filter for bridges, so it cannot cut a machine off. The table has the latest alert, in seconds.
+
+| Fault | While it lasts | After its end |
+|---|---|---|
+| A worker is killed | 0.22, 0.36, 0.22 | 0.31, 0.77, 0.12 |
+| A worker pauses | 0.88, 0.36, 0.39 | 0.13, 0.28, 0.12 |
+| A machine is killed | 0.44, 0.28, 0.20 | 0.33, 0.43, 0.20 |
+| A machine pauses | 0.60, 0.59, 0.52 | 0.11, 0.10, 0.10 |
+| The scheduler is killed | 0.33, 0.32, 0.16 | 0.12, 0.09, 0.13 |
+| The scheduler pauses | 0.10, 0.04, 0.09 | 0.37, 0.16, 0.36 |
+| The scheduler's machine pauses | **2.25**, 0.53, 0.47 | 0.11, 0.09, 0.10 |
+
+So 250 of 252 alerts came within a second, and every answer was right. The first two runs waited for their host's cores, and their lower jobs skipped 21 and 15 steps.
+The one slow takeover was left to the heartbeats. Pulses do not count while copies move, and a machine had returned 8 s before. That is the likely cause, and it was not traced.
+Before this change, two runs with faults at random moments had 168 of 168 within a second. A third did not end within its 125 s, on a host that kept it waiting, and left no output.
+
+**The goal is missed on four cores.** With 512 ranks in eight processes, on cores that a test suite shared, a paused worker cost 1.8 to 2.2 s and its return 1.1 to 1.5 s.
+With all nine faults, cuts included, 69% of 108 alerts came within a second. Five were skipped, and the latest took 9.4 s, when the scheduler's machine was cut off soon after another worker's return.
+The workers were ready 0.6 s after a pause. The rest is the ranks: an epoch costs each roughly 5 ms, in a flat profile, also if its holders stay.
+
+Two designs were considered and not built. Telling those ranks later only moves their cost into another step, and holds up their votes.
+The study's second path for summaries would double the ranks' messages, while the ordinary path is enough where each rank has its share of a core.
 
 ## Wrong guesses
 
