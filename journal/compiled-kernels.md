@@ -1,5 +1,7 @@
 # Kernels that LLVM compiles
 
+[translator.md](translator.md) supersedes where LLVM runs, and [native-countdown.md](native-countdown.md) most of what is left.
+
 ## The problem
 
 Chains ran in an [interpreter](chains-in-registers.md), which took only real floats, had one output, and could not stop halfway. Its sums also depended on the processor's

@@ -2,6 +2,8 @@
 
 It builds on [engines.md](engines.md). For small pieces it supersedes [task-batching.md](task-batching.md).
 
+[native-countdown.md](native-countdown.md) supersedes what it says of the Python for each rank and job.
+
 ## Problem
 
 Each job read each piece from memory, through about 30 µs of wrappers. Native kernels can now stop and go on with the same bits (`simd/kernel.h`), so they can share each stretch.

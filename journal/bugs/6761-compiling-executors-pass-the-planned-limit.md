@@ -13,7 +13,7 @@ LLVM took 11 MB in the fork server, 66 MiB of its file in each process that comp
 
 ## Fix
 
-One short-lived process for each worker compiles, and executors map its machine code. See [translator.md](../translator.md).
+One short-lived process for each worker compiles, and executors map its machine code. Idle buffers make way for a loan of scratch. See [translator.md](../translator.md).
 
 ## Test
 

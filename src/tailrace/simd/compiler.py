@@ -22,7 +22,8 @@ _UNCHANGED_MAPPING = re.compile(
     re.MULTILINE,
 )
 
-_lock = Lock()
+_libc, _lock = ctypes.CDLL(None), Lock()
+_pages: list[tuple[int, int]] = []
 _may_wait = ContextVar("may_wait", default=True)
 _addresses: dict[tuple[Nest, object], int] = {}
 
@@ -39,7 +40,7 @@ def object_code(nest: Nest, processor: str = "") -> bytes:
         builder = llvm.create_pass_builder(machine, llvm.PipelineTuningOptions(1))
         passes.run(module.get_function("loops"), builder)
         code: bytes = machine.emit_object(module)
-    _release_library()
+    release_library()
     return code
 
 
@@ -85,20 +86,25 @@ def _machine(processor: str) -> Any:
     machine = llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(
         processor or llvm.get_host_cpu_name(), features, opt=1, reloc="pic", codemodel="small"
     )
-    _release_library()
+    release_library()
     return machine
 
 
-def _release_library() -> None:
+def release_library() -> None:
     """Unmaps the pages of LLVM's file, which would count as 66 MB or more of this process' memory."""
     for start, end in _library_pages():
-        ctypes.CDLL(None).madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+        _libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
 
 
-@cache
 def _library_pages() -> list[tuple[int, int]]:
-    """Those that are read-only and equal to the file, so that the next use maps them again."""
+    """Those that are read-only and equal to the file, so that the next use maps them again.
+
+    The loader maps the library's writable part last. Until then the others may still be replaced.
+    """
     with suppress(OSError):
-        found = _UNCHANGED_MAPPING.findall(Path("/proc/self/smaps").read_text(errors="replace"))
-        return [(int(start, 16), int(end, 16)) for start, end in found]
-    return []
+        if not _pages and re.search(
+            " rw-p .*libllvmlite", Path("/proc/self/maps").read_text(errors="replace")
+        ):
+            found = _UNCHANGED_MAPPING.findall(Path("/proc/self/smaps").read_text(errors="replace"))
+            _pages[:] = [(int(start, 16), int(end, 16)) for start, end in found]
+    return _pages

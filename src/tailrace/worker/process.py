@@ -621,6 +621,9 @@ class _StoreShell(Shell[Store]):
             self._turns,
             self.machine.view.run_state.unreserved_bytes,
         ):
+            # A loan that is alone is granted whatever it needs, so idle buffers make way for it.
+            if (free_bytes := self._limit_bytes - self._store_bytes() - self._scratch.promised_bytes()) < 0:
+                self._arena.trim(self._arena.resident_bytes + free_bytes)
             if connection := self.connections.get(link):
                 connection.send(tasks.Lent())
                 connection.drain()

@@ -198,6 +198,14 @@ def test_a_run_may_have_more_ranks_than_the_scheduler_has_file_descriptors(path,
         assert client.array("u", timeout=60).shape[1] == size
 
 
+def is_lasting(process):
+    """A translator ends by itself as soon as it is idle."""
+    try:
+        return process.name() != "tailrace-llvm"
+    except psutil.NoSuchProcess:
+        return False
+
+
 def test_a_worker_runs_under_a_sites_limits_and_through_its_warning_signals(path):
     def limit():
         resource.setrlimit(resource.RLIMIT_AS, (3 << 30, 3 << 30))
@@ -219,6 +227,7 @@ def test_a_worker_runs_under_a_sites_limits_and_through_its_warning_signals(path
         bridge.put({"x": piece})
         executor = next(results).value
         helpers = psutil.Process(worker.process.pid).children(recursive=True)
+        helpers = [helper for helper in helpers if is_lasting(helper)]
         for pid in (scheduler.process.pid, worker.process.pid, *(helper.pid for helper in helpers)):
             for number in WARNING_SIGNALS:
                 os.kill(pid, number)

@@ -105,5 +105,8 @@ def test_the_contact_file_is_private_and_a_local_cluster_listens_on_loopback_onl
     cluster, _ = running(workers=1)
     assert not os.stat(cluster.address).st_mode & 0o077
     pids = [pid for process in (cluster.scheduler, *cluster.workers) for pid in process.pids]
-    sockets = [found for pid in pids for found in psutil.Process(pid).net_connections()]
+    sockets = []
+    for pid in pids:
+        with suppress(psutil.NoSuchProcess):  # A translator ends by itself.
+            sockets += psutil.Process(pid).net_connections()
     assert {found.laddr.ip for found in sockets if found.status == psutil.CONN_LISTEN} == {"127.0.0.1"}

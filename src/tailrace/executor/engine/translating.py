@@ -4,25 +4,32 @@ A request is a packet with a nest of loops, and a socket for the answer. All exe
 The store starts the process when a request waits there, and the process ends when no more come.
 """
 
+import ctypes
 import gc
+import mmap
 import multiprocessing
 import os
 import pickle
 import signal
 import socket
+import threading
 import zlib
 from contextlib import suppress
+from functools import cache
+from importlib.util import find_spec
 from multiprocessing.connection import wait
 from pathlib import Path
 from typing import NamedTuple
 
 from tailrace.net.activity import Activity
-from tailrace.simd.compiler import compiled, object_code
+from tailrace.simd.compiler import compiled, object_code, release_library
 from tailrace.simd.loops import Nest
 
 IDLE_S = 0.3
 """It waits so long for the next request, since a job's first step needs one kernel after another."""
 MOST_REQUEST_BYTES = 1 << 16
+MAPPED_BYTES, LOOK_S = 8 << 20, 0.001
+"""How much of LLVM's file it may add to its memory, and how often it looks at that during a compile."""
 KEPT_KERNELS = 256
 """The code of the latest is left to the next translator, so a restart or a failover needs no LLVM."""
 
@@ -73,7 +80,6 @@ class CodeOrders:
 def main(queue: socket.socket, kept_fd: int) -> None:
     gc.freeze()  # A collection would copy the pages that it shares with the fork server.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     with suppress(OSError):
         Path("/proc/self/comm").write_text("tailrace-llvm")
     known: dict[Nest, bytes] = {}
@@ -98,6 +104,38 @@ def _serve(queue: socket.socket, known: dict[Nest, bytes]) -> None:
             waiting += [_Order(niceness, nest, socket.socket(fileno=number)) for number in descriptors]
         waiting.sort(key=lambda request: request.niceness)
         _, nest, answer = waiting.pop(0)
-        known[nest] = known.pop(nest, b"") or zlib.compress(object_code(nest), 1)
+        known[nest] = known.pop(nest, b"") or zlib.compress(_frugally(nest), 1)
         with answer, suppress(OSError):  # An executor that is paused or gone holds up no other.
             answer.sendall(known[nest], socket.MSG_DONTWAIT)
+
+
+def _frugally(nest: Nest) -> bytes:
+    """A compile would map 40 MB of LLVM's file, mostly pages beside those that it uses."""
+    is_done = threading.Event()
+
+    def release() -> None:
+        with open("/proc/self/statm", "rb", 0) as counters:
+
+            def mapped_bytes() -> int:
+                return mmap.PAGESIZE * int(os.pread(counters.fileno(), 128, 0).split()[2])
+
+            least_bytes = mapped_bytes()
+            while not is_done.wait(LOOK_S):
+                if mapped_bytes() > least_bytes + MAPPED_BYTES:
+                    release_library()
+
+    with suppress(RuntimeError):  # A site may allow no further thread.
+        threading.Thread(target=release).start()
+    try:
+        _load_library()
+        return object_code(nest)
+    finally:
+        is_done.set()
+
+
+@cache
+def _load_library() -> None:
+    """An import would load it too, but would keep the GIL meanwhile."""
+    spec = find_spec("llvmlite")
+    for path in Path(spec.origin).parent.glob("binding/libllvmlite.so") if spec and spec.origin else ():
+        ctypes.CDLL(None).dlopen(bytes(path), os.RTLD_NOW)

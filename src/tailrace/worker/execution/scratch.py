@@ -143,6 +143,11 @@ class Scratch:
             granted.append(link)
         return granted
 
+    def promised_bytes(self) -> int:
+        """What the executors hold, and what the loans with known peaks may add, there and in the store."""
+        peaks = (loan.size_bytes or 0 for loan in self._loans.values())
+        return sum(self._held_bytes.values()) + CLAIMED_PEAKS * sum(peaks)
+
     def _claims_before(self, link: Link, turns: Mapping[Link, StepTurn]) -> dict[Link, int]:
         if (own := turns.get(link)) is None:
             return {}
