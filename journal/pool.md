@@ -48,8 +48,40 @@ One fork server for all members' executors would save about 4 MB a member, but i
 
 ## At scale
 
-`benchmarks.scan --members 600 --steps 10`, with 64 at a time, did not end within 250 s in three runs on 32 quiet cores. Each had used about 3,340 CPU seconds by then, and it prints only at its end.
-So no figure at scale exists, and it is not known whether the scan was slow or stuck. The largest that has run to its end had 16 members. There an idle member took a tenth of a core, on a very busy machine.
+`benchmarks.scan --members 600 --steps 10` had not ended within 250 s in three runs on 32 quiet cores. Once it printed its progress, it proved slow and not stuck.
+The agent is one Python process, and it spent about 0.2 s on each member. `multiprocessing` polled every child at each start, the agent did so twenty times a second, and `psutil` read several files for each look at a process.
+
+| Change | What it gained, on four cores of a busy Zen 5, in one or two runs each |
+|---|---|
+| The agent forgets its children, and reads `/proc` itself | Its CPU for a member fell from 0.20 s to 0.14, together with the next change. The two were not timed apart. |
+| The scheduler is told how many workers come, and so does not wait 0.8 s for others | A first step alone took 1.1 to 1.2 s in place of 1.75 to 1.85. |
+| The fork server fills its C heap's holes | An idle member, which had grown to 172 MB, took 136. The holes were only 0.8 MB, but each costs a copy a whole page. |
+| It also sets up TLS once, and imports what members imported late | 129 MB. |
+
+With all of them, on the quiet host (32 older EPYC cores), 64 members at a time of 10 steps: after 30 s, 142 had ended in place of 64, and a first step took 5.1 s in place of 14.8.
+That is one run each, and the later one had its files in memory. On disk its progress was not captured, but its last members were starting after the same time.
+I had guessed that the disk was the limit, since a member of 10 steps makes about 400 calls of `fsync`.
+
+All those members had one length, so they kept starting in waves of 64. The benchmark's members now differ in pace, and the first wave is timed apart. One run of `python -m benchmarks.scan` at `ff43a9b3` on that host:
+
+| Figure | Measured | Goal |
+|---|---|---|
+| 1,000 members of 30 steps, 64 at a time | 330 s at about 72% of the cores; all 30,000 results right, and no skip | Met |
+| Launch to first `accepted`, alone | 1.57 s | Met: 2 s |
+| The same, beside 63 others | Median 2.5 s, 99th percentile 5.2 s; 8.1 s when 64 start at once | Missed |
+| An idle member's memory | 123 MB | Met: 150 MB |
+| An idle member's cores | 0.079 | Missed: 0.05 |
+| CPU for a member's whole life | 4.2 s in the pool, of which the agent has 0.19; 2.15 s in the simulation's own Python | |
+| The pool's own memory | 208 MB before, and 255 after | Unclear |
+| Files left, beside each member's description and report | 7, as after 9 members | Met |
+| `Pool.table` | 26 s | |
+
+A member waits for its analysis before its first step, so "no skip" holds only from then on.
+Of the 47 MB that the pool grew, 25 are the cache of TLS contexts, which stops at 1,024. The rest was not traced.
+An idle member's time is nearly all wake-ups: 0.015 cores in the scheduler, 0.024 and 0.018 in the workers, and 0.010 in the recorder.
+A running member's largest cost is its recorder, whose append of one number takes 40 to 47 ms, most of it in Zarr. That was left as it is.
+
+A launch that ends in the queue left a file for good. The planner now removes a member's launches when it leaves the plan, and a rank that was only paused writes its own again before it dials.
 
 ## Left out
 
@@ -64,5 +96,7 @@ The pool stops a member's cluster as soon as its results are recorded. A `watch`
 | Keep the cluster until every watcher has read it | Not built. A paused terminal would hold a place. |
 | Read only the recordings | Not built. It would serve no job without `keep`, and alerts would wait for the disk. |
 | Read the cluster, and then the rest from the recording | Chosen. A test pauses the watch until the member has ended, and each result is still printed once. |
+
+Without `keep` there is no recording, so the first option came back for such jobs, with a bound. Each watch keeps a file fresh that says which runs it has printed. A member waits for it for one lease at most.
 
 The dashboard does the same. A member with a cluster gets the ordinary monitor, and any other the ordinary reader of recordings, of which only the thinned series are kept. So a member's own page is the ordinary page under a longer path.
