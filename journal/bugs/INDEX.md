@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 28
+## Open: 29
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -34,6 +34,7 @@ This page is generated. [The README](README.md) explains it.
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops | partly fixed |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
+| [6981](6981-a-forfeited-state-counts-as-dropped.md) | After five faults, the simulator says that workers dropped the last copies of a forfeited state | promise | open |
 
 ## Limits: 11
 
