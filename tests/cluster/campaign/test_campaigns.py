@@ -327,9 +327,9 @@ def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_
         cluster.restart_scheduler()
         cluster.add_worker()
         with tailrace.Client(cluster.address) as client:
-            job = client.submit(recipe(), "edge", resume=tmp_path)
+            job = client.submit(recipe(), "again", resume=tmp_path)  # "edge" comes back by itself.
             job.latest()
-            assert notes(client, "edge")["pod"] == "goes on from its state after step 6"
+            assert notes(client, "again")["pod"] == "goes on from its state after step 6"
 
 
 def test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_noted(tmp_path):
