@@ -36,3 +36,7 @@ Reading found one unused method and one doubled error. The rest carries behaviou
 We profiled the simulator with 25 time averages, in legs 3 and 4 and in legs 35 and 36. All processes together took 1.2 s of CPU time for the fifth leg, and 1.5 s for the 34th, on a busy machine.
 The largest part of the difference is that each store decodes the 800 pipelines of the 32 retained legs for every amendment. Next, it looked at all their logs for each new result and each report, which it now does less.
 The scheduler's pruning of states, which walks the history for each analysis, comes third. The cure is to take ended programs out of the placement, which every reader and the failover would have to follow. It is not built.
+
+On real processes, with those 25 analyses recorded, two workers and four cores of a busy machine, we ran 48 legs once. From the ninth on, the median pause of each eight was 0.94, 0.90, 1.10, 1.04 and 1.02 s, and the worst 1.16 s.
+So the goal of under a second is missed once about 25 legs are retained. On two cores each and side by side, 16 legs paused for 1.2 s now and 3.1 s in 0.7.0, most of which is due to earlier changes.
+With a leg after every step, the recorder falls behind in both: it ended 27 s after the close now, and 14 s after it in 0.7.0, whose run had taken 30 s longer. Every row that we looked at was `ok`, and the last value right.
