@@ -44,6 +44,14 @@ An eighth of the target ran on four cores, with another pause on each of three s
 | 200 ms | 22 | 8 | 481 |
 
 So a rank now scales its pause by the largest blocks on its machine, which its primary tells it (`pause_after`). Even runs pause as before. The last result of an uneven one comes later.
+The whole target (`--steps 9 --warm 7`) then ran with this change alone, in turn with its parent, on a host that was short of CPU. Every answer was right.
+
+| ms | Parent | With the longer pause |
+|---|---|---|
+| Stall | Timed out, 81, 107 | 66, 64, 72 |
+| Alert | 98, 40 | 67, 114, 55 |
+| Last result | 2,362, 1,355 | 652, 1,312, 611 |
+
 A pause for the whole process would have suited only the benchmark. The slowest measured stall would have followed each outlier among thousands of ranks.
 
 ## Together

@@ -46,6 +46,8 @@ A vote that counts on an earlier step's buffer would need no slot. But a burst o
 
 It does not end bugs 127, 128 and 2964. Those concern failovers and invitations, which a standing vote leaves to Python. So the starvation detector stays too.
 
+`benchmarks.allreduce --rounds 18` ran once, on a host that was short of CPU. Its loss of 1.8%, with a standard error of 1.5, says nothing about the goal of 0.5%.
+
 ## Large pieces
 
 One rank of L took 9.5 ms in the native thread and 2.1 in Python, against 19.8 and 3.8 in 0.7.0, in one pair of runs. [The cheaper tag](cheap-tags.md) is in that, and is about a seventh of the thread's time. The rest is TCP.
