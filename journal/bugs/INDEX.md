@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 29
+## Open: 28
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -34,7 +34,6 @@ This page is generated. [The README](README.md) explains it.
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops | partly fixed |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
-| [6981](6981-a-forfeited-state-counts-as-dropped.md) | After five faults, the simulator says that workers dropped the last copies of a forfeited state | promise | open |
 
 ## Limits: 11
 
@@ -52,7 +51,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1190
+## Fixed: 1191
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1245,4 +1244,5 @@ This page is generated. [The README](README.md) explains it.
 | [6940](6940-half-voted-invitation-holds-a-leg.md) | An invitation across a redistribution holds the next leg up for good | stops | fixed |
 | [6960](6960-a-rank-ticks-while-its-mail-lies-unread.md) | A rank ticks while its mail lies unread | stops | fixed |
 | [6980](6980-one-slow-step-moves-work-for-ever.md) | One slow step after each move calls for the next move | stops | fixed |
+| [6981](6981-a-forfeited-state-counts-as-dropped.md) | After five faults, the simulator says that workers dropped the last copies of a forfeited state | promise | fixed |
 | [7020](7020-stopping-scheduler-warns-of-a-lost-link.md) | A scheduler that is being stopped warns that a worker has lost a link | promise | fixed |

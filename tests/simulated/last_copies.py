@@ -6,6 +6,7 @@ What is needed is taken from the schedulers and the coordinators, and never from
 from tailrace.bridge.state_machine import Rank
 from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.control import memory
+from tailrace.protocol.control.placement import FORFEIT
 from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.state_machine import Running
 
@@ -22,6 +23,8 @@ class LastCopies:
         """By pipeline: the furthest watermark of any coordinator."""
         self._witnesses = {}
         """By pipeline: the ids of the workers that have been its coordinators at that watermark."""
+        self._last_coordinators = {}
+        """By pipeline: the latest epoch in which it had its state, and the ids of its coordinators then."""
         cluster.check_exit = self._check_exit
 
     def follow(self, scheduler):
@@ -42,15 +45,29 @@ class LastCopies:
 
     def check(self, store):
         for pipeline, coordinator in store.pipelines.coordinators.items():
-            known, watermark = self._committed.get(pipeline), coordinator.committed
-            if watermark and (known is None or watermark.step > known.step):
-                self._committed[pipeline], self._witnesses[pipeline] = watermark, set()
-            if watermark and watermark.step == self._committed[pipeline].step:
-                coordinators = store.view.pipelines[pipeline].coordinators
-                self._witnesses[pipeline].update(store.view.workers[worker].id for worker in coordinators)
+            if coordinator.committed:
+                self._note_commit(store.view, pipeline, coordinator.committed)
         run, before = self._stores.get(store, ("", set()))
         self._stores[store] = (store.view.placement.run, held := set(store._replicas.items))
         self._check_gone(store, run, before - held, "dropped")
+
+    def _note_commit(self, view, pipeline, watermark):
+        known = self._committed.get(pipeline)
+        if known is None or watermark.step > known.step:
+            self._committed[pipeline], self._witnesses[pipeline] = watermark, set()
+        elif watermark.step < known.step:
+            return
+        coordinators = {view.workers[worker].id for worker in view.pipelines[pipeline].coordinators}
+        self._witnesses[pipeline] |= coordinators
+        epoch, last = self._last_coordinators.get(pipeline, (0, set()))
+        if watermark.state_version != FORFEIT:
+            if view.epoch >= epoch:
+                self._last_coordinators[pipeline] = view.epoch, coordinators
+        elif self._are_dead(last):  # Nobody knows what they have published, so the state is rightly given up.
+            self._committed[pipeline] = watermark
+
+    def _are_dead(self, workers):
+        return workers.isdisjoint(node.machine.member.id for node in self._cluster.workers if node.alive)
 
     def check_machines(self):
         """Call it once the cluster has recovered: no machine alone has something that is needed."""
@@ -115,9 +132,7 @@ class LastCopies:
         cursor = (self._cursors or {}).get(pipeline)
         if cursor and cursor.watermark.step >= self._committed[pipeline].step:
             return False
-        return self._witnesses[pipeline].isdisjoint(
-            node.machine.member.id for node in self._cluster.workers if node.alive
-        )
+        return self._are_dead(self._witnesses[pipeline])
 
     def _is_elsewhere(self, key, run, store):
         """A worker that has crashed in this epoch counts, since it may have confirmed its copy before."""
