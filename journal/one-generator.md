@@ -56,6 +56,11 @@ That is few. A seed took 6 to 33 s on a shared machine, and the 172 found what t
 The other failures were the judge's. It had to learn that a cancel drops a hung job's steps, that a job which is replaced before it starts has no results, that a close behind a cut is `unconfirmed`, and that a parent which nobody could tell also brings its own gaps.
 One check was weakened: a replacement may list skipped steps among its gaps, although the manual says that those are not listed.
 
+Later changes of timing showed two more errors of the judge, in seeds 3 and 12. Every value in them was right, and named what it lacked.
+In the first, a recipe was replaced before it had started in a new run. The run's first step so had no result, and was a gap, over which no lag may reach.
+In the second, a run rolled back to an unmarked step among skipped ones. The only state that knew of those skips had given way to later checkpoints, so the values listed them as left out.
+The judge now allows just those steps, and only for a restart whose state need not exist.
+
 ## What it leaves out
 
 It has no storms, tight memory, slow links, captures, steering or ranks that hold the GIL, and the invariants of ranks do not run in it. Its recorder saves states at random moments, and writes no rows.

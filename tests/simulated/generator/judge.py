@@ -6,7 +6,7 @@ A value with state lists the tokens of its steps. So each value must be the one 
 
 import re
 from collections import defaultdict
-from itertools import dropwhile
+from itertools import dropwhile, pairwise
 
 from tests.checker.judge import Violation
 from tests.simulated.generator.analyses import LAG, PLACES, TOKENS
@@ -223,11 +223,21 @@ class Analysis:
         counted = self._results_before(run, step, (*USED, "lost"))[:LAG]
         return self.name == "lagged" and any(got.status == "lost" for _, got in counted)
 
+    def _ends_gap(self, run, step):
+        """Whether a replacement has the run's first result here, and the run has begun earlier.
+
+        The steps before it have no results, so the values must name them as a gap. No lag reaches over one.
+        """
+        is_replaced = any(job.first_run == run.number + 1 for job in self.jobs[1:])
+        return (
+            is_replaced and run.first_step < self.sequences[run][0].step and not self.has_begun(run, step - 1)
+        )
+
     def _judge_lag(self, run, got):
         """A lag counts the steps that were used. It fills up again only where its state could not go on."""
         earlier = self._results_before(run, got.step, USED)
         depth = 0
-        if earlier and (earlier[0][0] is run or self._must_resume(run)):
+        if earlier and (earlier[0][0] is run or self._must_resume(run)) and not self._ends_gap(run, got.step):
             depth = self._lag_depth[earlier[0][0], earlier[0][1].step]
         self._lag_depth[run, got.step] = max(depth + 1, (LAG + 1) * (got.status == "ok"))
         if got.status == "warmup":
@@ -297,10 +307,28 @@ class Analysis:
             yield "continuous", got.step, f"it hides a gap at {sorted(lacking - named)}: {self._explain(got)}"
         # A replacement may also name the steps that were skipped while it took over.
         is_replaced = len(self.jobs) > len({job.day for job in self.jobs})
-        if named and not lacking and got.since == listed[0] and not is_replaced:
+        if (
+            named - self._unknown_steps(path, listed)
+            and not (lacking or is_replaced)
+            and got.since == listed[0]
+        ):
             yield "continuous", got.step, f"it names only steps that were not used: {self._explain(got)}"
         if not named.isdisjoint(listed):
             yield "continuous", got.step, f"it names a false gap: {self._explain(got)}"
+
+    def _unknown_steps(self, path, listed):
+        """The steps from a state's last up to a restart whose own state need not exist any more.
+
+        Only that state could have told the cluster that they were all skipped.
+        """
+        restarts = {run.first_step for run in path.values() if not self._must_resume(run)}
+        return {
+            step
+            for last, following in pairwise(listed)
+            for restart in restarts
+            if restart <= following
+            for step in range(last + 1, restart)
+        }
 
     def _says(self, run, got, pattern):
         """Whether this result's reason has the pattern, or that of a warm-up which led to it."""
