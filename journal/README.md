@@ -19,6 +19,8 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
 | [rank-costs.md](rank-costs.md) | What does a rank pay, once `put` no longer waits? |
 | [quiet-rank.md](quiet-rank.md) | How does a rank get through a step with one waking of Python? |
+| [put-in-c.md](put-in-c.md) | How does a put run without Python, and why had three stalls risen? |
+| [standing-votes.md](standing-votes.md) | How does a rank vote for steps that it has not been offered? |
 | [put-without-a-lock.md](put-without-a-lock.md) | A `put` without a lock |
 | [copy-and-survey.md](copy-and-survey.md) | Can an alert's survey share the copy's loop? |
 | [summaries.md](summaries.md) | What may a rank reduce, and how does an alert pass the transfer? |
@@ -45,9 +47,11 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [links.md](links.md) | How do pieces go out while the solver holds the GIL, and what does a link's end prove? |
 | [pump.md](pump.md) | Who reads a store's links, and what is left of its Python? |
 | [grants.md](grants.md) | How does a worker keep a full link's queue short, at no cost to a calm one? |
+| [grants-on-real-links.md](grants-on-real-links.md) | Do grants and quick suspicion hold on separate machines? |
 | [full-links.md](full-links.md) | How do small messages and commits get past bulk data on a full link? |
 | [lost-packets.md](lost-packets.md) | The cost of a lost packet |
 | [cheap-tags.md](cheap-tags.md) | Where does a tag go, and whose AES-GCM do native threads call? |
+| [short-digests.md](short-digests.md) | How cheap can a tag be without AVX-512, and what is the floor of receiving? |
 | [tags.md](tags.md) | Forged bytes, and what authenticating every link costs. **Partly superseded** by `cheap-tags.md`. |
 | [damage.md](damage.md) | Damaged bytes |
 | [late-messages.md](late-messages.md) | What may come late on an old link? |
@@ -60,6 +64,9 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [engines.md](engines.md) | Which analyses share a process, and what happens when that fails? |
 | [one-scan.md](one-scan.md) | How do several jobs read a piece once, and what does following its bytes gain? |
 | [compiled-kernels.md](compiled-kernels.md) | Should LLVM compile the kernels, and how do their bits stay the same anywhere? |
+| [translator.md](translator.md) | Where does LLVM run, so that no plan has to grow? |
+| [native-countdown.md](native-countdown.md) | How much of the Python for each rank and job can go, and which slow functions can join the scan? |
+| [the-stores-python.md](the-stores-python.md) | Where does a store's CPU time go, and why does the ranks' pause stay? |
 | [executors.md](executors.md) | What runs an analysis, and how is it kept from harming others? **Partly superseded** by `engines.md`. |
 | [task-batching.md](task-batching.md) | A task for each piece, or one batch for each worker? **Partly superseded** by `one-scan.md`. |
 | [kernels.md](kernels.md) | Tiled NumPy or native kernels? |
@@ -93,6 +100,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [intermediate-values.md](intermediate-values.md) | What must the plan count of a step's own values? |
 | [lean-budget.md](lean-budget.md) | How does the main job fit into half the memory? |
 | [priorities.md](priorities.md) | How does an ordinary user's worker give its core to the urgent analysis? |
+| [crowds.md](crowds.md) | What do a hundred small jobs cost, and why were equal workers called slow? |
 | [hung-or-long.md](hung-or-long.md) | Is a task hung, or only long? |
 | [stragglers.md](stragglers.md) | One rule for slow and hung workers |
 | [capacity.md](capacity.md) | How do ranks leave a slow worker, and why is a failover not local? |
@@ -114,6 +122,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [suspicion.md](suspicion.md) | Who is evicted when two processes cannot hear each other? |
 | [who-serves.md](who-serves.md) | Who serves, and how long a silence may last |
 | [pulses.md](pulses.md) | How is a silent fault noticed in 0.4 s, without evicting a busy worker? |
+| [excuses.md](excuses.md) | How is a busy worker told from a lost one? |
 | [cheap-installs.md](cheap-installs.md) | What does a new epoch leave alone? |
 | [leadership.md](leadership.md) | Who leads |
 | [ahead-of-the-log.md](ahead-of-the-log.md) | When an epoch may begin without its entry in the leadership log. |
@@ -124,6 +133,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [longest-silences.md](longest-silences.md) | Which faults silence an alert the longest? |
 | [retiring.md](retiring.md) | Retiring a worker, and stopping a cluster |
 | [sigterm.md](sigterm.md) | What happens when the analysis allocation ends? |
+| [cluster-replacement.md](cluster-replacement.md) | How do analyses outlast their cluster, or both holders of a state? |
 
 ## The scheduler and its jobs
 
@@ -137,6 +147,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [long-turns.md](long-turns.md) | Shorter turns of the scheduler |
 | [amendments.md](amendments.md) | How do jobs, even huge ones, come and go without disturbing the others? |
 | [serving-and-proposed.md](serving-and-proposed.md) | How does one record describe a job and its replacement, and what does an unchanged job or an old leg cost? |
+| [types-in-place-of-texts.md](types-in-place-of-texts.md) | How did legs, reasons and stored formats get types, and what do old legs still cost? |
 | [one-record-for-each-job.md](one-record-for-each-job.md) | How the programs of a job fit together, from leg to leg. **Partly superseded** by `serving-and-proposed.md`. |
 | [redistribution.md](redistribution.md) | Redistributing blocks in the middle of a run |
 | [traced-once.md](traced-once.md) | How does a job keep its meaning when the ranks redistribute? |
@@ -201,6 +212,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [fortran-arrays.md](fortran-arrays.md) | How do Fortran's axes appear to the analyst? |
 | [bundle.md](bundle.md) | A bundle for the start of C and Fortran ranks |
 | [adios2-engine.md](adios2-engine.md) | How does a code get in without a change of source? |
+| [engine-errors.md](engine-errors.md) | How can the ADIOS2 engine never cost a run? |
 | [engine-beat.md](engine-beat.md) | Which outputs are regular, if the engine does not guess? |
 | [engine-steps.md](engine-steps.md) | Which outputs of a code are steps? **Partly superseded** by `engine-beat.md`. |
 | [replay.md](replay.md) | How does saved output get into a cluster? |
