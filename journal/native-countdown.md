@@ -49,7 +49,7 @@ This is one step of 16 ranks in one runner, or of 64 small ones. Each pair of fi
 `x ** 1.5` later got a square root in place of a logarithm, which was not timed alone.
 
 **Whose `exp`?** Calling NumPy's loops from a program would keep their bits, but also their time, which is most of the whole, and their bits depend on the processor. Ours are within one unit in the last place for `exp` and `log`, and four for powers up to 8.
-They serve only under a sum or a variance, since `r == r.max()` must stay true somewhere. For the same reason a difference under a root or a logarithm keeps NumPy's functions: `(r - r.min()) ** 1.5` would else be NaN.
+They serve only under a sum or a variance, since `r == r.max()` must stay true somewhere. For the same reason a difference under a root or a logarithm keeps NumPy's functions: `(r - r.min()) ** 1.5` would else be NaN. [7100](bugs/7100-two-roundings-of-one-function.md) has the whole rule.
 
 ## What failed
 

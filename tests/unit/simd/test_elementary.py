@@ -87,3 +87,32 @@ def test_a_sum_keeps_its_bits_beside_a_maximum_of_the_same_exponential_which_has
     together = np.array(sim.values(np.stack([total, highest, lowest], axis=1)))
     np.testing.assert_array_equal(together[:, 0], sim.values(total))
     np.testing.assert_array_equal(together[:, 1], np.exp(steps).max(axis=2))
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        lambda r, least: np.log(r / least) ** 0.7,
+        lambda r, least: np.exp(-1 / (r - least)),
+        lambda r, least: np.exp(1e20 * (1 - r / least)),
+        lambda r, least: np.where(r / least - 1, 1.0, 0.0),
+        lambda r, least: (r / least - 1) / np.sqrt((r / least - 1) ** 2 + 1e-60),
+        lambda r, least: (r - least) * (r == least) * 1e30,
+    ],
+)
+def test_a_difference_that_numpy_makes_zero_stays_zero_where_that_matters(term):
+    steps = np.random.default_rng(0).normal(size=(2, 800, 2))
+    sim = Simulation({"x": steps})
+    with np.errstate(divide="ignore"):
+        found, right = (
+            term(r, r.min(axis=2, keepdims=True)).sum(axis=(1, 2))
+            for r in (np.hypot(sim["x"], 0.3), np.hypot(steps, 0.3))
+        )
+    np.testing.assert_allclose(sim.values(found), right, 1e-13)
+
+
+def test_a_sum_keeps_its_bits_beside_a_maximum_that_needs_the_same_sine():
+    x = (sim := Simulation({"x": np.random.default_rng(0).uniform(0, 1, (2, 800, 2))}))["x"]
+    total, highest = np.log(np.sin(x + 1) * np.exp(x)).sum(axis=2), np.sin(x + 1).max(axis=2)
+    together = np.array(sim.values(np.stack([total, highest], axis=1)))
+    np.testing.assert_array_equal(together[:, 0], sim.values(total))

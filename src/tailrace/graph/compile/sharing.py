@@ -18,7 +18,7 @@ from tailrace.graph.blockwise.calls import Searched
 from tailrace.graph.compile.stale_coordinates import fixed_axes
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import precision
-from tailrace.graph.ir.chaining import as_terms, is_summing
+from tailrace.graph.ir.chaining import has_quicker_terms, is_summing
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import Along, Derived, Kept, PackedSource, Reduction
 from tailrace.graph.ir.gather import Applied
@@ -141,11 +141,10 @@ def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
 
 
 def _slow_operations(reduction: Reduction) -> list[Elementwise]:
-    """A sum has quick functions of its own for some, whose bits a stored result would change."""
-    terms: dict[Expression, Expression] = {}
-    if is_summing(reduction.reducer):
-        as_terms(reduction.arguments[0], terms)
-    return [x for x in in_order(reduction.arguments[0]) if _is_slow(x) and x not in terms]
+    """A sum with quick functions of its own shares none, since a stored result could change its bits."""
+    if is_summing(reduction.reducer) and has_quicker_terms(reduction.arguments[0]):
+        return []
+    return [x for x in in_order(reduction.arguments[0]) if _is_slow(x)]
 
 
 def _is_slow(x: Elementwise) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 from math import prod
 from operator import is_not
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -42,8 +42,8 @@ _SYNONYMS: dict[Any, Any] = {np.fabs: np.absolute, np.positive: np.astype, sprea
 _FILLINGS = (np.zeros_like, False), (np.ones_like, True)
 _LIMITS: dict[str, Any] = {"a_min": np.maximum, "min": np.maximum, "a_max": np.minimum, "max": np.minimum}
 _CONTINUOUS = (np.add, np.subtract, np.multiply, np.divide, np.square, np.negative, np.absolute, np.where)
-_NEED_A_SIGN, _CANCELLING = (logarithm, real_power), (np.add, np.subtract)
-"""In `log(r - r.min())`, another rounding of `r` would give a negative number, and so a NaN."""
+_CANCELLING = (np.add, np.subtract, np.log)
+"""Their result can be 0 for one rounding of an operand, and of either sign for another."""
 _ELEMENTARY: dict[Any, Any] = {np.exp: exponential, np.log: logarithm, np.hypot: hypotenuse}
 _KINDS = "biufc"
 
@@ -72,19 +72,59 @@ def is_summing(reducer: Reducer | None) -> bool:
     return isinstance(reducer, Variance) or (isinstance(reducer, Fold) and reducer.ufunc is np.add)
 
 
-def as_terms(x: Any, done: dict[Expression, Expression]) -> Any:
+def as_terms(root: Expression) -> Expression:
     """For the terms of a sum: the same arithmetic, with a chain's own `abs(z) ** 2`, `exp`, `log` and so on.
 
     Those differ from NumPy in the last bit, so a comparison or any other function still gets NumPy's value.
     """
+    return cast(Expression, _quickened(root, _needed_exactly(root), {}))
+
+
+def has_quicker_terms(root: Expression) -> bool:
+    """Whether `as_terms` may change it, which then depends on all of its operations."""
+    return _quickened(root, set(), {}) is not root
+
+
+def _needed_exactly(root: Expression) -> set[Any]:
+    """The functions whose last bit could decide more than a term's last bit. They stay NumPy's throughout.
+
+    That holds behind a difference with a stored value, which NumPy has rounded, as in `r - r.min()`.
+    It also holds behind any difference that feeds a steep function, as in `log(r / r.min()) ** 0.7`.
+    """
+    behind: dict[Expression, set[Any]] = {}
+    cancelled: dict[Expression, set[Any]] = {}
+    needed: set[Any] = set()
+
+    def union(table: dict[Expression, set[Any]], operands: Sequence[Any]) -> set[Any]:
+        return {function for x in operands if isinstance(x, Elementwise) for function in table[x]}
+
+    for x in in_order(root):
+        cancelled[x] = union(behind if x.function in _CANCELLING else cancelled, x.operands)
+        behind[x] = union(behind, x.operands) | ({x.function} if _quicker(x)[0] is not x.function else set())
+        needed |= union(cancelled, _steep_operands(x))
+        is_stored = (isinstance(y, Selection) and not y.field.is_on_ranks for y in x.operands)
+        if x.function in _CANCELLING and any(is_stored):
+            needed |= cancelled[x]
+    return needed
+
+
+def _steep_operands(x: Elementwise) -> Sequence[Any]:
+    """Those in which a tiny change can make a large one in the result."""
+    if x.function is np.divide:
+        return x.operands[1:]
+    if x.function is np.where:
+        return x.operands[:1]
+    return () if x.function in _CONTINUOUS or (is_cast(x) and x.dtype.kind in "fc") else x.operands
+
+
+def _quickened(x: Any, exact: set[Any], done: dict[Expression, Expression]) -> Any:
     if not isinstance(x, Elementwise) or x.dtype.kind not in "fc":
         return x
     if x not in done:
-        function, operands = _quicker(x)
+        function, operands = (x.function, x.operands) if x.function in exact else _quicker(x)
         if function is x.function and function not in _CONTINUOUS and not is_cast(x):
             return x
-        if function not in _NEED_A_SIGN or not any(y.function in _CANCELLING for y in in_order(operands[0])):
-            operands = [as_terms(given, done) for given in operands]
+        operands = [_quickened(given, exact, done) for given in operands]
         is_same = function is x.function and not any(map(is_not, operands, x.operands))
         done[x] = x if is_same else Elementwise(function, operands, x.dtype)
     return done[x]

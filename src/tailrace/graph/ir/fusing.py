@@ -87,7 +87,7 @@ def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
 def _fused(root: Expression, reducer: Reducer | None) -> Expression:
     """The same values, with each stretch of plain arithmetic as one `Chain`."""
     done: dict[Expression, Expression] = {}
-    root = spelt_out(as_terms(root, {}) if is_summing(reducer) else root)
+    root = spelt_out(as_terms(root) if is_summing(reducer) else root)
     groups = _groups([*in_order(root)])
     for last, members in groups.items():
         function, operands = last.function, last.operands
