@@ -101,13 +101,14 @@ def parser() -> argparse.ArgumentParser:
     ranks.add_argument("--default-close", action="store_const", const=None, dest="close_timeout", default=30)
 
     analyst.add_argument("--job", default="checker", help="the job's name")
-    names = ["total", "carried", "rate", "alert", "modes", "pod", "slow", "whole", "listed", "edge"]
+    names = ["total", "carried", "rate", "alert", "modes", "pod", "slow", "whole", "summed", "listed", "edge"]
     analyst.add_argument(
         "--only",
         nargs="+",
         default=[],
         choices=names,
-        help="by default, all but the last four. The last two go together, with --extras",
+        help="by default, the first six. The ranks make `summed`, which goes alone and needs chunks of 2 MB. "
+        "The last two go together, with --extras",
     )
     analyst.add_argument("--status-period", type=float, default=0, help="also log the status this often")
     analyst.add_argument(

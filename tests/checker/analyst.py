@@ -185,6 +185,8 @@ def analyse(
             analyses["pod"] = tailrace.incremental_pca(sample, COMPONENTS, thin=(POD_THIN, 1))
         if "slow" in only:
             analyses["slow"] = total(slowed(phi))
+        if "summed" in only:
+            analyses["summed"] = accumulate(phi.sum(axis=(1, 2), dtype="float64").astype("int64"))
         if "listed" in only:
             sparse = sums.sparse(phi.shape[1])
             analyses["listed"] = running_sum(sparse["listed"], arrays)

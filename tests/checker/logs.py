@@ -16,6 +16,8 @@ EARLY_S = 0.5
 """By how much two machines' clocks may differ, with the time that a put takes to read its contract."""
 LINGER_S = 10.0
 """How long a job that was refused, or that ended with its run, may stay in a rank's contract."""
+SUM_BYTES = 8
+"""One rank's part of a sum in float64."""
 
 
 class Began(Struct, tag=True):
@@ -116,6 +118,9 @@ def load(directories: Iterable[Path]) -> tuple[Field, Record]:
         due = sum(_bytes_read(field, spec) for spec in sums.values())
         for log in record.ranks:
             log.contracted_bytes = int(due[log.rank])
+    if {reading.analysis for reading in readings} == {"summed"}:
+        for log in record.ranks:
+            log.contracted_bytes, log.sends_sum = SUM_BYTES, True
     for path in paths:
         for entry in entries(path) if path.name.startswith("visitor-") else ():
             _add_visit(record, field, entry.visit, sorted(path.parent.glob(f"read?-{entry.visit.name}.*")))
@@ -143,6 +148,8 @@ def _add_visit(record: Record, field: Field, visit: Visit, paths: list[Path]) ->
     record.readings += readings
     read = _bytes_read(field, visit.sum).tolist()
     for log in record.ranks:
+        if log.sends_sum and visit.sum.array == "phi" and read[log.rank]:
+            read[log.rank] = field.nbytes(log.rank)  # The sum may no longer pay, and then all elements go.
         # A slice of phi adds nothing on a rank where the lasting job reads all of it.
         if visit.sum.array == "psi" or log.contracted_bytes < field.nbytes(log.rank):
             for put in log.puts[: None if visit.last_step is None else visit.last_step + 1 : stride]:

@@ -39,6 +39,7 @@ def models_of(field: Field, visits: Iterable[Visit] = ()) -> dict[str, Model]:
     return extras | {
         "total": total,
         "slow": total,
+        "summed": total,
         "carried": _running_sum(field, carried(field.shape[0])),
         "rate": Rate(chunks),
         "alert": Alert(chunks),

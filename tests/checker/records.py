@@ -45,6 +45,8 @@ class RankLog(Struct):
     """What the lasting jobs read of this rank on every step, if that is constant."""
     visited_bytes: dict[int, int] = field(default_factory=dict)
     """By step, the most that passing jobs may add."""
+    sends_sum: bool = False
+    """Whether the lasting job needs only the sum of this rank's chunk."""
     may_send_summary_alone: bool = False
     """Whether an alert has the top priority to itself, and so may get steps that nothing else does."""
 

@@ -32,6 +32,7 @@ CHECKS = {
     "soak": f"{SOAK} --seconds 240",
     "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
+    "sums": f"{SOAK} --seconds 240 --ranks 6 --chunk-bytes 2000000 --heavy 2 --only summed --visitors 1",
     "tight-memory": f"{TIGHT} --least-memory 660",
     "tight-memory-spread": f"{TIGHT} --least-memory 660 --machines abcde",
     "planned-limit": "planned_limit {out} --seed {seed}",
