@@ -61,7 +61,7 @@ def record_of(received=FIELD.assembled, lost=None):
         RankLog(rank, [], Closed(STEPS - len(SKIPPED), len(SKIPPED), []), FIELD.nbytes(rank))
         for rank in range(FIELD.size)
     ]
-    readings = {name: Reading(name) for name in models_of(FIELD) if name != "slow"}
+    readings = {name: Reading(name) for name in models_of(FIELD) if name not in ("slow", "summed")}
     used = []
     for step in range(STEPS):
         verdict = "skipped" if step in SKIPPED else "accepted"
