@@ -335,7 +335,7 @@ class Bridge:
                         del copy
                     else:  # With nothing to send, the step may be accepted at once.
                         shell.call_with_lock(partial(machine.finish, receipt.step, timestamp, [], shift))
-                    self._copying, receipt.hurry = interrupted, shell.hurry
+                    self._copying, receipt.source = interrupted, shell
                     if wait or (wait is None and (session := machine.session) and session.assignment.small):
                         wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:

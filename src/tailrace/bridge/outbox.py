@@ -67,7 +67,7 @@ class OutboxEntry:
 
     @property
     def is_pending(self) -> bool:
-        return self.receipt is not None and self.receipt.status == "pending"
+        return self.receipt is not None and self.receipt.verdict == "pending"
 
     @property
     def size_bytes(self) -> int:

@@ -1,9 +1,8 @@
 """What `put` returns."""
 
 import threading
-from collections.abc import Callable
 from math import isnan
-from typing import Literal, TypeAlias
+from typing import Literal, Protocol, TypeAlias
 
 PutStatus: TypeAlias = Literal["accepted", "skipped", "pending"]
 FOREVER_S = 1e9
@@ -17,37 +16,59 @@ def limit_s(timeout: float | None) -> float | None:
     return None if timeout is None or timeout >= FOREVER_S else max(0.0, float(timeout))
 
 
+class VerdictSource(Protocol):
+    """What a pending receipt may ask of its rank. Neither call waits."""
+
+    def hurry(self, step: int) -> None:
+        """Asks for the quickest way to the step's verdict, which costs a second transfer."""
+
+    def poll(self) -> None:
+        """Asks for the verdicts that the worker holds back during a standing vote."""
+
+
 class Receipt:
     """One step on one rank. A pending status turns into the step's verdict in the background."""
 
-    __slots__ = ("_settled", "distinct_bytes", "hurry", "nbytes", "status", "step")
+    __slots__ = ("_settled", "_was_read", "distinct_bytes", "nbytes", "source", "step", "verdict")
 
     def __init__(self, step: int, status: PutStatus, nbytes: int = 0, distinct_bytes: int = 0) -> None:
         self.step = step
-        self.status = status
+        self.verdict = status
+        """The status, for the bridge's own use."""
         self.nbytes = nbytes
         """The bytes of elements and summaries that the step sends. 0 once it is known to be skipped."""
         self.distinct_bytes = distinct_bytes
         """The same without the second copies that some pipelines get, so just what the contracts ask for."""
-        self.hurry: Callable[[int], None] | None = None
-        """Asks for the quickest way to the step's verdict, which costs a second transfer."""
+        self.source: VerdictSource | None = None
+        self._was_read = False
         self._settled = threading.Lock()  # Held while pending: far cheaper than an Event.
         if status == "pending":
             self._settled.acquire()
 
+    @property
+    def status(self) -> PutStatus:
+        """A simulation that reads a pending one again is waiting for it to change."""
+        if self._was_read and (source := self.source) and self.verdict == "pending":
+            source.poll()
+        self._was_read = True
+        return self.verdict
+
     def wait(self, timeout: float | None = None) -> PutStatus:
         """The verdict, or "pending" if none came within `timeout` seconds."""
         timeout = limit_s(timeout)
-        if self.status == "pending" and self.hurry and timeout != 0:
-            self.hurry(self.step)
-        if self.status == "pending" and self._settled.acquire(timeout=-1 if timeout is None else timeout):
+        if self.verdict == "pending" and (source := self.source):
+            if timeout == 0:
+                source.poll()
+            else:
+                source.hurry(self.step)
+        if self.verdict == "pending" and self._settled.acquire(timeout=-1 if timeout is None else timeout):
             self._settled.release()
-        return self.status
+        return self.verdict
 
     def settle(self, status: PutStatus) -> None:
         if status == "skipped":
             self.nbytes = self.distinct_bytes = 0
-        self.status, self.hurry = status, None
+        self.verdict, self.source = status, None
         self._settled.release()
 
     def reopen(self) -> None:
@@ -55,4 +76,4 @@ class Receipt:
         self._settled.acquire()
 
     def __repr__(self) -> str:
-        return f"Receipt(step={self.step}, status={self.status!r}, nbytes={self.nbytes})"
+        return f"Receipt(step={self.step}, status={self.verdict!r}, nbytes={self.nbytes})"

@@ -130,6 +130,11 @@ class RankShell(Shell[Rank]):
             self.machine.outbox.awaited = step
             self.send_after(0)
 
+    def poll(self) -> None:
+        """Asks for the news, from a thread that may not wait for the lock."""
+        if (session := self.machine.session) and not session.wants_news:
+            self.call_with_lock(self.ask_for_news)
+
     def ask_for_news(self) -> None:
         """As in `Rank`. It needs the lock."""
         if self.machine.ask_for_news():
@@ -437,7 +442,7 @@ class RankShell(Shell[Rank]):
                 if habit := self._habits.get(reservation.cut):
                     rest.prepare(step, reservation, habit.orders, (MIN_QUIET_S, habit.pause_s))
                     if is_settled and (own := rest.ready(step, habit)):
-                        own.receipt.hurry = self.hurry
+                        own.receipt.source = self
                         ready.append(own)
         rest.begin(self._heartbeat, self._rest_alarm, self._tick_due)
         self._rest, self.shortcut.steps = rest, tuple(ready)

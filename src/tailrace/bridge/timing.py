@@ -82,7 +82,7 @@ class AcceptancePredictor:
             receipt, deadline = self._timed[0]
             if perf_counter() > deadline:
                 self._streak, self._late_streak = 0, self._late_streak + 1
-            elif receipt.status != "pending":
+            elif receipt.verdict != "pending":
                 self._streak, self._late_streak = self._streak + 1, 0
             else:
                 return

@@ -122,3 +122,18 @@ def test_the_shortcut_hides_no_mistake(bridges, client, arrays, error):
         bridge.put(arrays, wait=False)
     with pytest.raises(ValueError, match="step=2"):
         bridge.put({"x": np.ones(SHAPE)}, wait=False)
+
+
+@pytest.mark.parametrize("poll", [lambda receipt: receipt.status, lambda receipt: receipt.wait(0)])
+def test_polling_a_receipt_asks_for_the_verdicts_that_are_held_back(bridges, client, monkeypatch, poll):
+    client.submit({"whole": client.array("x", timeout=PATIENCE_S) + 0})
+    for bridge in bridges:
+        assert bridge.wait_for_analysis(PATIENCE_S)
+    machine, asked = bridges[0]._machine, []
+    receipt, ask = bridges[0].put({"x": np.ones(SHAPE)}, wait=False), machine.ask_for_news
+    monkeypatch.setattr(machine, "ask_for_news", lambda: asked.append(True) or ask())
+    assert receipt.status == "pending" and not asked  # One look is no polling.
+    machine.session.wants_news = False  # It may still be set from `wait_for_analysis`.
+    poll(receipt)
+    eventually(lambda: asked)
+    bridges[1].put({"x": np.ones(SHAPE)}, wait=False)
