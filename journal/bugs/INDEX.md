@@ -1249,3 +1249,4 @@ This page is generated. [The README](README.md) explains it.
 | [7080](7080-polling-a-receipt-takes-five-seconds.md) | Polling a receipt takes five seconds | promise | fixed |
 | [7100](7100-two-roundings-of-one-function.md) | A sum is NaN or infinite where NumPy's and 0.7.0's are finite | wrong | fixed |
 | [7101](7101-shared-sine-changes-a-sum.md) | Another reduction changes the last bits of a sum | promise | fixed |
+| [7180](7180-pickled-particles-do-not-load.md) | A `Particles` that 0.7.0 has pickled no longer loads | promise | fixed |

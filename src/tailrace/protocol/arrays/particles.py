@@ -28,6 +28,10 @@ class ColumnSpec(Struct, frozen=True, order=True, array_like=True):
     unit: str | None = None
 
 
+Column = ColumnSpec
+"""The name under which a `Particles` that 0.7.0 has pickled, as in a solver's checkpoint, looks for it."""
+
+
 class Comparison(Struct, frozen=True, order=True, array_like=True):
     """A comparison of a column with a number. The number keeps its type, which decides how NumPy rounds."""
 
