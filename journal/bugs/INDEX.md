@@ -51,7 +51,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1194
+## Fixed: 1196
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1246,6 +1246,7 @@ This page is generated. [The README](README.md) explains it.
 | [6980](6980-one-slow-step-moves-work-for-ever.md) | One slow step after each move calls for the next move | stops | fixed |
 | [6981](6981-a-forfeited-state-counts-as-dropped.md) | After five faults, the simulator says that workers dropped the last copies of a forfeited state | promise | fixed |
 | [7020](7020-stopping-scheduler-warns-of-a-lost-link.md) | A scheduler that is being stopped warns that a worker has lost a link | promise | fixed |
+| [7060](7060-an-invited-recipe-holds-a-leg.md) | A recipe that cannot start holds the next leg up for 30 s | promise | fixed |
 | [7080](7080-polling-a-receipt-takes-five-seconds.md) | Polling a receipt takes five seconds | promise | fixed |
 | [7100](7100-two-roundings-of-one-function.md) | A sum is NaN or infinite where NumPy's and 0.7.0's are finite | wrong | fixed |
 | [7101](7101-shared-sine-changes-a-sum.md) | Another reduction changes the last bits of a sum | promise | fixed |

@@ -205,3 +205,22 @@ def test_a_worker_that_was_cut_off_through_a_redistribution_costs_no_step_when_i
     run.end(killed=False)
     assert world.run(60, lambda: all(job.is_over for job in story.placement.jobs))
     story.check(run, last_step=run.position - 1)
+
+
+def test_a_leg_does_not_wait_for_a_recipe_that_could_start_only_with_the_ranks_votes():
+    """The recipe is ready only once the ranks have redistributed, and they vote no more in the old leg."""
+    story = Redistributions(0)
+    world, registry = story.world, story.cluster.scheduler.machine.registry
+    world.compile_s = SimpleNamespace(get=lambda *_: 5)
+    story.propose(Edition())
+    run = MovingRun(world, "run", 0, 0.1, edges=[0, 6, LENGTH])
+    story.submit_dict(100_000, priority=-1)
+    story._put(run, 8, waits=False)
+    run.redistribute([0, 3, LENGTH])
+    assert world.run(30, lambda: registry.running("edge"))
+    assert world.run(3, lambda: registry.run.earlier_legs)
+    story._put(run, 2, waits=True)
+    (job,) = registry.running("edge")
+    run.end(killed=False)
+    assert world.run(30, lambda: not registry.unfinished())
+    assert [(got.step, got.status) for got in story.results("total", [job])] == [(8, "ok"), (9, "ok")]

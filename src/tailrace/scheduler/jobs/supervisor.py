@@ -245,11 +245,15 @@ class Supervisor:
         """Whether the present leg should last until a recipe has started in it. That holds up no higher job.
 
         It does not wait for a stream's readers, which may read on only once the next leg has begun.
+        Nor does it wait for a job that is invited, since ranks that have redistributed vote no more.
         """
         registry, admission = self._registry, self._registry.admission
         own = registry.own_jobs()
         highest = max((job.priority for job in own if registry.has_started(job)), default=-inf)
-        unready = Counter(admission.newcomers.unready(admission.run_state, own))
+        uninvited = [
+            job for job in own if not any(admission.run_state.offered_to(n.id) for n in job.pipelines)
+        ]
+        unready = Counter(admission.newcomers.unready(admission.run_state, uninvited))
         latest = filter(None, (record.latest for record in self._table.records.values()))
         unready -= Counter(stream.priority for stream in latest if dicts.is_unread(registry, stream))
         return self._may_wait(ticks) and any(priority >= highest for priority in unready)
