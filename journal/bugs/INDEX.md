@@ -51,7 +51,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1196
+## Fixed: 1199
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1250,4 +1250,7 @@ This page is generated. [The README](README.md) explains it.
 | [7080](7080-polling-a-receipt-takes-five-seconds.md) | Polling a receipt takes five seconds | promise | fixed |
 | [7100](7100-two-roundings-of-one-function.md) | A sum is NaN or infinite where NumPy's and 0.7.0's are finite | wrong | fixed |
 | [7101](7101-shared-sine-changes-a-sum.md) | Another reduction changes the last bits of a sum | promise | fixed |
+| [7120](7120-alert-of-a-new-run-is-not-told.md) | An alert that fires or fails from a new run's first step is not told, if it did so as the last run ended | promise | fixed |
+| [7121](7121-notify-exits-0-after-a-refusal.md) | `submit --notify` without `--keep` exits with 0 after a run for which its recipe was refused | promise | fixed |
+| [7122](7122-cluster-is-lost-untold.md) | `--notify` says nothing of a run whose cluster is replaced, given up or stopped with its pool | promise | fixed |
 | [7180](7180-pickled-particles-do-not-load.md) | A `Particles` that 0.7.0 has pickled no longer loads | promise | fixed |

@@ -10,6 +10,7 @@ from tailrace.analyses.values import alerts_in
 from tailrace.cli.json_lines import to_json
 from tailrace.cli.text import note
 from tailrace.client import Result
+from tailrace.protocol.state import legs
 
 COMMANDS_AT_ONCE = 8
 
@@ -19,7 +20,7 @@ class Firings:
 
     def __init__(self) -> None:
         self._firing: dict[str, dict[Hashable, tuple[int, set[tuple[Any, ...]]]]] = {}
-        """The latest step with a value, and what fired on it, by analysis and job.
+        """The latest step with a value, and what fired on it, by analysis, and by job and run.
 
         A replaced job's last results may come among its successor's first.
         """
@@ -32,10 +33,11 @@ class Firings:
         if result.status != "ok":
             return False
         firing = {path for path, alert in alerts_in(result.value).items() if alert.fired}
-        by_job = self._firing.setdefault(analysis, {})
-        # A replacement goes on from the old job's alerts only if those are known for the step before.
-        inherited = next((seen for seen in by_job.values() if seen[0] == result.step - 1), (0, set()))
-        before, by_job[source] = by_job.get(source, inherited)[1], (result.step, firing)
+        latest, series = self._firing.setdefault(analysis, {}), (source, legs.whole_run(result.run))
+        # A replacement or a restart goes on from earlier alerts only if those are known for the step before.
+        earlier = (seen for seen in reversed(latest.values()) if seen[0] == result.step - 1)
+        _, before = latest.get(series) or next(earlier, (0, set()))
+        latest[series] = result.step, firing
         return bool(firing - before)
 
 

@@ -124,6 +124,8 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
             watch.see(event := shell.next_event())
             if isinstance(event, events.Began):
                 latest_run = str(event.run)
+            elif isinstance(event, events.Restored) and output.notifier and latest_run:
+                output.notifier.see_loss("a new cluster has taken its place", legs.whole_run(latest_run))
             elif not (event or feed.sections):
                 output.finished_run = latest_run
     if output.notifier and not output.member and client.directory.caller.has_ended:

@@ -38,19 +38,20 @@ class PoolWatch:
         self._file = self._pool.watchers_folder / f"{secrets.token_hex(8)}.json"
         self._announced: PoolWatcher | None = None
         self._renewed_at = 0.0
+        self._earlier_stop = read(self._pool.stop_file, str)
 
     def print_results(self, name: str, start: int | None) -> None:
         """Ends when the job is cancelled or the pool is stopped."""
         raise_file_limit()
         (pool := self._pool).require()
-        earlier_stop, job = read(pool.stop_file, str), pool.jobs().get(name)
+        job = pool.jobs().get(name)
         if job and job.is_cancelled:
             raise ValueError(f"job {name!r} is cancelled")
         self._announce(name)
         note(f"Waiting for {'results of job' if job else 'a job named'} {name!r}")
         earlier_clusters = {seat.cluster for seat in pool.plan().seats.values() if job}
         threads: dict[str, threading.Thread] = {}
-        while not self._errors and read(pool.stop_file, str) == earlier_stop:
+        while not (self._errors or self._is_stopped()):
             if (job := job or pool.jobs().get(name)) and pool.jobs().get(name) != job:
                 break
             self._seats = {seat.cluster: key for key, seat in pool.plan().seats.items()}
@@ -73,6 +74,9 @@ class PoolWatch:
             raise self._errors[0]
         if failures := sum(self._failed_commands):
             raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
+
+    def _is_stopped(self) -> bool:
+        return read(self._pool.stop_file, str) != self._earlier_stop
 
     def _announce(self, job: str) -> None:
         """A member whose results are only in memory keeps its cluster until this says that they are read."""
@@ -99,6 +103,8 @@ class PoolWatch:
                         self._print_rest(job, legs.whole_run(run.id), output, max(0, start or 0))
                     if notifier and run.state != "running":
                         notifier.see_end(legs.whole_run(run.id), run.end_reason)
+                if notifier and self._is_stopped():
+                    notifier.see_loss("the pool was stopped before the run was seen to end")
             if failures := output.finish():
                 self._failed_commands.append(failures)
         except Exception as error:

@@ -99,9 +99,18 @@ def test_each_end_is_told_once_even_if_no_status_showed_its_run(notices):
     notices.see_status(status("old", state="ended"), job(), {"older": died}, 0)
     notices.see_status(status("c", state="ended"), job(), {"old": closed, "a": died, "b": closed}, 1)
     notices.see_status(status("c", state="ended"), job(), {"a": died, "b": closed, "c": closed}, 2)
-    notices.see_stop(3)
+    notices.see_loss("it was stopped", 3)
     events = [(notice["event"], notice["run"], notice["reason"]) for notice in notices.take(math.inf)]
     assert events == [("aborted", "a", "it died"), ("closed", "b", ""), ("closed", "c", "")]
+
+
+@pytest.mark.parametrize("silent_s", [1, 20])
+def test_a_run_that_ends_with_its_cluster_is_told_once_however_soon_the_next_comes(notices, silent_s):
+    notices.see_status(status("a"), job(), {}, 0)
+    notices.see_silence("no scheduler", silent_s)
+    notices.see_status(status("b"), job(), {}, silent_s + 1)
+    notices.see_loss("it was replaced", silent_s + 2, "a")
+    assert [(notice["event"], notice["run"]) for notice in notices.take(math.inf)] == [("cluster-lost", "a")]
 
 
 def test_a_duration_has_a_unit_or_is_in_seconds():

@@ -40,11 +40,14 @@ class Notices:
         self._earlier_runs: set[str] = set()
         self._run = ""
         self._step, self._stepped_at, self._served_at = -1, now, now
-        self._conditions: set[tuple[NoticeKind, str]] = set()
-        """The lasting troubles of the latest status, each with its analysis. Only a new one is told."""
+        self._conditions: set[tuple[NoticeKind, str, str]] = set()
+        """The lasting troubles of the latest status, with their runs and analyses. Only a new one is told."""
+        self._lost_run = ""
+        """The latest run whose cluster was said to be lost, unless that cluster has served it since."""
         self._is_alert: dict[str, bool] = {}
         """An analysis counts as an alert until it has had a value, since it may fail from the start."""
-        self._misses: Counter[str] = Counter()
+        self._misses: Counter[tuple[str, str]] = Counter()
+        """By run and analysis: how many of the latest steps have had no value."""
         self._quiet: dict[tuple[NoticeKind, str, str], _QuietTime] = {}
         self._due: list[Notice] = []
 
@@ -56,8 +59,9 @@ class Notices:
             self._is_alert[analysis] = self._is_alert.get(analysis, False) or bool(alerts_in(result.value))
         if has_fired:
             self._tell("fired", run, now, "", value=result.value, **details)
-        self._misses[analysis] = 0 if result.status in ("ok", "warmup") else self._misses[analysis] + 1
-        if self._misses[analysis] == BLIND_STEPS and self._is_alert.get(analysis, True):
+        misses = 0 if result.status in ("ok", "warmup") else self._misses[run, analysis] + 1
+        self._misses[run, analysis] = misses
+        if misses == BLIND_STEPS and self._is_alert.get(analysis, True):
             self._tell("blind", run, now, f"{result.status}: {result.reason}", **details)
 
     def see_status(
@@ -78,6 +82,8 @@ class Notices:
         if run and (present, run.step) != (self._run, self._step):
             self._run, self._step, self._stepped_at = present, run.step, now
         self._served_at = now
+        if present == self._lost_run:
+            self._lost_run = ""
         self._note(self._troubles(status, run, job, now) if run and run.state == "running" else {}, now)
 
     def see_end(self, run: str, reason: EndReason, now: float) -> None:
@@ -91,9 +97,11 @@ class Notices:
         if now - self._served_at >= SILENT_S:
             self._note({("cluster-lost", ""): reason}, now)
 
-    def see_stop(self, now: float) -> None:
-        if self._run and self._run not in self.endings and self._run not in self._earlier_runs:
-            self._note({("cluster-lost", ""): "the cluster was stopped before the run was seen to end"}, now)
+    def see_loss(self, reason: str, now: float, run: str = "") -> None:
+        """Nothing more will be heard of this run, or else of the latest. That is news unless it has ended."""
+        run = run or self._run
+        if run and run not in (self._lost_run, *self.endings, *self._earlier_runs):
+            self._tell("cluster-lost", run, now, reason)
 
     def take(self, now: float) -> list[Notice]:
         """Returns what is to be told now. A time of infinity gives every summary that is still owed."""
@@ -124,13 +132,15 @@ class Notices:
 
     def _note(self, troubles: Mapping[tuple[NoticeKind, str], str], now: float) -> None:
         for (kind, analysis), reason in troubles.items():
-            if (kind, analysis) not in self._conditions:
+            if (kind, self._run, analysis) not in self._conditions:
                 self._tell(kind, self._run, now, reason, **({"analysis": analysis} if analysis else {}))
-        self._conditions = set(troubles)
+        self._conditions = {(kind, self._run, analysis) for kind, analysis in troubles}
 
     def _tell(self, kind: NoticeKind, run: str, now: float, reason: str, **details: Any) -> None:
         """Each alert's firing is news by itself, whereas one cause often blinds them all."""
         notice = {"event": kind, "job": self._job, "run": run, "reason": reason, "repeats": 0} | details
+        if kind == "cluster-lost":
+            self._lost_run = run
         key = kind, run, details["analysis"] if kind == "fired" else ""
         if quiet := self._quiet.get(key):
             quiet.repeats, quiet.latest = quiet.repeats + 1, notice

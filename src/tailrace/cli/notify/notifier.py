@@ -15,6 +15,7 @@ from tailrace.cli.notify.notices import SILENT_S, Notice, Notices
 from tailrace.cli.text import note
 from tailrace.client import Client, Result
 from tailrace.client.feed import listings
+from tailrace.client.feed.listings import Listing, RunRefusal
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.endings import EndReason
@@ -52,11 +53,12 @@ class Notifier:
         self._thread.start()
         return self
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         """It leaves a command running that takes longer than a lost cluster may be silent."""
         self._is_leaving.set()
         self._thread.join()
-        self.look()
+        if (silence := self.look()) and isinstance(error, Exception):  # The command has given up on it.
+            self.see_loss(silence)
         self._resources.close()
         self._send(self._notices.take(math.inf))
         deadline = time.monotonic() + SILENT_S
@@ -71,6 +73,14 @@ class Notifier:
         with self._lock:
             return [*self._notices.endings.values()]
 
+    @property
+    def refusal(self) -> RunRefusal | None:
+        """Why the job has served nothing of its latest run, if it was refused and that run's end was told."""
+        for listing in self._versions_in(self._client.directory.placement)[-1:] if self._client else ():
+            if (refusal := listing.refusal) and not listing.programs_in(refusal.run):
+                return refusal if refusal.run.whole_run in self._notices.endings else None
+        return None
+
     def see_result(self, analysis: str, result: Result, has_fired: bool) -> None:
         self._see(lambda now: self._notices.see_result(analysis, result, has_fired, now))
 
@@ -81,7 +91,10 @@ class Notifier:
         """Takes the last placement of a cluster that was stopped, perhaps a moment after the run's end."""
         for run, reason in self._endings_in(placement).items():
             self.see_end(run, reason)
-        self._see(self._notices.see_stop)
+        self.see_loss("the cluster was stopped before the run was seen to end")
+
+    def see_loss(self, reason: str, run: str = "") -> None:
+        self._see(lambda now: self._notices.see_loss(reason, now, run))
 
     def _see(self, tell: Callable[[float], None]) -> None:
         with self._lock:
@@ -92,20 +105,25 @@ class Notifier:
         while not self._is_leaving.wait(LOOK_S):
             self.look()
 
-    def look(self) -> None:
+    def look(self) -> str:
+        """Returns why the cluster has given no status, if it has not."""
         try:
             self._client = self._client or self._resources.enter_context(Client(self._address, LOOK_S))
             status = self._client.status()
         except ClusterError as error:
             reason = str(error)
             self._see(lambda now: self._notices.see_silence(reason, now))
-            return
+            return reason
         self.job_status = job = latest_jobs(status).get(self._job)
         earlier = self._endings_in(self._client.directory.placement)
         self._see(lambda now: self._notices.see_status(status, job, earlier, now))
+        return ""
+
+    def _versions_in(self, placement: Placement) -> list[Listing]:
+        return [listing for listing in listings.submitted(placement) if listing.name == self._job]
 
     def _endings_in(self, placement: Placement) -> dict[str, EndReason]:
-        versions = (listing for listing in listings.submitted(placement) if listing.name == self._job)
+        versions = self._versions_in(placement)
         return {run: reason for listing in versions for run, reason in listing.run_endings.items()}
 
     def _send(self, notices: list[Notice]) -> None:

@@ -47,9 +47,11 @@ class SilentWatch(threading.Thread):
         return True
 
     def stay(self, until: Until) -> None:
-        """Returns or raises when a recorder would."""
+        """Returns or raises when a recorder would, except that a refusal counts only once its run is over."""
         while self.is_alive():
             reasons = self._notifier.endings if until != "cancelled" else []
+            if reasons and (refusal := self._notifier.refusal):
+                raise refusal.error(self._job)
             if NO_REASON in reasons or (reasons and until == "stopped"):
                 return
             if reasons and until == "ended":
