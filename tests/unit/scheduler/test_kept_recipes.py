@@ -56,3 +56,16 @@ def test_only_living_recipes_are_kept_and_nothing_of_their_programs():
     ]
     left = JobVersion(2, "edge", 5, saved="/kept", recorded=[2], line=1)
     assert JobRecord("edge", versions).for_next_cluster() == JobRecord("edge", [left])
+
+
+@pytest.mark.parametrize("mode", [0o620, 0o602, "another owner's"])
+def test_a_file_that_another_user_may_have_written_is_left_out_with_a_warning(files, tmp_path, caplog, mode):
+    files(1).keep(kept("first"))
+    (path,) = tmp_path.glob("*/*")
+    path.chmod(0o644)
+    assert files(2).read() == kept("first")
+    if isinstance(mode, int):
+        path.chmod(mode)
+    with mock.patch("os.getuid", return_value=path.stat().st_uid + isinstance(mode, str)):
+        assert files(2).read() == KeptRecipes()
+    assert "submit them again: another user may have written them" in caplog.text

@@ -8,6 +8,7 @@ Every call here may block for as long as the file system stalls.
 
 import logging
 import os
+import stat
 import tempfile
 from collections.abc import Mapping
 from contextlib import suppress
@@ -60,6 +61,9 @@ class RecipeFiles:
                     heading = msgspec.json.decode(file.readline(), type=_Heading)
                     if heading.cluster != self._cluster:
                         break
+                    found = os.fstat(file.fileno())
+                    if found.st_uid != os.getuid() or found.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+                        raise ValueError("another user may have written them, and they would run as code")
                     if heading.release != __version__:
                         raise ValueError(f"Tailrace {heading.release} has written them")
                     records = msgspec.msgpack.decode(file.read(heading.records_bytes), type=list[JobRecord])
