@@ -51,7 +51,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1199
+## Fixed: 1201
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1253,4 +1253,6 @@ This page is generated. [The README](README.md) explains it.
 | [7120](7120-alert-of-a-new-run-is-not-told.md) | An alert that fires or fails from a new run's first step is not told, if it did so as the last run ended | promise | fixed |
 | [7121](7121-notify-exits-0-after-a-refusal.md) | `submit --notify` without `--keep` exits with 0 after a run for which its recipe was refused | promise | fixed |
 | [7122](7122-cluster-is-lost-untold.md) | `--notify` says nothing of a run whose cluster is replaced, given up or stopped with its pool | promise | fixed |
+| [7140](7140-others-may-write-the-kept-recipes.md) | A new cluster runs kept recipes that another user may have written | hole | fixed |
+| [7141](7141-recorder-outlives-a-run-on-a-new-cluster.md) | A recorder never ends if the simulation closes just as its cluster is replaced | stops | fixed |
 | [7180](7180-pickled-particles-do-not-load.md) | A `Particles` that 0.7.0 has pickled no longer loads | promise | fixed |

@@ -343,3 +343,26 @@ def test_a_batch_script_repeats_its_submit_after_the_recorder_was_killed_too(
     last = check_rows(kept)
     assert (last.since, last.value[0, saved], last.step) == (0, 1, simulation.steps("accepted")[-1])
     assert tailrace.open_results(kept)["counts"].status.sel(step=first.step) == "ok"
+
+
+def test_a_recorder_ends_with_a_simulation_that_closes_before_the_new_cluster_has_compiled_its_recipe(
+    stack, path, tmp_path, monkeypatch
+):
+    (tmp_path / "edge.py").write_text(
+        "import os, time\n"
+        "def analyses(arrays):\n"
+        "    time.sleep(float(os.environ.get('COMPILING_S', 0)))\n"
+        "    return {'at': arrays['u'].sum(axis=1)}\n"
+    )
+    kept, cluster = tmp_path / "kept", stack.enter_context(Allocation(path, workers=1))
+    recorder = stack.enter_context(Command("submit", path, tmp_path / "edge.py", "--keep", kept))
+    recorder.line("Recording job")
+    with Simulation(path) as simulation:
+        eventually(lambda: simulation.steps("accepted") and has_recipes(path))
+        cluster.kill()
+        monkeypatch.setenv("COMPILING_S", "3600")
+        stack.enter_context(Allocation(path, workers=1))
+        with tailrace.Client(path) as client:
+            eventually(lambda: client.status().run)
+    eventually(lambda: recorder.process.poll() is not None, "the recorder to end")
+    assert recorder.wait() == 0

@@ -142,6 +142,8 @@ class Keeper:
         self._programs: dict[int, JobEntry] = {}
         """Their programs, as far as the cluster retains them."""
         self._campaign = recipes[-1].present_listing()
+        self._began_in = self._campaign.restored_in
+        """The job has a later epoch there once the command has followed it to a new cluster."""
         self._placement, self._heard_at = self._directory.placement, time.monotonic()
         self._stopped = Event()
         self._confirmer = Confirmer(self._directory, self._positions)
@@ -491,6 +493,10 @@ class Keeper:
             if recipe.id not in self._earlier
             for run, refused in recipe.compiled_runs.items()
         }
+        # A simulation may end on a new cluster before the recipe has been compiled there.
+        present, uncompiled = self._progress.run, NO_LEG
+        if campaign.restored_in > self._began_in and present and present.whole_run not in latest_legs:
+            latest_legs[present.whole_run] = (uncompiled := present, None)
         for run, refused in latest_legs.values():
             jobs = [job for recipe in self._recipes for job in recipe.programs_in(run)]
             if refused:  # A refusal for one leg's blocks ends nothing.
@@ -498,7 +504,8 @@ class Keeper:
                 if not jobs and run not in self._over and until != "cancelled" and self._is_final(refused):
                     return self._is_recorded(run), refusal
                 self._say(f"{refusal}. The command goes on.")
-            if run in self._over or until == "cancelled" or not jobs or not self._progress.has_ended(run):
+            is_followed = run not in self._over and (jobs or run == uncompiled)
+            if not is_followed or until == "cancelled" or not self._progress.has_ended(run):
                 continue
             reason = next((job.aborted for job in jobs if job.aborted), self._progress.why_aborted(run))
             if not all(job.is_over for job in jobs):
@@ -531,7 +538,7 @@ class Keeper:
     def _is_recorded(self, last_run: Leg | None) -> bool:
         """Whether all results and captures are on disk, up to the end of that run."""
         runs = [run for recipe in self._recipes for run in recipe.compiled_runs]
-        later = set(runs[runs.index(last_run) :]) - {last_run} if last_run else set()
+        later = set(runs[runs.index(last_run) :]) - {last_run} if last_run and last_run in runs else set()
         own = [follower for follower in self._followers if follower.leg_of_job not in later]
         for run in {follower.leg_of_job for follower in own}:
             self._name_stalled(run)
