@@ -18,6 +18,7 @@ from tests.simulated.borders import NEVER_S, Borders, alert, sums
 from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected, recipe
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
+from tests.simulated.world import both_ways
 
 
 def begun(slots=8):
@@ -245,6 +246,37 @@ def test_ranks_that_wait_only_from_their_second_step_on_still_wait_for_the_highe
     story.world.run(3)
     story.finish(story.run)
     assert [got.status for _, got, _ in story.followed("alert", "peak")] == ["skipped"] + ["ok"] * 3
+
+
+@pytest.mark.parametrize("loses_scheduler", [False, True])
+def test_a_late_alert_skips_no_accepted_step_once_it_runs_though_the_ranks_are_cut_off(loses_scheduler):
+    """The lower job was promised many steps while the ranks were fast, and the alert begins as they slow."""
+    story = Borders(2)
+    world, top = story.world, story.submit(alert, "alert", priority=1, compile_s=3)
+    story.submit(sums)
+    run = story.run = MovingRun(world, "run", 0, 0.1, edges=[0, LENGTH], slots=64)
+    if loses_scheduler:  # In a later leg, its successor begins to wait for the alert again.
+        put(story, 2)
+        world.compile_s[top] = 40
+        run.redistribute()
+        world.run(29)
+        put(story, 100, waits=False)
+        world.kill(story.cluster.scheduler)
+        story.cluster.restart_scheduler()
+        world.run(2)
+    while not any(job.priority and story._run_state.has_started(job) for job in story.placement.fed()):
+        put(story, 1, waits=False)
+    began, run.period_s = run.position, 0.7
+    put(story, 8, waits=False)
+    cuts, run.period_s = both_ways(run.nodes, set(world.nodes.values()) - set(run.nodes)), 0.1
+    world.cuts |= cuts
+    put(story, 70, waits=False)
+    world.heal(cuts)
+    world.run(20)
+    story.finish(run)
+    used = [step for step, got, _ in story.followed("alert", "peak")[began:] if got.status == "ok"]
+    accepted = [step for step, (receipt,) in run.receipts.items() if receipt.status == "accepted"]
+    assert used == [step for step in accepted if step >= used[0]] and used[-1] > began + 8
 
 
 def test_a_replacement_from_before_the_first_step_owes_no_step_of_a_leg_that_its_incumbent_has_served():

@@ -289,12 +289,14 @@ class Admission:
 
     def _take_on(self, job: JobEntry, first: int, progress: ProgressReport) -> None:
         """Invites a new job to the coming steps from `first` on, or else starts it at once."""
-        may_invite = self.newcomers.may_invite(job, first, self.run_state)
         if leases.replaced_by(job, self.run_state, self._jobs):
+            may_invite = self.newcomers.may_invite(job, first, self.run_state)
             may_invite &= progress.revision >= job.revision
             steps = range(max(first, self.replaceable_from), self.run_state.schedule.after_promised)
         else:
             promised = leases.promised_to_peers(job, self.run_state, self._jobs)
+            is_late = any(step >= first for step in promised)
+            may_invite = self.newcomers.may_invite(job, first, self.run_state, is_late=is_late)
             steps = range(first, max(first + MIN_AHEAD, max(promised, default=0) + 1))
         offering = self._new_round()
         if may_invite and self._may_offer(progress, job) and offering.invite(job, steps, self.budget):

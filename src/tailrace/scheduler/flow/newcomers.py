@@ -6,7 +6,7 @@ again from a later step, until none is left and it starts after them all. So it 
 
 A replacement starts where the promises to the old job end. It is invited only to the first steps of a slow
 run, which were promised further ahead than the pace calls for. A recipe that came before the run's first put
-owes a result for every step, and is offered the coming ones like any other.
+owes a result for every step. It is offered the coming ones like any other, unless it has come too late.
 """
 
 from collections.abc import Collection, Sequence
@@ -57,6 +57,8 @@ class Newcomers:
         self, run_state: RunState, running: Sequence[JobEntry], invited: JobEntry | None = None
     ) -> bool:
         """Whether nothing is to be offered yet, because no job has started above every awaited recipe."""
+        if invited and invited.due_from is not None:  # Its steps have been promised to others already.
+            return False
         started = [job.priority for job in running if job is invited or run_state.has_started(job)]
         awaited = self.unready(run_state, running) if self._may_hold else []
         return not started or any(priority >= max(started) for priority in awaited)
@@ -91,10 +93,13 @@ class Newcomers:
         later = min(schedule.reached + 2 ** self._invitations[job.id] - 1, schedule.after_promised)
         return job, max(later, progress.contracts.since)
 
-    def may_invite(self, job: JobEntry, first: int, run_state: RunState) -> bool:
-        """The jobs that are ready before a run's first offer simply start together."""
+    def may_invite(self, job: JobEntry, first: int, run_state: RunState, *, is_late: bool = False) -> bool:
+        """The jobs that are ready before a run's first offer simply start together.
+
+        A job `is_late` if coming steps have been promised without it, which it must not skip once it runs.
+        """
         is_any_left = first < run_state.schedule.after_promised or not self._invitations[job.id]
-        return run_state.next_offer > 0 and is_any_left and (job.due_from is None or not self._may_hold)
+        return run_state.next_offer > 0 and is_any_left and (job.due_from is None or is_late)
 
     def note_invited(self, job: JobEntry) -> None:
         self._invitations[job.id] += 1
