@@ -330,6 +330,10 @@ def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_
             job = client.submit(recipe(), "again", resume=tmp_path)  # "edge" comes back by itself.
             job.latest()
             assert notes(client, "again")["pod"] == "goes on from its state after step 6"
+            repeated = client.submit(recipe(), "edge", resume=tmp_path)
+            simulation.put_until(10)
+            last = next(result for result in repeated.results("pod", timeout=20) if result.step == 9)
+            check("pod", [9], [last.value])
 
 
 def test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_noted(tmp_path):
