@@ -51,7 +51,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1201
+## Fixed: 1202
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1256,3 +1256,4 @@ This page is generated. [The README](README.md) explains it.
 | [7140](7140-others-may-write-the-kept-recipes.md) | A new cluster runs kept recipes that another user may have written | hole | fixed |
 | [7141](7141-recorder-outlives-a-run-on-a-new-cluster.md) | A recorder never ends if the simulation closes just as its cluster is replaced | stops | fixed |
 | [7180](7180-pickled-particles-do-not-load.md) | A `Particles` that 0.7.0 has pickled no longer loads | promise | fixed |
+| [7200](7200-late-alert-skips-accepted-steps.md) | A late alert skips accepted steps after it has begun, if the ranks are cut off | promise | fixed |
