@@ -2,6 +2,7 @@
 
 import ctypes
 import operator
+import os
 import resource
 import time
 from collections.abc import Iterable
@@ -20,6 +21,8 @@ SCRIBBLE = -7e6
 """Overwrites a chunk as soon as `put` returns. One such element ruins every answer."""
 PR_SET_THP_DISABLE = 41
 WATCH_S = 0.02
+_LIBC = ctypes.PyDLL(None)
+"""Its calls keep the GIL."""
 
 
 def use_small_pages() -> None:
@@ -29,7 +32,7 @@ def use_small_pages() -> None:
 
 def hold_the_gil(seconds: float) -> None:
     """Stands in for a solver that is wrapped by f2py or pybind11, which keep the GIL by default."""
-    ctypes.PyDLL(None).usleep(round(seconds * 1e6))
+    _LIBC.usleep(round(seconds * 1e6))
 
 
 class Stopwatch:
@@ -52,8 +55,12 @@ class Stopwatch:
 
     @staticmethod
     def _queued_s() -> float:
-        with open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
-            return int(file.read(100).split()[1]) / 1e9
+        """It keeps the GIL, since the time to get that back would be taken off the call's wait for a core."""
+        text = ctypes.create_string_buffer(100)
+        file = _LIBC.open(b"/proc/thread-self/schedstat", os.O_RDONLY)
+        _LIBC.read(file, text, len(text) - 1)
+        _LIBC.close(file)
+        return int(text.value.split()[1]) / 1e9
 
     @staticmethod
     def _other_threads_cpu_s() -> float:

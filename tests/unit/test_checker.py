@@ -5,6 +5,7 @@ import functools
 import random
 import subprocess
 import sys
+import threading
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -18,6 +19,7 @@ from tests.checker import logs, sums
 from tests.checker.field import PSI, THRESHOLD, Field, time_of
 from tests.checker.judge import Load, judge, judge_loads
 from tests.checker.models import COMPONENTS, POD_THIN, models_of, whole_points
+from tests.checker.ranks import Stopwatch, hold_the_gil
 from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record, Visit
 from tests.promises.harness import chain
 from tests.promises.harness.restarting import arrays_of, field
@@ -502,3 +504,26 @@ def test_a_line_that_is_finished_between_two_reads_is_left_for_the_next_time(tmp
     line = path.read_bytes()
     growing = SimpleNamespace(open=lambda mode: nullcontext([line, line[:3], line[3:]]))
     assert list(logs.entries(growing)) == [entry]
+
+
+def test_the_stopwatch_gives_no_other_thread_the_gil():
+    """It would take the time to get the GIL back for part of the call's wait for a core."""
+    interval_s, gate, turns = sys.getswitchinterval(), threading.Lock(), []
+
+    def rival():
+        with gate:
+            turns.append("rival")
+
+    gate.acquire()
+    (thread := threading.Thread(target=rival)).start()
+    sys.setswitchinterval(60)
+    try:
+        gate.release()
+        for _ in range(200):
+            with Stopwatch():
+                hold_the_gil(0.0001)
+        turns.append("caller")
+    finally:
+        sys.setswitchinterval(interval_s)
+    thread.join()
+    assert turns == ["caller", "rival"]
