@@ -269,3 +269,13 @@ def test_ranks_that_are_cut_off_from_a_busy_primary_get_another():
         if story.scheduler.placement.epoch > epoch:
             break
     assert story.primary(0) is not busy
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7160")
+def test_calm_workers_go_on_without_one_that_stays_seconds_late():
+    story = settled_story(workers=3, machines=3)
+    keep_busy(story, [late := story.cluster.workers[0]], 8, 40)
+    first = story.simulation.position
+    keep_busy(story, [late], 8, 16)
+    computed = [result for result in story.results if result.step >= first and result.status == "ok"]
+    assert len(computed) > (story.simulation.position - first) / 2
