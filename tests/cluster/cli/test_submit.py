@@ -110,6 +110,19 @@ def test_a_recipe_may_use_its_neighbours_and_one_that_fails_on_the_run_says_wher
     assert "choices.py, line 2" in err
 
 
+def test_the_status_tells_of_a_refusal_only_until_a_later_submit_is_taken_on(cluster, client, recipe):
+    def submit_reading(array):
+        recipe.write_text(f"def analyses(arrays):\n    return {{'all': arrays[{array!r}]}}\n")
+        code = run("submit", cluster.address, recipe, "--name", "edited", "--replace")[0]
+        return code, "Job edited is refused" in run("status", cluster.address)[1]
+
+    with one_rank(cluster.address):
+        client.arrays()
+        outcomes = [submit_reading(array) for array in ("psi", "phi", "psi", "phi")]
+        client.job("edited").cancel()
+    assert outcomes == [(1, True), (0, False)] * 2
+
+
 OLD, NEW = 1, 2
 
 

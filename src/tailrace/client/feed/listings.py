@@ -6,7 +6,7 @@ without any change to `job.results`, the commands, the recorder or the dashboard
 
 from collections.abc import Sequence
 from functools import cached_property
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import NamedTuple
 
 from tailrace.errors import JobRefused
@@ -93,6 +93,12 @@ class Listing:
     def is_replaced(self) -> bool:
         """Whether another job has been submitted in its place. That one may still be refused."""
         return self._record.is_replaced(self._version)
+
+    @property
+    def has_successor(self) -> bool:
+        """Whether a job that was submitted later under its name has had a program."""
+        later = takewhile(lambda version: version.id != self.id, reversed(self._record.versions))
+        return any(span.job for version in later for span in version.spans)
 
     @property
     def was_stopped(self) -> bool:

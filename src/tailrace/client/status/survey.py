@@ -292,7 +292,8 @@ def _submitted(listing: Listing, run_state: RunState, measured: Measurements) ->
     if listing.is_one_program:
         return status
     if not listing.is_active:
-        stands = status.state in ("running", "finished") or (status.reason and listing.is_replaced)
+        is_refusal_news = status.reason and listing.is_replaced and not listing.has_successor
+        stands = status.state in ("running", "finished") or is_refusal_news
         return status if stands else replace(status, state="cancelled", reason="")
     if listing.awaits_present_run and not run_state.has_ended:
         return replace(status, state="starting", reason="")
