@@ -38,7 +38,7 @@ T = TypeVar("T")
 
 BATCH_ROWS = 4096
 BATCH_BYTES = 16 << 20
-UNRECORDED = "the run before the restart ended before this result was recorded"
+UNRECORDED = "its run or leg ended before this result was recorded"
 REPLACED = "its job was replaced before this result was recorded"
 NOT_BEGUN = "its job had not begun"
 MOST_GAP_ROWS = 100_000

@@ -560,6 +560,13 @@ def test_a_leg_whose_first_result_comes_after_the_next_legs_gets_its_rows(tmp_pa
     assert list(tailrace.open_results(tmp_path)["x"].value) == [0, 1, 2, 3]
 
 
+def test_a_step_that_was_missed_in_an_earlier_leg_is_not_put_down_to_a_restart(tmp_path):
+    record(tmp_path, Job("a", {"x": ok([0])}))
+    record(tmp_path, Job("a+1", {"x": ok([2], 2)}), first_step=2, follows="a")
+    missed = tailrace.open_results(tmp_path)["x"].sel(step=1)
+    assert missed.reason.item() == "its run or leg ended before this result was recorded"
+
+
 def test_an_analysis_that_hangs_at_its_first_step_has_missed_rows(tmp_path):
     with Recorder(tmp_path) as recorder:
         recorder.note_runs([Segment(Leg("a"), 0, 2), Segment(Leg("b"), 2, 2, Leg("a"))])
