@@ -52,7 +52,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1203
+## Fixed: 1205
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1258,4 +1258,6 @@ This page is generated. [The README](README.md) explains it.
 | [7141](7141-recorder-outlives-a-run-on-a-new-cluster.md) | A recorder never ends if the simulation closes just as its cluster is replaced | stops | fixed |
 | [7161](7161-the-stopwatch-misses-a-wait-for-a-core.md) | The checker's stopwatch misses a put's wait for a core | promise | fixed |
 | [7180](7180-pickled-particles-do-not-load.md) | A `Particles` that 0.7.0 has pickled no longer loads | promise | fixed |
+| [7181](7181-the-status-keeps-an-old-refusal.md) | `tailrace status` says that a job is refused, long after a corrected one has taken its place | promise | fixed |
+| [7182](7182-missed-rows-of-a-leg-name-a-restart.md) | The missed rows of an old leg are put down to a restart that never happened | promise | fixed |
 | [7200](7200-late-alert-skips-accepted-steps.md) | A late alert skips accepted steps after it has begun, if the ranks are cut off | promise | fixed |
