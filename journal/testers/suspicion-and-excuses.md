@@ -13,6 +13,8 @@ No run lost an accepted step or gave a wrong answer. Each line is one run, with 
 | Puts that never wait, so that votes may stand: ranks cut off from their primary, also with the scheduler paused, and a cut between two workers | 0.9 to 2.1 |
 | A worker with turns of 1 s that also goes deaf, or loses its ranks | 11.8 and 19.5. The cuts were found, as slowly as that worker's clock ran. |
 
+The old cases of 125, 504, 518 and 519 pass, and so do two of 521's three. The third, `higher_job_refused.py`, has no verdict, since its first job is refused for memory.
+
 ## What was found
 
 - [7160](../bugs/7160-one-late-worker-holds-up-calm-ones.md): one worker that stays late holds up calm ones, which it did not in 0.7.0. It is open.
@@ -27,4 +29,4 @@ Six runs of about a minute had links that were too slow at the sender's end: all
 
 ## Not tried
 
-A hung step's time, a rank's room for a higher priority, large documents on slow links, C and Fortran ranks, what 0.7.0 has stored, and the old cases.
+Beyond those cases, a hung step's time and a rank's room for a higher priority. Nor large documents on slow links, C and Fortran ranks, or what 0.7.0 has stored.
