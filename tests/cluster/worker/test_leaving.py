@@ -193,6 +193,8 @@ def test_a_job_between_two_legs_keeps_retiring_workers_until_its_run_ends(cluste
     job = cluster.client.submit(recipe, name="picky")
     with bridge_at(cluster.contact, 3) as bridge:
         put(bridge, [3])
+        # The redistribution makes executors load the old program again, so the gate would hold step 3 too.
+        assert next(iter(job.results("sum", timeout=PATIENCE_S))).status == "ok"
         (tmp_path / "gate").touch()
         bridge.redistribute({"u": [tailrace.Block((2,), (start,), (1,), "float64") for start in (0, 1)]})
         eventually(lambda: job.present_listing().compiling_for and job.directory.placement.jobs[-1].is_over)
