@@ -55,3 +55,31 @@ Three float32 moments were summed on the ranks then too, and [no longer are](sum
 | The pump reads 128 kB at a time, for the smaller cache | L gave 1.33, 1.38 and 1.07 GB/s a core, against 1.43, 1.35 and a first run of 0.58. |
 
 I twice took a change of the benchmark for a regression: a spare array that was made after the baseline of memory, and an alert's tail that was measured at another period than 0.7.0's.
+
+## After the put in C, the shorter digests and the native countdown
+
+The commands and the kind of host are the same. The main job is at `c34fb2cc`, and the second mix at `0c70cf62`.
+
+| | 0.7.0 | Now | Goal |
+|---|---|---|---|
+| S: stall | 0.57, 0.52, 0.56 | 0.49, 0.39, 0.44 | No rise |
+| S: the worst step's stall | 1.7, 0.9, 2.0 | 1.8, 0.6, 1.9 | |
+| S: last result | 37, 33, 38 | 30, 29, 34 | 13 |
+| S: a rank's background CPU | 2.1, 2.0, 2.2 | 0.67, 0.64, 0.70 | 0.5 |
+| L: stall | 38, 38, 38 | 32, 32, 32 | No rise |
+| L: last result | 408, 381, 408 | 324, 304, 299 | Half |
+| L: GB/s for each worker core | 0.64 (the host's first run), 1.20, 1.19 | 1.43, 1.40, 1.45 | Twice |
+| L: a rank's background CPU | 20, 20, 21 | 14, 15, 15 | 10 |
+| Target: steps of 20 | 20, 20, 18 | 20, 20, 20 | 20 |
+| Target: the workers' CPU seconds a step | 13.7, 14.5, 15.8 | 9.7, 9.5, 9.9 | 8 |
+| Of those, the stores' | 7.2, 7.9, 8.6 | 5.3, 5.2, 5.4 | |
+| Target: alert | 178, 197, 194 | 35, 54, 49 | |
+| Target: last result | 1,179, 1,255, 2,595 | 524, 537, 532 | |
+| Target: stall | 55, 60, 65 | **67, 65, 62** | No rise |
+| Target: the worst step's stall | 80, 77, 95 | **89, 105, 109** | |
+| Second mix: the workers' CPU seconds a step | 1.54, 1.58, 1.63 | 0.77, 0.79, 0.75 | Half |
+| Second mix: stall | 6.9, 7.4, 8.9 | 4.3, 5.4, 4.8 | No rise |
+| 256 small ranks: the workers' CPU seconds | 1.02, 1.10, 1.12 | 0.42, 0.46, 0.43 | A third |
+| 256 small ranks: stall | 0.33, 0.24, 0.49 | **1.0**, 0.21, 0.21 | No rise |
+
+The second mix has reached its goal. The stalls of S and of small ranks [had a cause](put-in-c.md), and have come down. The target's is still a little above 0.7.0's.

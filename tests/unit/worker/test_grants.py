@@ -200,3 +200,14 @@ def test_a_closed_link_gives_its_grant_back():
     path.run(0.1)
     path.grants.keep([])
     assert not path.grants.is_busy
+
+
+@pytest.mark.xfail(strict=True, reason="7230")
+def test_a_path_whose_round_trip_has_grown_is_still_kept_full():
+    """Others' traffic delays the grants, while TCP's least round trip stays as it was."""
+    path = Path(10e6, [0] * 12, 9_600_000, 0.001)
+    for rank in path.ranks:
+        rank.round_trip_s = 0.06
+    began_at = path.put(800_000)
+    path.run(2)
+    assert path.last_finished_at() - began_at < 1.5

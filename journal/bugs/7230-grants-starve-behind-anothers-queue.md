@@ -1,0 +1,20 @@
+# 7230: Grants starve a worker whose path has another's queue
+
+State: open. Harm: promise. Found by the lead, a model, on separate machines.
+
+## How it showed
+
+With 256 ranks on each machine, a lower job got about half of 0.7.0's bytes through flooded links. At half of that load it fell up to 19 s behind, where 0.7.0 stayed within about 3 s through the same fault.
+
+## Cause
+
+A budget is the measured rate times 20 ms and two least round trips. If others' traffic makes the real round trip longer than that, each budget yields a lower rate than the one before, down to the floor.
+Some workers stood at 3 MB/s. Meanwhile busy neighbours had budgets of gigabytes, since time in which their pump works does not count.
+
+## Test
+
+`test_a_path_whose_round_trip_has_grown_is_still_kept_full` in `tests/unit/worker/test_grants.py` is an expected failure.
+
+## What did not work
+
+[A longer queue, a base for each budget, and a cap](../grants-on-real-links.md#trying-to-get-the-bytes-back). Each bought bytes with late alerts, or gained too little to tell from the links' own changes.
