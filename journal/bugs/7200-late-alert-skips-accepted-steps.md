@@ -25,6 +25,11 @@ A recipe is invited whenever coming steps have been promised without it, whether
 
 `test_a_late_alert_skips_no_accepted_step_once_it_runs_though_the_ranks_are_cut_off` in `tests/simulated/jobs/test_borders.py`. Both cases fail at `c9ddd965`, and the one that loses a scheduler still did at `9b71701b`.
 
+## Cost
+
+A recipe that has no room for all the promised steps is invited only to the last of them, as a dict is. With four buffers, beside a lower job that reads a twelfth as much, it began at step 77, and at `c9ddd965` at step 35.
+That is at most the 6.5 s that offers reach ahead, at the pace at which they were made. In return it skipped no accepted step, where it had skipped 36.
+
 ## What is left
 
-A recipe that has no room for all the promised steps is invited only to the last of them, and may still be offered earlier ones singly. From the code, a cut at that time could leave the same gap. I could not make a story that shows it.
+Such a recipe may still be offered earlier steps singly, if room comes free. From the code, a cut at that time could leave the same gap. No story of mine showed it.
