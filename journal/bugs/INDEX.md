@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 29
+## Open: 30
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -35,6 +35,7 @@ This page is generated. [The README](README.md) explains it.
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
 | [7160](7160-one-late-worker-holds-up-calm-ones.md) | One worker that stays late holds up the calm ones | stops | open |
+| [7230](7230-grants-starve-behind-anothers-queue.md) | Grants starve a worker whose path has another's queue | promise | open |
 
 ## Limits: 11
 

@@ -93,8 +93,9 @@ PLANTED = {
 @pytest.mark.parametrize("bug", PLANTED)
 @pytest.mark.slow
 def test_a_planted_bug_is_caught(bug):
+    """Few seeds show the first bug, so the search tries one that does before the others."""
     with PLANTED[bug]:
-        assert any(maintenance.run(seed) for seed in SEEDS)
+        assert any(maintenance.run(seed) for seed in [SEEDS[56], *SEEDS])
 
 
 @pytest.mark.slow

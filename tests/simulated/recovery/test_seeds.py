@@ -128,7 +128,7 @@ def test_a_planted_bug_is_caught(bug):
 def test_the_seeds_catch_a_scheduler_that_does_not_wait_for_silent_workers():
     """Few seeds draw the fault that shows it, so the search begins at one that does."""
     with mock.patch.object(AbsentWorkers, "miss", lambda *_: None):
-        assert any(scenario.BASIC.run(seed) for seed in [*range(247, 400), *range(247)])
+        assert any(scenario.BASIC.run(seed) for seed in [*range(88, 400), *range(88)])
 
 
 def _cut_both_coordinators_off():
