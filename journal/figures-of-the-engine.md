@@ -83,3 +83,8 @@ The commands and the kind of host are the same. The main job is at `c34fb2cc`, a
 | 256 small ranks: stall | 0.33, 0.24, 0.49 | **1.0**, 0.21, 0.21 | No rise |
 
 The second mix has reached its goal. The stalls of S and of small ranks [had a cause](put-in-c.md), and have come down. The target's is still a little above 0.7.0's.
+
+## Faults under the target's load, at `30720a65`
+
+Three runs of `benchmarks.steady --minutes 3.3` had nine kills and pauses in all. That host cannot cut links. All 594 alerts came within a second, and the latest of each run after 0.52, 0.44 and 0.40 s.
+The lower jobs skipped 0, 8 and 5 of 198 steps, the worst stall was 177 ms, and every answer was right. The hour's run is still to do.

@@ -16,8 +16,11 @@ Seventeen machines of four cores: eight with ranks, eight with workers in four r
 ## The answers
 
 The lead, a model, ran these in under an hour, for 64 core-hours, on commits from `8ecac02b` to `253783a8`. The links are tunnels, and one version's rate changed twofold from run to run, so only large differences mean anything.
-The checker judged each run, with waits for a core excused, and found no broken promise in any that finished.
-One flood has no verdict, marked † below. The script ended all its processes while it was still draining, and the checker lists the steps that were then unreported.
+The checker judged each run, with waits for a core excused, and found no broken promise in any but one.
+
+**That flood, marked † below, broke *Saved* and *Whole* by the checker's count, and is not traced.** The script ended all processes 22 s after the last put, when 384 ranks were still in `close`.
+The lower job had then published five steps, about 7 s apart, and none for 16 s. Ranks had been moved off three workers and back, and the status was `recovering`.
+I first wrote that it was only still draining. A reviewer pointed out that the record shows that no better than a stall. The 12 other floods with grants or a variant all drained.
 
 **1. Grants keep the alert prompt, and cost the lower job half of its bytes.** The flood offers 1.3 GB a second for 30 steps. Each cell has three runs.
 
@@ -64,7 +67,7 @@ A trace showed some workers at 3 MB/s with budgets of about 100 kB, and others w
 | 1 MB | 670 | 0.74 | 8 |
 | 2 MB | 1,131 | 0.75 | 6 |
 
-None was taken. Priorities come before skips, and the larger bases make alerts late. 192 kB looked best, but in the model a worker with 1 MB/s then queues 0.5 to 0.7 s, and it did not cure the lag at half the load.
+None was taken. Priorities come before skips, and the larger bases make alerts late. 192 kB looked best, but in the model a worker with 1 MB/s then queues 0.5 to 0.7 s, and it did not cure the lag at a third of the load.
 I had expected a base alone to give the bytes back for nothing.
 
 What is untried: limiting nothing while no higher priority or summary shares the path, and measuring a path's own round trip under load, as with the pulses.

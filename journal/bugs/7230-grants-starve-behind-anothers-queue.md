@@ -4,7 +4,9 @@ State: open. Harm: promise. Found by the lead, a model, on separate machines.
 
 ## How it showed
 
-With 256 ranks on each machine, a lower job got about half of 0.7.0's bytes through flooded links. At half of that load it fell up to 19 s behind, where 0.7.0 stayed within about 3 s through the same fault.
+With 256 ranks on each machine, a lower job got about half of 0.7.0's bytes through flooded links. At a third of that load it fell 6.3 s behind through a rack's loss, against 0.7.0's 3.0 s, and 15 s behind in a run with no fault.
+
+In one flood it gave no result for the last 16 s before the script ended the cluster. **Whether that was this bug or a stall is not known.**
 
 ## Cause
 

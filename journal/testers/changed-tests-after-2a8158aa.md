@@ -43,3 +43,11 @@ No fault test that was there before has another seed, or a wider limit in second
 
 Seed 43 at `c9ddd965` was real, and a relative of it was still there: [7200](../bugs/7200-late-alert-skips-accepted-steps.md).
 With its fix, 122 fresh seeds from 200200 on passed, and so did the slow tests of the generator (without the other planted bugs), of offers, of campaigns and of redistribution. Eight minutes of seeds from 200000 had shown nothing before it.
+
+## A later reading, up to `30720a65`
+
+Another model read the rest. Two searches for planted bugs try the same seeds in another order, and are as strict.
+The restored campaign test checks more than it did, but no longer submits under the old name while the restored recipe is starting. That race has no test.
+
+After that, the lead swapped two lines of `test_blocks_are_captured_through_a_fault...`, which asked for a capture before the accepted steps were analysed.
+In 24 of 24 probes the capture was missing then, with only one or two steps published, and was there once all were.

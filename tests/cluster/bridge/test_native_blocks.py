@@ -58,9 +58,9 @@ def test_blocks_are_captured_through_a_fault_and_resume_under_another_decomposit
             busiest = max(client.status().workers, key=lambda worker: worker.ranks)
             next(worker for worker in cluster.workers if worker.address == busiest.address).kill()
             put(5)
+        before = published(job.latest())  # The steps were accepted, but may not have been analysed.
         (capture,) = job.captures()["event"]
         assert_array_equal(capture.read(), PHI[2:7])
-        before = published(job.latest())
 
         with ranks(program, cluster.address, 8, 1, [(11, 0, 2, 3, 4, 6, 7, 8, 9, 10), (5, 1)]) as put:
             put(6)
