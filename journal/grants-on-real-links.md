@@ -22,6 +22,10 @@ The checker judged each run, with waits for a core excused, and found no broken 
 The lower job had then published five steps, about 7 s apart, and none for 16 s. Ranks had been moved off three workers and back, and the status was `recovering`.
 I first wrote that it was only still draining. A reviewer pointed out that the record shows that no better than a stall. The 12 other floods with grants or a variant all drained.
 
+So the machines were borrowed again, for 10 core-hours, to ask whether such a flood drains if it is left to. At `c23c5fcc` a plain one gave 896 MB/s, with no late alert.
+For the next, one machine of ranks had 30 ms added to its packets and one of workers 20 ms, once the links were open. It gave 43 MB/s, with a result every 25 to 30 s, and drained 276 s after the last put with every promise kept.
+That makes a crawl the likely cause of the marked run, but does not prove it. 0.7.0 was not run with those delays.
+
 **1. Grants keep the alert prompt, and cost the lower job half of its bytes.** The flood offers 1.3 GB a second for 30 steps. Each cell has three runs.
 
 | | 0.7.0 | Grants |

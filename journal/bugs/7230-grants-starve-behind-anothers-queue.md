@@ -6,7 +6,8 @@ State: open. Harm: promise. Found by the lead, a model, on separate machines.
 
 With 256 ranks on each machine, a lower job got about half of 0.7.0's bytes through flooded links. At a third of that load it fell 6.3 s behind through a rack's loss, against 0.7.0's 3.0 s, and 15 s behind in a run with no fault.
 
-In one flood it gave no result for the last 16 s before the script ended the cluster. **Whether that was this bug or a stall is not known.**
+With 30 ms added to one machine's packets after its links had opened, and 20 ms to another's, it got **43 MB/s in place of 896**. A step took 25 to 30 s, and `close` 276 s. Nothing was lost.
+That probably also explains [a flood that was ended too early](../grants-on-real-links.md#the-answers).
 
 ## Cause
 
