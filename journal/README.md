@@ -266,4 +266,5 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [size-of-the-source.md](size-of-the-source.md) | The size of the source |
 | [fewer-mechanisms.md](fewer-mechanisms.md) | Which mechanisms could be deleted or merged, and why do the others stay? |
 | [names.md](names.md) | What are things called, and what were they called in the older entries? |
+| [readable-manual.md](readable-manual.md) | How did the manual lose over a quarter of its words, and where did its details go? |
 | [earlier-releases.md](earlier-releases.md) | What the releases up to 0.6.0 added and fixed |
