@@ -6,13 +6,13 @@ from math import inf
 import pytest
 
 from tailrace.net.pump import Turn
-from tailrace.net.sockets import QUEUE_S
 from tailrace.net.stream.segments import UNLIMITED
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.worker.ingest.grants import CALM_S, POLL_S, Grants
 from tailrace.worker.ingest.intake import AT_ONCE
 
 MOMENT_S = POLL_S / 5
+SHORT_QUEUE_S = 0.07
 
 
 class Rank:
@@ -56,7 +56,7 @@ class Path:
     def __init__(self, bytes_per_s, priorities, step_bytes, round_trip_s=0.0):
         self.now, self.moments, self.bytes_per_s, self.round_trip_s = 0.0, 0, bytes_per_s, round_trip_s
         self.queue, self.longest_queue_s, self.steps, self.tick = deque(), 0.0, 0, [0, 0.0]
-        self.grants = Grants(lambda: self.now, float)
+        self.grants = Grants(lambda: self.now, float, lambda: self.now)
         self.grants.expect(step_bytes)
         self.ranks = [Rank(self, priority) for priority in priorities]
         for rank in self.ranks:
@@ -112,7 +112,7 @@ def test_all_ranks_together_queue_only_a_moment_of_a_slow_link_and_keep_it_full(
     path = Path(10e6, [0] * ranks, ranks * piece_bytes, round_trip_s)
     began_at = path.put(piece_bytes)
     path.run(1.3)
-    assert path.longest_queue_s < 2 * QUEUE_S + 2 * round_trip_s
+    assert path.longest_queue_s < SHORT_QUEUE_S + 2 * round_trip_s
     assert path.last_finished_at() - began_at < 1.15 * ranks * piece_bytes / path.bytes_per_s
 
 
@@ -124,17 +124,17 @@ def test_a_higher_priority_has_the_link_to_itself_in_the_middle_of_a_lower_ones_
     path.run(0.5)
     began_at = path.put(4_000_000 // high_ranks, high)
     path.run(2.1)
-    assert path.last_finished_at(high) - began_at < 0.4 + 3 * QUEUE_S
+    assert path.last_finished_at(high) - began_at < 0.4 + 1.5 * SHORT_QUEUE_S
     assert path.last_finished_at(low) < 2.6
 
 
 def test_an_earlier_step_goes_first():
-    path = Path(10e6, [0] * 8, 8_000_000)
-    path.put(500_000, path.ranks[4:])
-    path.steps += 1
-    path.put(500_000, path.ranks[:4])
-    path.run(0.5)
-    assert path.last_finished_at(path.ranks[4:]) < min(rank.finished_at[0] for rank in path.ranks[:4])
+    path = Path(10e6, [0] * 4 * AT_ONCE, 8_000_000)
+    late, early = path.ranks[: 2 * AT_ONCE], path.ranks[2 * AT_ONCE :]
+    path.put(500_000, early)
+    path.put(500_000, late)
+    path.run(0.7)
+    assert path.last_finished_at(early) < min(rank.finished_at[0] for rank in late)
 
 
 def test_paused_ranks_hold_the_others_up_for_a_moment_only_and_are_not_taken_to_wait_for_a_grant():
@@ -181,7 +181,7 @@ def test_a_link_that_slows_down_is_taken_in_hand_and_let_go_when_it_recovers():
             path.put(100_000)
             path.run(1)
         assert path.grants.is_calm == is_calm
-        assert path.longest_queue_s < (CALM_S if is_calm else 2 * QUEUE_S)
+        assert path.longest_queue_s < (CALM_S if is_calm else SHORT_QUEUE_S)
 
 
 def test_a_larger_job_is_granted_from_its_first_step():
@@ -191,7 +191,7 @@ def test_a_larger_job_is_granted_from_its_first_step():
     path.run(POLL_S)
     path.put(100_000)
     path.run(1)
-    assert path.longest_queue_s < 2 * QUEUE_S
+    assert path.longest_queue_s < SHORT_QUEUE_S
 
 
 def test_a_closed_link_gives_its_grant_back():
@@ -202,12 +202,15 @@ def test_a_closed_link_gives_its_grant_back():
     assert not path.grants.is_busy
 
 
-@pytest.mark.xfail(strict=True, reason="7230")
-def test_a_path_whose_round_trip_has_grown_is_still_kept_full():
+@pytest.mark.parametrize("round_trip_s", [0.03, 0.06, 0.1])
+def test_a_path_whose_round_trip_has_grown_is_still_kept_full(round_trip_s):
     """Others' traffic delays the grants, while TCP's least round trip stays as it was."""
-    path = Path(10e6, [0] * 12, 9_600_000, 0.001)
+    path = Path(10e6, [0] * 12, 120_000_000, 0.001)
     for rank in path.ranks:
-        rank.round_trip_s = 0.06
-    began_at = path.put(800_000)
-    path.run(2)
-    assert path.last_finished_at() - began_at < 1.5
+        rank.round_trip_s = round_trip_s
+    path.put(10_000_000)
+    path.run(4)
+    before_bytes = sum(rank.taken_bytes for rank in path.ranks)
+    path.run(4)
+    assert sum(rank.taken_bytes for rank in path.ranks) - before_bytes > 0.9 * 4 * path.bytes_per_s
+    assert path.longest_queue_s < SHORT_QUEUE_S + 2 * round_trip_s

@@ -29,7 +29,7 @@ class Socket:
     turn, limit_bytes_per_s = Turn(), inf
 
     def __init__(self):
-        self.traffic, self.is_read, self.heard = Traffic(), True, False
+        self.traffic, self.is_read, self.heard, self.asks = Traffic(), True, False, None
 
     @property
     def held(self):

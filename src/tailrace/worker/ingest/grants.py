@@ -1,7 +1,7 @@
 """Granting the bytes that ranks may send, so that a full link's queue stays short. This module does no I/O.
 
 Left alone, hundreds of ranks fill the queue of the slowest hop, where summaries and heartbeats then wait or
-are dropped. So a worker grants only as much as it has lately received in `QUEUE_S`, highest priority first,
+are dropped. So a worker grants only as much as keeps the path full (`budget.py`), highest priority first,
 and then earliest step. A rank asks by sending a body's header, and its native sender obeys the grant in the
 latest header that has come back.
 
@@ -12,22 +12,21 @@ step in quickly, or is so fast that TCP's windows can keep its queue short. A ne
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import inf
+from time import time
 from typing import Protocol
 
 from tailrace.net.pump import Turn
 from tailrace.net.sockets import LEAST_WINDOW_BYTES, QUEUE_S, ROUND_TRIPS
 from tailrace.net.stream.segments import UNLIMITED
 from tailrace.protocol.state_machine import TICK_S
+from tailrace.worker.ingest.budget import LEAST_GRANT_BYTES, Budget
 
 CALM_S = 0.25
 """The longest that a calm link takes over a step. It has to halve that to become calm again."""
 POLL_S = QUEUE_S / 4
 """Between two looks at the links, while any waits for a grant or uses one."""
-LEAST_BUDGET_BYTES = 64 << 10
-LEAST_GRANT_BYTES = 16 << 10
-"""A body of up to this size shows no progress until it is whole."""
 WINDOWS_SHARE = 1 / 4
-"""TCP's windows suffice if the least windows of all links come to no more than this share of the budget."""
+"""TCP's windows suffice if the least windows of all links come to at most this share of the rate's window."""
 
 
 class Sender(Protocol):
@@ -57,22 +56,30 @@ class _Request:
     granted_bytes: int
     moved_at: float
     """When it was last granted something, or used some of that."""
+    timed: tuple[int, float] | None = None
+    """The first byte of one grant that it has yet to use, and that grant's time."""
 
 
 class Grants:
-    def __init__(self, clock: Callable[[], float], working_s: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        clock: Callable[[], float],
+        working_s: Callable[[], float],
+        wall_clock: Callable[[], float] = time,
+    ) -> None:
         """`working_s` totals the time in which bytes waited for this worker, and not for the network."""
         self.is_calm = False
-        self.bytes_per_s = 2 * LEAST_BUDGET_BYTES / QUEUE_S
-        self._round_trip_s = 0.0
-        """The least round trip of a link, without any queue."""
+        self.budget = Budget(wall_clock)
         self._clock, self._working_s = clock, working_s
         self._senders: set[Sender] = set()
         self._requests: dict[Sender, _Request] = {}
         """Those of the links that are in the middle of a body, the oldest first. A calm link makes none."""
         self._step_bytes = self._backlog_bytes = 0
         """What a step is planned to bring, and what has come since the links were last idle."""
-        self._sample_bytes, self._sample_s = 0, 0.0
+        self._backlog_s = 0.0
+        """For how long the worker has waited for the network since then."""
+        self._heard_at = self._answered_up_to = -inf
+        """When any bytes last came, and the time of the latest grant that is known to have been used."""
         self._looked_at: tuple[float, float] | None = None
         """By the clock and by `working_s`: the latest look, if any link had a grant to use after it."""
         self._full_s = 0.0
@@ -83,18 +90,14 @@ class Grants:
         """Whether `advance` is due every `POLL_S`."""
         return bool(self._requests)
 
-    @property
-    def budget_bytes(self) -> int:
-        """The most that may be on its way."""
-        return max(LEAST_BUDGET_BYTES, int(self.bytes_per_s * (QUEUE_S + ROUND_TRIPS * self._round_trip_s)))
-
     def waiting(self) -> Iterable[Sender]:
         """The links that are silent only because they lack a grant."""
         return [sender for sender, own in self._requests.items() if own.taken_bytes >= own.granted_bytes]
 
     def add(self, sender: Sender) -> None:
         self._senders.add(sender)
-        self._round_trip_s = min(self._round_trip_s if len(self._senders) > 1 else inf, sender.round_trip_s)
+        others_s = self.budget.least_round_trip_s if len(self._senders) > 1 else inf
+        self.budget.least_round_trip_s = min(others_s, sender.round_trip_s)
         if not self.is_calm:
             sender.grant(sender.taken_bytes)
             self.ask(sender)
@@ -109,7 +112,7 @@ class Grants:
         before_bytes, self._step_bytes = self._step_bytes, step_bytes
         if not self.is_calm:
             self._calm_down()
-        elif step_bytes > max(before_bytes, CALM_S * self.bytes_per_s):
+        elif step_bytes > max(before_bytes, CALM_S * self.budget.bytes_per_s):
             self._take_control()
 
     def ask(self, sender: Sender) -> None:
@@ -121,36 +124,53 @@ class Grants:
         self._full_s = self._full_s + TICK_S if size_bytes and waited_s > TICK_S / 2 else 0.0
         if self.is_calm and size_bytes:
             bytes_per_s = size_bytes / max(waited_s, POLL_S)
-            self.bytes_per_s = (
-                bytes_per_s if self._full_s > CALM_S else max(bytes_per_s, self.bytes_per_s / 2)
+            self.budget.bytes_per_s = (
+                bytes_per_s if self._full_s > CALM_S else max(bytes_per_s, self.budget.bytes_per_s / 2)
             )
             if self._full_s > CALM_S:
                 self._take_control()
 
     def advance(self, at_once: int) -> None:
         """Grants what the budget allows. It is divided among the first `at_once` bodies, if they need it."""
-        now, outstanding_bytes, before_bytes = self._clock(), 0, self._backlog_bytes
-        patience_s, able = TICK_S + ROUND_TRIPS * self._round_trip_s, []
+        now, outstanding_bytes, size_bytes, able = self._clock(), 0, 0, []
+        patience_s = TICK_S + ROUND_TRIPS * self.budget.round_trip_s
+        # A paused rank holds nobody up. But one is not paused while it merely waits in a queue with the rest.
+        paused_before = (now if now - self._heard_at > patience_s else self._answered_up_to) - patience_s
         for sender, own in list(self._requests.items()):
             if (taken_bytes := sender.taken_bytes) != own.taken_bytes:
-                self._backlog_bytes += max(0, taken_bytes - own.taken_bytes)  # Damage takes some back.
-                own.taken_bytes, own.moved_at = taken_bytes, now
+                size_bytes += max(0, taken_bytes - own.taken_bytes)  # Damage takes some back.
+                self._note_progress(own, taken_bytes, now)
             unused_bytes = max(0, own.granted_bytes - taken_bytes)
             if sender.asked_bytes <= taken_bytes:
                 del self._requests[sender]
-            elif not unused_bytes or now - own.moved_at < patience_s:  # A paused rank holds nobody up.
+            elif not unused_bytes or own.moved_at > paused_before:
                 outstanding_bytes += unused_bytes
                 able.append(sender)
-        self._measure(self._backlog_bytes - before_bytes, now, patience_s)
+        self._backlog_bytes += size_bytes
+        if self._looked_at:
+            seconds, working_s = now - self._looked_at[0], self._working_s() - self._looked_at[1]
+            self.budget.note_bytes(size_bytes, seconds, patience_s)
+            self._backlog_s += max(0.0, seconds - working_s)
         self._looked_at = (now, self._working_s()) if able else None
         self._calm_down()
         if able and not self.is_calm:
             able.sort(key=lambda sender: (-sender.turn.priority, sender.turn.step))
             equals = sum(sender.turn.priority == able[0].turn.priority for sender in able)
-            self._hand_out(able, self.budget_bytes - outstanding_bytes, min(at_once, equals), now)
+            self._hand_out(able, outstanding_bytes, min(at_once, equals), now)
 
-    def _hand_out(self, senders: list[Sender], free_bytes: int, shares: int, now: float) -> None:
-        share_bytes = max(LEAST_GRANT_BYTES, self.budget_bytes // shares)
+    def _note_progress(self, own: _Request, taken_bytes: int, now: float) -> None:
+        own.taken_bytes, own.moved_at, self._heard_at = taken_bytes, now, now
+        if own.timed and taken_bytes > own.timed[0]:
+            self._answered_up_to = max(self._answered_up_to, own.timed[1])
+            self.budget.note_answer(now - own.timed[1])
+            own.timed = None
+
+    def _hand_out(self, senders: list[Sender], outstanding_bytes: int, shares: int, now: float) -> None:
+        budget_bytes = self.budget.size_bytes
+        free_bytes, share_bytes = (
+            budget_bytes - outstanding_bytes,
+            max(LEAST_GRANT_BYTES, budget_bytes // shares),
+        )
         for sender in senders:
             own = self._requests[sender]
             start = max(own.granted_bytes, own.taken_bytes)
@@ -162,22 +182,15 @@ class Grants:
             if free_bytes < least_bytes:
                 return
             free_bytes -= (size_bytes := min(size_bytes, free_bytes))
-            own.granted_bytes, own.moved_at = start + size_bytes, now
+            own.granted_bytes, own.moved_at, own.timed = start + size_bytes, now, own.timed or (start, now)
             sender.grant(own.granted_bytes)
 
-    def _measure(self, size_bytes: int, now: float, longest_s: float) -> None:
-        """Takes the rate over half a budget of bytes. It at most doubles or halves each time."""
-        if self._looked_at is None:
-            return
-        self._sample_bytes += size_bytes
-        self._sample_s += max(0.0, now - self._looked_at[0] - (self._working_s() - self._looked_at[1]))
-        if self._sample_s and (2 * self._sample_bytes >= self.budget_bytes or self._sample_s >= longest_s):
-            rate = self.bytes_per_s
-            self.bytes_per_s = min(2 * rate, max(rate / 2, self._sample_bytes / self._sample_s, 1.0))
-            self._sample_bytes, self._sample_s = 0, 0.0
-
     def _windows_suffice(self, margin: float) -> bool:
-        return margin * len(self._senders) * LEAST_WINDOW_BYTES <= WINDOWS_SHARE * self.budget_bytes
+        """The windows hold `window_s` of the rate, so they would starve a path with a longer round trip."""
+        window_s = QUEUE_S + ROUND_TRIPS * self.budget.least_round_trip_s
+        room_bytes = WINDOWS_SHARE * self.budget.bytes_per_s * window_s
+        is_near = self.budget.round_trip_s <= window_s
+        return is_near and margin * len(self._senders) * LEAST_WINDOW_BYTES <= room_bytes
 
     def _take_control(self) -> None:
         if self._senders and self._windows_suffice(1):
@@ -188,11 +201,15 @@ class Grants:
             self.ask(sender)
 
     def _calm_down(self) -> None:
-        is_quick = 2 * max(self._step_bytes, self._backlog_bytes) <= CALM_S * self.bytes_per_s
+        waited_bytes_per_s = self._backlog_bytes / max(self._backlog_s, POLL_S)
+        bytes_per_s = max(self.budget.bytes_per_s, waited_bytes_per_s)
+        is_quick = 2 * max(self._step_bytes, self._backlog_bytes) <= CALM_S * bytes_per_s
         if not self._requests:
-            self._backlog_bytes = 0
+            self._backlog_bytes, self._backlog_s = 0, 0.0
+            self.budget.note_idle()
         if (is_quick and not self._requests) or (self._senders and self._windows_suffice(2)):
-            self.is_calm, self._full_s, self._looked_at, self._backlog_bytes = True, 0.0, None, 0
+            self.is_calm, self._full_s, self._looked_at = True, 0.0, None
+            self._backlog_bytes, self._backlog_s = 0, 0.0
             self._requests.clear()
             for sender in self._senders:
                 sender.grant(UNLIMITED)

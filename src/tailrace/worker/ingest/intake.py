@@ -17,6 +17,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from tailrace.net.connection import Connection
+from tailrace.net.sockets import QUEUE_S
 from tailrace.net.stream.parsing import READ_BYTES
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.messages import Key
@@ -185,11 +186,18 @@ class Intake:
             connection.limit_window(link_bytes_per_s / len(others))
 
     def _limit_windows(self, links: Iterable[Link]) -> None:
-        """Divides the rate among the pieces that do not wait for their turn."""
+        """Divides the rate among the pieces that do not wait for their turn.
+
+        A link that obeys grants may get the whole budget, so its window must hold that.
+        """
         share = self._bytes_per_s / max(1, len(self._arrivals) - len(self._in_line) + len(self._first))
+        whole = max(self._bytes_per_s, self.grants.budget.full_bytes / QUEUE_S)
         for link in links:
-            waits = link in self._in_line and link not in self._first
-            self._arrivals[link].connection.limit_window(0 if waits else share)
+            connection = self._arrivals[link].connection
+            if not self.grants.is_calm and connection.asks:
+                connection.limit_window(whole)
+            else:
+                connection.limit_window(0 if link in self._in_line and link not in self._first else share)
 
     def _forget(self, link: Link, read_bytes: int) -> None:
         del self._arrivals[link]
