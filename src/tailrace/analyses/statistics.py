@@ -13,7 +13,9 @@ from numpy.typing import NDArray
 from tailrace.analyses import averages
 from tailrace.analyses.averages import Interval
 from tailrace.analyses.uniform import zeros
+from tailrace.executor.kernels.growing import Rows, rows_of
 from tailrace.executor.kernels.samples.moments import precise
+from tailrace.executor.kernels.tiles import tiles
 from tailrace.executor.packing import read_only
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.array import built_in_scan, of_items
@@ -33,6 +35,8 @@ MOST_NEIGHBOURS_CORRELATION = 0.5
 """Nor is it trusted while neighbouring batches are more alike than this, as during a slow drift."""
 ROUNDING = 1e-13
 """Values whose spread is this share of their mean, or less, count as constant."""
+TILE_ELEMENTS = 1 << 13
+"""The temporaries of a tile stay in a core's own cache."""
 DOUBLE = np.dtype(np.float64)
 
 Array: TypeAlias = NDArray[Any]
@@ -195,33 +199,40 @@ def _next_variance(variance: Array, mean: Array, previous: Array, step: Array, s
     return merged
 
 
-def _with_new_ends(means: Array, mean: Array, previous: Array, step: Array, batching: _Batching) -> Array:
-    """On most steps it returns the very array that it was given, which then goes to no second worker."""
+def _with_new_ends(
+    means: Rows | Array, mean: Array, previous: Array, step: Array, batching: _Batching
+) -> Rows | Array:
     if not batching.new_ends and batching.stride == 1:
         return means
-    after = np.zeros(means.shape, means.dtype)
-    kept = batching.whole - len(batching.new_ends)
-    after[:kept] = means[batching.stride - 1 :: batching.stride][:kept]
-    for number, share in enumerate(batching.new_ends, kept):
-        after[number] = _next_mean(mean, previous, step, min(share, 1))
-    return read_only(after)
+    new = [_next_mean(mean, previous, step, min(share, 1)) for share in batching.new_ends]
+    if isinstance(means, Rows) and batching.stride == 1:
+        return means.extended(new)
+    kept = rows_of(means)[batching.stride - 1 :: batching.stride][: batching.whole - len(new)]
+    return Rows.of([*kept, *new], MOST_BATCHES)
 
 
-def _next_spread(spread: Array, means: Array, batching: _Batching) -> Array:
-    """The batches' variance, widened for what correlation is left between neighbours and for their number."""
-    count = batching.whole
-    if count < LEAST_BATCHES:
+def _next_spread(spread: Array, means: Rows | Array, batching: _Batching) -> Array:
+    if batching.whole < LEAST_BATCHES:
         return np.broadcast_to(np.nan, spread.shape)
     if not batching.new_ends and batching.stride == 1:
         return spread
-    squares, products, before = np.zeros(spread.shape), np.zeros(spread.shape), 0.0
+    after, rows = np.empty(spread.shape), rows_of(means)
+    for tile in tiles(after.shape, TILE_ELEMENTS):
+        after[tile] = _spread([row[tile] for row in rows], batching.duration)
+    return read_only(after)
+
+
+def _spread(means: list[Array], duration: float) -> Array:
+    """The batches' variance, widened for what correlation is left between neighbours and for their number."""
+    count = len(means)
+    squares, products, before = np.zeros(means[0].shape), np.zeros(means[0].shape), 0.0
     for number in range(count):
         deviation = (number + 1) * means[number] - number * means[max(0, number - 1)] - means[count - 1]
         squares += _squared(deviation)
-        products += (deviation * np.conj(before)).real
+        products += (deviation * before.conjugate()).real
         before = deviation
     with np.errstate(invalid="ignore", divide="ignore"):
         likeness = np.maximum(0, products / squares)
         widening = (1 + likeness) / (1 - likeness) * (1 + 2.5 / (count - 1))
-    estimate = batching.duration * squares / (count - 1) * np.where(squares > 0, widening, 1)
-    return read_only(np.where(likeness > MOST_NEIGHBOURS_CORRELATION, np.nan, estimate))
+    estimate = duration * squares / (count - 1) * np.where(squares > 0, widening, 1)
+    return np.where(likeness > MOST_NEIGHBOURS_CORRELATION, np.nan, estimate)

@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
+from tailrace.executor.kernels.growing import Rows
 from tailrace.executor.kernels.histories import LagState, WindowState, in_segments
 from tailrace.executor.kernels.logs import Logged
 from tailrace.executor.program import ABSENT, PADDED_STEPS
@@ -67,7 +68,7 @@ def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]
     for slot in (slot for slot in (*states.slots, *states.history) if slot.number in carried):
         value = carried[slot.number]
         if slot.kind == "value":
-            stored[slot.number] = value.replay() if isinstance(value, Logged) else value
+            stored[slot.number] = value.replay() if isinstance(value, Logged | Rows) else value
         elif (record := to_record(value, slot)) is not None:
             stored[slot.number] = record
     return stored

@@ -5,7 +5,10 @@ import pytest
 import scipy.signal
 
 import tailrace
+from tailrace.campaign import stored_values
 from tailrace.client import Result, tables
+from tailrace.executor import packing
+from tailrace.executor.kernels import growing
 from tests.unit.harness import Simulation
 
 
@@ -68,6 +71,31 @@ def test_a_drift_has_no_error_and_a_constant_has_none_to_speak_of():
     error = np.array([value["error"] for value in sim.values(tailrace.time_statistics(sim["x"]))])
     assert np.isnan(error[:, 0]).all() and np.isnan(error[400:, 1]).all()
     assert np.isnan(error[:64, 2]).all() and (error[64:, 2] == 0).all()
+
+
+@pytest.mark.parametrize(("order", "splits"), [("C", (1, 1)), ("F", (2, 1))])
+def test_a_batchs_end_sends_only_its_own_mean_and_changes_no_bit(order, splits, monkeypatch):
+    """The last step ends the 18th batch, after they have merged once."""
+    x = np.random.default_rng(3).normal(size=(145, 6, 6000)).astype("f4")
+
+    def run():
+        sim = Simulation({"x": x}, splits, order=order)
+        analysis = tailrace.time_statistics(sim["x"])
+        values, state = sim.values(analysis), sim.last_run.state[0]
+        carried = packing.unpack(state.packed, state.blobs.values())
+        stored = stored_values.from_carried(carried, sim.compile(analysis).states)
+        blobs = [pair for state in sim.last_run.state.values() for pair in state.blobs.items()]
+        return values, stored, sum(len(blob) for (step, _), blob in blobs if step == len(x) - 1)
+
+    *joined, _ = run()
+    monkeypatch.setattr(growing, "SMALL_BYTES", 0)
+    *apart, sent_bytes = run()
+    np.testing.assert_equal(apart, joined)
+    assert np.isfinite(apart[0][-1]["error"]).any()
+    assert sent_bytes == (4 + 8 + 8) * x[0].size  # The step, the batch's mean and the spread.
+    (means,) = (array for array in apart[1].values() if array.ndim == 3)
+    np.testing.assert_allclose(means[17], apart[0][-1]["mean"][: means.shape[1]], 1e-12, 1e-14)
+    assert len(means) == 32 and not means[18:].any()
 
 
 @pytest.mark.parametrize("where", [True, "time", "field"])
