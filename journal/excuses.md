@@ -68,6 +68,29 @@ The workers were ready 0.6 s after a pause. The rest is the ranks: an epoch cost
 Two designs were considered and not built. Telling those ranks later only moves their cost into another step, and holds up their votes.
 The study's second path for summaries would double the ranks' messages, while the ordinary path is enough where each rank has its share of a core.
 
+## A worker that is late alone
+
+The first rule also excused one starved worker among calm ones, for ever ([7160](bugs/7160-one-late-worker-holds-up-calm-ones.md)). A trace of the excuses showed how the two cases differ.
+
+| Case | The ticks that a worker lost in one second, of 10 |
+|---|---|
+| 4,096 ranks and eight workers on four cores | Mostly 0 to 4 on each. After a move, one lost 10 while the median lost 4. |
+| 2,048 ranks and four workers, beside eight busy processes on two cores | Up to 8 on each, and about the same on all |
+| One of three workers at nice 19 beside a busy process | 6 to 12 on that one, and none on the others |
+
+So an excuse now counts only while its sender has lost at most twice the median worker's ticks over 7.5 s, and 15 more (`protocol/lateness.py`).
+In the last case, with 96 ranks and four steps a second for 30 s, 27 of 120 steps were computed before and all 120 after (one run each). The longest gaps were 4.2 and 4.8 s.
+That worker was tried again twice in that time, and lost its work again each time.
+
+| Other option, only reasoned | What speaks against it |
+|---|---|
+| The scheduler benches whoever is much later than the rest | One that is often a little late holds nobody up. Refusing its excuses moves work only if it is silent too. |
+| Comparing with the latest other worker | Two workers on one starved machine would excuse each other. |
+| Comparing the ticks of the same moment only | On full cores the long turns come one after another, and a worker that waits for another is on time. |
+| Judging during a repair too | The standby of a lost worker may alone be busy, and one loss would hasten the next. |
+
+If most workers are starved, the calm ones still wait for them. A worker that first falls behind during a repair is excused until that has ended.
+
 ## Wrong guesses
 
 - 6722 said that a primary times its heartbeats to the ranks by its own ticks. Only the simulator's did, since it lacked the wall clock. In real processes the moves came from 6960.

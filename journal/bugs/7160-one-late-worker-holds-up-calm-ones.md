@@ -1,6 +1,6 @@
 # 7160: One worker that stays late holds up the calm ones
 
-State: open. Harm: stops. Found by the tester of suspicion and priorities. It is new since 0.7.0.
+State: fixed. Harm: stops. Found by the tester of suspicion and priorities. It came with the excuses, after 0.7.0.
 
 ## How it showed
 
@@ -22,11 +22,15 @@ The balance needs the late worker's own timings, over two windows of steps, and 
 
 ## Fix
 
-None yet. Stop the late worker, and the others take over.
+Workers and the scheduler each add up every worker's excuses over the last 7.5 s. A worker that has lost over twice as many ticks as the median worker, and 1.5 s more, is not excused, and its silences count as in 0.7.0.
+The sums stand still from a seal until every copy is in its place, since a repair may load one worker alone. See [the design](../excuses.md#a-worker-that-is-late-alone).
 
 ## Test
 
-`test_pulses.py::test_calm_workers_go_on_without_one_that_stays_seconds_late` is expected to fail.
+`test_pulses.py::test_calm_workers_go_on_without_a_machine_that_stays_seconds_late`.
+
+Four older tests had one busy worker among calm ones keep its work for 5 to 40 s, which is this bug. In three of them the other workers now lose every other tick, and the checks are unchanged.
+In the test of a seal, the worker is now busy until the repair has ended, and not for 10 s. A new test bears one lone turn of 2.4 s.
 
 ## What did not work
 

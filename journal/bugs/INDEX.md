@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 30
+## Open: 29
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -34,7 +34,6 @@ This page is generated. [The README](README.md) explains it.
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops | partly fixed |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
-| [7160](7160-one-late-worker-holds-up-calm-ones.md) | One worker that stays late holds up the calm ones | stops | open |
 | [7230](7230-grants-starve-behind-anothers-queue.md) | Grants starve a worker whose path has another's queue | promise | open |
 
 ## Limits: 11
@@ -53,7 +52,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1205
+## Fixed: 1206
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1257,6 +1256,7 @@ This page is generated. [The README](README.md) explains it.
 | [7122](7122-cluster-is-lost-untold.md) | `--notify` says nothing of a run whose cluster is replaced, given up or stopped with its pool | promise | fixed |
 | [7140](7140-others-may-write-the-kept-recipes.md) | A new cluster runs kept recipes that another user may have written | hole | fixed |
 | [7141](7141-recorder-outlives-a-run-on-a-new-cluster.md) | A recorder never ends if the simulation closes just as its cluster is replaced | stops | fixed |
+| [7160](7160-one-late-worker-holds-up-calm-ones.md) | One worker that stays late holds up the calm ones | stops | fixed |
 | [7161](7161-the-stopwatch-misses-a-wait-for-a-core.md) | The checker's stopwatch misses a put's wait for a core | promise | fixed |
 | [7180](7180-pickled-particles-do-not-load.md) | A `Particles` that 0.7.0 has pickled no longer loads | promise | fixed |
 | [7181](7181-the-status-keeps-an-old-refusal.md) | `tailrace status` says that a job is refused, long after a corrected one has taken its place | promise | fixed |

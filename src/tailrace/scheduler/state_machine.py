@@ -19,6 +19,7 @@ from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import LAST_COPIES, SchedulerStatistics
+from tailrace.protocol.lateness import Lateness
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -89,6 +90,7 @@ class Scheduler(Machine):
             self, self.membership, self.absences, self.log, is_first=True
         )
         self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
+        self._lateness = Lateness()
         self.applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
@@ -159,8 +161,7 @@ class Scheduler(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self.absences.watch()
-        if self.excuses:
-            self._hear_excuses()
+        self._hear_excuses()
         if release := self._own_release:
             self._own_release = None
             self._release(*release)
@@ -250,7 +251,11 @@ class Scheduler(Machine):
 
     def _hear_excuses(self) -> None:
         """No timeout runs against a worker in the ticks that it is too busy to run."""
-        excuses, members = self.excuses, self.placement.members
+        members = self.placement.members
+        is_repairing = not (isinstance(self.phase, Running) and self.registry.admission.run_state.complete)
+        excuses = self.excuses = self._lateness.sift(self.excuses, members, is_repairing=is_repairing)
+        if not excuses:
+            return
         self.membership.excuse(excuses, self.ticks)
         busy = filter(None, map(self.membership.find, excuses))
         if isinstance(self.phase, Running):

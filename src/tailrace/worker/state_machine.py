@@ -13,6 +13,7 @@ from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import TimingSummary
+from tailrace.protocol.lateness import Lateness
 from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload, Pulse
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -73,6 +74,7 @@ class Store(Machine):
     def __init__(self, member: Member) -> None:
         super().__init__()
         self.member, self.pulse = member, Pulse(member.id, ())
+        self._lateness = Lateness()
         self.view = View(Placement(), RunState(), member.id, {}, {})
         self.departure = Departure(self)
         self.stand_in = StandInLink(self, member)
@@ -277,6 +279,10 @@ class Store(Machine):
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
         self._peers.watch_damage(self.hopeless_links)
+        is_repairing = self.view.is_sealed or not self.view.run_state.complete
+        self.excuses = self._lateness.sift(
+            self.excuses, self.view.placement.members, is_repairing=is_repairing
+        )
         for link in self._peers.watch(heard, has_piece=has_piece, has_rank_beat=bool(controls)):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
@@ -571,8 +577,8 @@ class Store(Machine):
         self.timings = TimingSummary()
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view)
-        others = tuple(worker.address for worker in view.workers if worker.id != self.member.id)
-        self.pulse = Pulse(self.member.id, self._reachability.pulses.watchers, others)
+        everyone = tuple(worker.address for worker in view.workers)  # It compares the others with itself too.
+        self.pulse = Pulse(self.member.id, self._reachability.pulses.watchers, everyone)
         is_root = view.me == placement.root and placement.schedulers
         self._scheduler_link.dial_reach_link(placement.schedulers[0] if is_root else None)
         self.departure.install(placement)

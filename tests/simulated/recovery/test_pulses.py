@@ -2,6 +2,7 @@
 
 from itertools import count, pairwise, product
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -191,9 +192,18 @@ def test_a_reader_follows_its_coordinators_loss_within_a_second(with_scheduler):
     assert max(later - earlier for earlier, later in pairwise([*heard_at, world.now])) < 1
 
 
-def keep_busy(story, nodes, turn_s, for_s):
-    """These workers get one tick after each turn of this length."""
-    for _ in range(round(for_s / (turn_s + 0.1))):
+def others_than(story, nodes):
+    return [node for node in story.cluster.workers if node not in nodes]
+
+
+def keep_busy(story, nodes, turn_s, for_s, half_busy=()):
+    """These workers get one tick after each turn of this length. The half busy ones lose every other tick."""
+    world, turns = story.world, round(for_s / (turn_s + 0.1))
+    for node, begin_s in product(half_busy, np.arange(0, turns * (turn_s + 0.1), 0.4)):
+        world.after(begin_s, vars(node).update, {"paused": True, "is_busy": True})
+        world.after(begin_s + 0.2, vars(node).update, {"is_busy": False})
+        world.after(begin_s + 0.2, world.resume, node)
+    for _ in range(turns):
         for node in nodes:
             node.paused = node.is_busy = True
         story.world.run(turn_s)
@@ -208,7 +218,8 @@ def keep_busy(story, nodes, turn_s, for_s):
 def test_busy_workers_keep_their_work_and_their_ranks_however_late_their_heartbeats_are(busy, turn_s):
     story = settled_story(workers=3, machines=3)
     epoch, workers = story.scheduler.placement.epoch, story.cluster.workers
-    keep_busy(story, [workers[number] for number in busy], turn_s, 20)
+    busiest = [workers[number] for number in busy]
+    keep_busy(story, busiest, turn_s, 20, half_busy=others_than(story, busiest))
     assert stays_in_its_epoch(story, 5) and story.scheduler.placement.epoch == epoch
     workers[0].paused = True
     assert goes_on_without(story, workers[:1], 0.5)
@@ -216,11 +227,21 @@ def test_busy_workers_keep_their_work_and_their_ranks_however_late_their_heartbe
     assert story.finish() == []
 
 
-def test_a_seal_waits_for_a_busy_worker():
+def test_one_long_turn_among_calm_workers_moves_no_work():
+    story = settled_story(workers=3, machines=3)
+    epoch = story.scheduler.placement.epoch
+    keep_busy(story, story.cluster.workers[:1], 2.4, 2.5)
+    assert stays_in_its_epoch(story, 5) and story.scheduler.placement.epoch == epoch
+
+
+@pytest.mark.parametrize("turn_s", [3, 9])
+def test_a_repair_waits_for_a_worker_that_alone_is_busy(turn_s):
     story = settled_story()
     lost, busy, *_ = story.cluster.workers
     story.world.kill(lost)
-    keep_busy(story, [busy], 3, 10)
+    keep_busy(story, [busy], turn_s, turn_s)
+    while not story.scheduler.registry.admission.run_state.complete:
+        keep_busy(story, [busy], turn_s, turn_s)
     assert goes_on_without(story, [lost], 1)
     assert story.scheduler.membership.evictions == 0
     assert story.finish() == []
@@ -246,7 +267,9 @@ def test_a_new_scheduler_waits_for_the_busy_worker_that_has_its_documents():
 
 def test_a_worker_that_pauses_while_it_is_busy_loses_its_work_as_soon():
     story = settled_story()
-    keep_busy(story, [busy := story.primary(0)], 1, 5)
+    busy = story.primary(0)
+    keep_busy(story, [busy], 1, 5, half_busy=others_than(story, [busy]))
+    assert story.scheduler.membership.evictions == 0
     busy.paused = True
     assert goes_on_without(story, [busy], 0.6)
 
@@ -265,17 +288,21 @@ def test_ranks_that_are_cut_off_from_a_busy_primary_get_another():
     story.world.cuts |= both_ways([busy], story.simulation.nodes)
     epoch = story.scheduler.placement.epoch
     for _ in range(20):
-        keep_busy(story, [busy], 1.9, 2)
+        keep_busy(story, [busy], 1.9, 2, half_busy=others_than(story, [busy]))
         if story.scheduler.placement.epoch > epoch:
             break
     assert story.primary(0) is not busy
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7160")
-def test_calm_workers_go_on_without_one_that_stays_seconds_late():
-    story = settled_story(workers=3, machines=3)
-    keep_busy(story, [late := story.cluster.workers[0]], 8, 40)
+@pytest.mark.parametrize("turn_s", [1.9, 8, 16])
+@pytest.mark.parametrize(
+    ("workers", "machines", "late"), [(2, 2, "machine0"), (3, 3, "machine1"), (4, 2, "machine0")]
+)
+def test_calm_workers_go_on_without_a_machine_that_stays_seconds_late(workers, machines, late, turn_s):
+    story = settled_story(workers=workers, machines=machines)
     first = story.simulation.position
-    keep_busy(story, [late], 8, 16)
+    keep_busy(story, on_machine(story, late), turn_s, 16)
     computed = [result for result in story.results if result.step >= first and result.status == "ok"]
-    assert len(computed) > (story.simulation.position - first) / 2
+    assert len(computed) > 0.9 * (story.simulation.position - first)
+    assert story.scheduler.membership.evictions == len(on_machine(story, late))
+    assert story.finish() == []

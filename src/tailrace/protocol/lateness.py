@@ -1,0 +1,41 @@
+"""Which excuses count: those of a worker that is not much later than the others.
+
+On full cores every worker falls behind, and evicting one only gives the others more to do. A worker that is
+late alone holds up others which have the time for its work, so its silences count as anybody's do.
+"""
+
+from collections import Counter, deque
+from collections.abc import Mapping, Sequence
+from statistics import median_low
+
+from tailrace.protocol.control.placement import Member
+from tailrace.protocol.timeouts import TIMEOUTS
+
+MUCH_LATER = 2
+"""An excused worker has lost at most this many times the usual number of ticks, and one timeout's more."""
+
+
+class Lateness:
+    def __init__(self) -> None:
+        self._recent: deque[Mapping[str, int]] = deque([{}] * TIMEOUTS.stall)
+        """The excuses of each recent tick."""
+        self._lost_ticks = Counter[str]()
+        """Their sum, by the worker's id."""
+
+    def sift(
+        self, excuses: Mapping[str, int], serving: Sequence[Member], *, is_repairing: bool
+    ) -> Mapping[str, int]:
+        """Takes each tick's excuses, and returns those that count.
+
+        A repair may give one worker far more to do than the others, so its ticks change nobody's standing.
+        """
+        if not is_repairing:
+            self._recent.append(excuses)
+            if (oldest := self._recent.popleft()) or excuses:
+                self._lost_ticks += Counter(excuses)
+                self._lost_ticks -= Counter(oldest)
+        if not (excuses and serving):
+            return excuses
+        usual_ticks = median_low(self._lost_ticks[member.id] for member in serving)
+        most_ticks = MUCH_LATER * usual_ticks + TIMEOUTS.suspect
+        return {name: ticks for name, ticks in excuses.items() if self._lost_ticks[name] <= most_ticks}
