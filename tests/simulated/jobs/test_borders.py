@@ -345,15 +345,41 @@ def test_an_analysis_that_does_not_fit_a_leg_costs_the_rest_of_its_job_nothing(s
     assert left_out == [*range(9, 15)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4129")
-def test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_missing(story, monkeypatch):
-    story.world.kill(story.cluster.workers[-1])
+@pytest.mark.parametrize(
+    "is_dead",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4129")),
+    ],
+)
+def test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_missing(
+    story, monkeypatch, is_dead
+):
+    if is_dead:
+        story.world.kill(story.cluster.workers[-1])
+    else:
+        story.cluster.workers[-1].paused = True
     story.world.run(30)
     monkeypatch.setattr(submission, "plan", plan_without_room)
     open_next_leg(story)
     story.world.run(10)
     put(story, 3, waits=False)
     assert story.finish(story.run) == ["ok"] * 6
+
+
+def test_a_job_that_fits_a_leg_only_with_a_silent_worker_goes_on_whole_once_that_is_back(story, monkeypatch):
+    story.cluster.workers[-1].paused = True
+    story.world.run(30)
+    with monkeypatch.context() as patch:
+        patch.setattr(submission, "plan", plan_without_room)
+        open_next_leg(story)
+        story.world.run(10)
+    story.world.resume(story.cluster.workers[-1])
+    story.world.run(30)
+    put(story, 3)
+    assert story.finish(story.run) == ["ok"] * 6
+    *_, (_, last, _) = story.followed("edge", "lagged")
+    assert last.status == "ok"
 
 
 def test_a_state_with_one_checkpoint_outlives_a_leg_without_a_program(story):

@@ -174,10 +174,12 @@ def _ever_smaller(
     """The job, and then what it may make do with, each with the analyses that are left out.
 
     Any job may keep the states of only its latest checkpoint. One that has run in an earlier leg may also go
-    on without its largest analyses, unless a lost worker may return: only a whole job is tried again then.
+    on without its largest analyses, unless a lost worker is only silent, and may return by itself.
+    Only a job that was refused whole is tried again then.
     """
     assert registry.run
-    may_shrink = version and version.goes_on_in(spec.run) and not placement.departed
+    may_return = any(member.name in placement.departed for member in placement.absent)
+    may_shrink = version and version.goes_on_in(spec.run) and not may_return
     for left_out in chain([[]], leaving_out.larger_parts(registry.run, spec) if may_shrink else ()):
         yield (rest := leaving_out.without(spec, left_out)), left_out
         if any(analysis.snapshots > 1 for analysis in rest.analyses):
