@@ -13,7 +13,7 @@ The refusal of a version that has ended is shown on purpose, since the job that 
 ## Fix
 
 `client/status/survey.py` shows such a refusal only until a later version has had a program. It is then `cancelled`, like any other version that never ran.
-The dashboard already hid these, by the order in which it had seen the jobs. That code stays, and could now go.
+The dashboard already hid these, by the order in which it had seen the jobs. That code is gone, and the dashboard follows the status.
 
 ## Test
 

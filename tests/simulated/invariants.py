@@ -8,11 +8,11 @@ from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.control import memory
 from tailrace.protocol.wire.documents import sent_bytes
 from tailrace.protocol.wire.messages import Kind
-from tailrace.scheduler.flow import invariants as flow_invariants
 from tailrace.scheduler.phases import Running
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
 from tests.checker.judge import Violation
+from tests.simulated import flow_invariants
 from tests.simulated.last_copies import LastCopies
 
 
@@ -28,6 +28,7 @@ class Invariants:
         self.awake = defaultdict(set)
         """By pipeline: the steps that were decided while it was not suspended."""
         self._schedule = self._audited = self._compared_at = None
+        self._ledger_audits = defaultdict(flow_invariants.LedgerAudit)
         self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
@@ -223,7 +224,7 @@ class Invariants:
             self._compare_books_with_stores(scheduler)
         if self._audited != (audited := (run_state, scheduler.placement.version, {*ledger.waiting})):
             self._audited = audited
-            for violation in ledger.violations(run_state):
+            for violation in self._ledger_audits[ledger].violations(ledger, run_state):
                 self._require(False, "bounded", None, violation)
         for pipeline, cursor in run_state.cursors.items():
             before = self._watermarks.get((scheduler, pipeline), 0)

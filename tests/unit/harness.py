@@ -107,7 +107,7 @@ class Simulation:
             self.layouts[name] = Layout(
                 name, shape, values.dtype.name, Decomposition.of(blocks.items()), period, name in static
             )
-        self.ranks = 1 + max(rank for layout in self.layouts.values() for rank, _ in layout.rank_boxes())
+        self.ranks = 1 + max(int(layout.blocks.ranks.max()) for layout in self.layouts.values())
         self.length = min(len(values) for name, values in arrays.items() if name not in static)
 
     def __getitem__(self, name):
@@ -266,3 +266,9 @@ class _Run:
                             self.carried[message.step, listed.partition] = states[listed.partition]
                     case tasks.Outcome():
                         self.outcomes.setdefault(message.step, (message, payload))
+
+
+def rank_boxes(layout):
+    """Every block of the array, beside its rank."""
+    ranks = sorted(set(layout.blocks.ranks.tolist()))
+    return [(rank, box) for rank in ranks for box in layout.boxes_of(rank)]

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Set
+from functools import partial
 from itertools import takewhile
 from typing import TypeAlias
 
@@ -36,8 +37,7 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     earlier, root_of = set(takewhile(lambda run: run not in stops, runs)), parents.roots(history.segments)
     undone = {run for run in runs if run not in earlier and root_of[run] != root_of[runs[-1]]}
 
-    def survives(state: Snapshot) -> bool:
-        return state.state_version < stops.get(state.run, 0)
+    survives = partial(Snapshot.survives, stops=stops)
 
     if any(latest.awaits_time for latest in history.segments[-1:]):
         return history.snapshots  # It is not yet known which states it supersedes.
@@ -64,9 +64,8 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
         removable := [p for p in places if not fixed.issuperset(places[p])]
     ):
         superseded = [place for place in removable if not any(map(survives, places[place]))]
-        if 3 * len(removable) > 2 * len(
-            places
-        ):  # In a tighter room the older checkpoints need that place more.
+        # In a tighter room the older checkpoints need that place more.
+        if 3 * len(removable) > 2 * len(places):
             removable = [place for place in removable if place not in awaited] or removable
         place = superseded[0] if superseded else _least_missed(removable, places)
         gone |= set(places[place]) - fixed
@@ -84,8 +83,7 @@ def _before_first_times(history: History) -> list[Snapshot]:
     """
     stops, found = snapshots.surviving(history.segments), []
     ends = {segment.run: segment.end for segment in history.segments}
-    marked = [state for state in history.snapshots if state.is_checkpoint and state.times.last is not None]
-    marked.sort(key=lambda state: (state.state_version, state.step))
+    marked = snapshots.ascending(s for s in history.snapshots if s.is_checkpoint and s.times.last is not None)
     for run in (run for run in history.segments if run.run in stops and run.clock.times):
         first = run.clock.times[0]
         last = {s.analysis: s for s in marked if s.run == run.follows and (s.times.last or 0) <= first.time}
@@ -133,7 +131,7 @@ def _without_passed_ends(states: list[Snapshot]) -> list[Snapshot]:
 def _latest(states: Iterable[Snapshot]) -> set[Snapshot]:
     """The states that always stay: each line's latest, and those at its last checkpoints."""
     by_line: dict[int, list[Snapshot]] = defaultdict(list)
-    for state in sorted(states, key=lambda state: (state.state_version, state.step)):
+    for state in snapshots.ascending(states):
         by_line[state.line].append(state)
     return {state for own in by_line.values() for state in snapshots.furthest(own, KEPT_CHECKPOINTS)}
 

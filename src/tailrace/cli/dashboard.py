@@ -4,7 +4,6 @@ import secrets
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from importlib.util import find_spec
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 
@@ -12,6 +11,7 @@ from tailrace.client import Client
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import PageSource, ScanSource, link, serving, viewing_token
 from tailrace.net import contact
+from tailrace.recording.manifest import require_tables
 
 
 @contextmanager
@@ -24,8 +24,7 @@ def of_cluster(client: Client, host: str, port: int) -> Iterator[tuple[str, Path
 @contextmanager
 def of_directory(directory: Path, host: str, port: int) -> Iterator[tuple[str, Path]]:
     """As `of_cluster`, for a directory of `--keep` or a pool's folder."""
-    if not (find_spec("xarray") and find_spec("zarr")):
-        raise ValueError("showing a recording needs xarray and zarr: install tailrace[tables]")
+    require_tables("showing a recording")
     from tailrace.dashboard.recorded import Recording
     from tailrace.dashboard.scan import RecordedScan, is_scan
 

@@ -3,7 +3,6 @@
 import logging
 from contextlib import suppress
 from dataclasses import replace
-from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -27,7 +26,7 @@ from tailrace.protocol.state import lineage
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.recording import Until as Until
-from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents, with_lost_rollbacks
+from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents, require_tables, with_lost_rollbacks
 
 if TYPE_CHECKING:
     from tailrace.recording.recorder import Recorder
@@ -84,8 +83,7 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
 
 def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     """If the same command was run before and its job is still there, it goes on with that job."""
-    if not (find_spec("xarray") and find_spec("zarr")):
-        raise ValueError("--keep needs xarray and zarr: install tailrace[tables]")
+    require_tables("--keep")
     from tailrace.recording.keeper import Keeper
     from tailrace.recording.recorder import Recorder
 

@@ -4,9 +4,8 @@ import os
 import secrets
 import time
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 from operator import index
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any
 from weakref import WeakSet
 
 from numpy.typing import ArrayLike
@@ -30,6 +29,7 @@ from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, STREAM_PRIORITY, Placement
 from tailrace.protocol.control.status import SchedulerStatistics, Status
+from tailrace.protocol.scopes import Closing
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import documents
@@ -40,7 +40,7 @@ if TYPE_CHECKING:
     from tailrace.graph import Analysis, VirtualArray
 
 
-class Client:
+class Client(Closing):
     """A connection to an analysis cluster, for building and submitting analyses.
 
     It is safe to share between threads, and closing it ends its streams but leaves its other jobs running.
@@ -269,18 +269,11 @@ class Client:
             subscription.close()
         loops.background().call_soon_threadsafe(self._directory.caller.close)
 
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
-
     def _on_present_blocks(self, analyses: Mapping[str, "Analysis"], leg: Leg) -> dict[str, Any] | None:
         """The same analyses built anew, if the ranks have redistributed since their leg. Otherwise None."""
         from tailrace.campaign.legs import transcripts
 
-        with suppress(ClusterError):  # The caller's own error says more.
-            loops.call(self._directory.describe_once())
+        loops.call(self._directory.refresh())
         if not (present := self._directory.placement.run).is_other_leg(leg):
             return None
         run = loops.call(self._directory.run(present))

@@ -156,6 +156,11 @@ def _own_labels(value: Any) -> Mapping[Any, Any]:
     return {}
 
 
+def exceeds_floats(array: NDArray[Any]) -> bool:
+    """Whether it has integers that a float64 would round."""
+    return array.dtype.kind in "iu" and bool(((array > EXACT_IN_FLOATS) | (array < -EXACT_IN_FLOATS)).any())
+
+
 def _would_round(numbers: Sequence[Any]) -> bool:
     """Whether one array of these would be of floats, which cannot hold one of their integers."""
     is_large = (isinstance(n, int | np.integer) and abs(int(n)) > EXACT_IN_FLOATS for n in numbers)

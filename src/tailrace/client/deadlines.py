@@ -6,22 +6,18 @@ come to nothing raises, so a peer that answers is heard even with a timeout of 0
 
 import math
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
+
+from tailrace.protocol.scopes import setting
 
 _deadline = ContextVar("deadline", default=(math.inf, math.inf))
 """The monotonic time at which the call is late, and its timeout."""
 
 
-@contextmanager
-def within(timeout_s: float | None) -> Iterator[None]:
-    own = (math.inf, math.inf) if timeout_s is None else (time.monotonic() + timeout_s, timeout_s)
-    token = _deadline.set(min(own, _deadline.get()))
-    try:
-        yield
-    finally:
-        _deadline.reset(token)
+def within(timeout_s: float | None) -> AbstractContextManager[object]:
+    deadline = (math.inf, math.inf) if timeout_s is None else (time.monotonic() + timeout_s, timeout_s)
+    return setting(_deadline, min(deadline, _deadline.get()))
 
 
 def left_s() -> float:

@@ -87,6 +87,11 @@ class Directory:
         asked = replace(question, with_run_state=with_run_state)
         return self._remember(question, (await self.caller.ask(SCHEDULER, asked, m.Overview))[0])
 
+    async def refresh(self) -> None:
+        """Asks the scheduler once. While it is away, the workers still serve the programs that are known."""
+        with suppress(ClusterError):
+            await self.describe_once()
+
     async def describe_run(self) -> m.Overview:
         """Like `describe`, but a run that its first rank has left is never open.
 

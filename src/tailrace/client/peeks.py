@@ -171,7 +171,7 @@ def holding(directory: Directory, job_id: int) -> Iterator[None]:
     If this client dies, the scheduler forgets the job after a few seconds.
     """
     hold = m.Hold(job_id, keep=True)
-    renewing = asyncio.run_coroutine_threadsafe(renew_hold(directory, lambda: hold), loops.background())
+    renewing = loops.start(renew_hold(directory, lambda: hold))
     try:
         yield
     finally:

@@ -7,7 +7,14 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.client.columns import EXACT_IN_FLOATS, Axes, fields_of, fixed_attribute, row_labels, unmasked
+from tailrace.client.columns import (
+    Axes,
+    exceeds_floats,
+    fields_of,
+    fixed_attribute,
+    row_labels,
+    unmasked,
+)
 from tailrace.client.result import Result
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.row_tables import RowTable
@@ -25,11 +32,7 @@ class _TableColumn(NamedTuple):
     @property
     def has_large_integers(self) -> bool:
         """Whether it has integers that a float64 would round."""
-        arrays = (np.asarray(cell) for cell in self.cells.values() if not isinstance(cell, float))
-        return any(
-            array.dtype.kind in "iu" and ((array > EXACT_IN_FLOATS) | (array < -EXACT_IN_FLOATS)).any()
-            for array in arrays
-        )
+        return any(exceeds_floats(np.asarray(x)) for x in self.cells.values() if not isinstance(x, float))
 
 
 FLAG_ENCODING = {"dtype": "float32"}

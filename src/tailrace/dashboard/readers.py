@@ -73,8 +73,7 @@ class PanelReader:
         try:
             return self._shell.next_event()
         except Exception as error:  # Unpickling runs the analyst's code, which can raise anything.
-            with self._lock:
-                self._panel.complain(f"Cannot read a result: {type(error).__name__}: {error}")
+            self._complain(error)
             self._closed.wait(POLL_S)
             return None
 
@@ -168,8 +167,11 @@ class PanelReader:
             with self._lock:
                 self._board.record(panel, result, drawing, time.monotonic())
         except Exception as error:  # A value's own methods can raise anything.
-            with self._lock:
-                panel.complain(f"Cannot read a result: {type(error).__name__}: {error}")
+            self._complain(error)
+
+    def _complain(self, error: Exception) -> None:
+        with self._lock:
+            self._panel.complain(f"Cannot read a result: {type(error).__name__}: {error}")
 
     def _note_end(self) -> None:
         panel, feed = self._panel, self._feed
@@ -221,5 +223,5 @@ class PanelReader:
         return not (self._closed.is_set() or self._panel.dropped)
 
 
-def start(work: Callable[..., None], *arguments: object) -> None:
-    threading.Thread(target=work, args=arguments, name="tailrace-monitor", daemon=True).start()
+def start(work: Callable[[], None]) -> None:
+    threading.Thread(target=work, name="tailrace-monitor", daemon=True).start()

@@ -8,13 +8,15 @@ import linecache
 import os
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
 from importlib.abc import MetaPathFinder, SourceLoader
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import decode_source, spec_from_file_location
 from pathlib import Path
 from typing import Any
+
+from tailrace.protocol.scopes import setting
 
 
 class ModuleText(SourceLoader):
@@ -62,14 +64,9 @@ def with_modules(modules: OwnModules, recipe: Callable[[Any], Any], arrays: Any)
 _SENT: ContextVar[OwnModules | None] = ContextVar("sent", default=None)
 
 
-@contextmanager
-def sent_along(modules: OwnModules) -> Iterator[None]:
+def sent_along(modules: OwnModules) -> AbstractContextManager[object]:
     """The programs that are compiled in this block carry these modules."""
-    token = _SENT.set(modules if modules.texts else None)
-    try:
-        yield
-    finally:
-        _SENT.reset(token)
+    return setting(_SENT, modules if modules.texts else None)
 
 
 def to_send() -> OwnModules | None:

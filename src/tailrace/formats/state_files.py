@@ -271,9 +271,8 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
         history = _from_format_1(history)
 
     def read_map(folder: str) -> StateMap | None:
-        with suppress(
-            OSError, versioned.DamagedError
-        ):  # Only its own analysis is to suffer, when it resumes.
+        # Only the state's own analysis is to suffer, when it resumes.
+        with suppress(OSError, versioned.DamagedError):
             return read_parts(paths.path_of(folder)).map
         return None
 
@@ -341,8 +340,7 @@ def _first_step(state: Snapshot, history: History) -> int:
     unknown = [state.line for state in history.snapshots if not started_in(state.line)]
     if state.line in unknown and max(unknown) - min(unknown) >= _MOST_PIPELINES:
         return min(other.state_version for other in history.snapshots if other.line == state.line)
-    place = next((n for n, segment in enumerate(history.segments) if segment.run == state.run), -1)
-    runs = started_in(state.line) or snapshots.surviving(history.segments[: place + 1]).keys()
+    runs = started_in(state.line) or snapshots.surviving(snapshots.up_to(history.segments, state.run)).keys()
     return min((segment.first_step for segment in history.segments if segment.run in runs), default=0)
 
 

@@ -11,7 +11,6 @@ import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Self
 
 import psutil
 
@@ -20,6 +19,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control.memory import parse_limit
+from tailrace.protocol.scopes import Closing
 from tailrace.protocol.state_machine import TICK_S
 
 START_TIMEOUT_S = 180.0
@@ -74,7 +74,7 @@ class Process:
             )
 
 
-class LocalCluster:
+class LocalCluster(Closing):
     def __init__(
         self,
         workers: int = 4,
@@ -119,12 +119,6 @@ class LocalCluster:
         for process in (*self.workers, self.scheduler):
             process.kill()
         shutil.rmtree(self._folder, ignore_errors=True)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
 
     def __repr__(self) -> str:
         return f"LocalCluster({self.address!r}, workers={len(self.workers)})"

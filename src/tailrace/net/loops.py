@@ -40,9 +40,14 @@ def background() -> asyncio.AbstractEventLoop:
         return _start(os.getpid())
 
 
+def start(work: Coroutine[Any, Any, T]) -> Future[T]:
+    """Runs `work` in the background."""
+    return asyncio.run_coroutine_threadsafe(work, background())
+
+
 def call(work: Coroutine[Any, Any, T]) -> T:
     """Runs `work` in the background and waits. An interrupt cancels it."""
-    future = asyncio.run_coroutine_threadsafe(work, background())
+    future = start(work)
     try:
         if (interrupt := _INTERRUPT.get()) and future not in wait(
             [future, interrupt], None, FIRST_COMPLETED

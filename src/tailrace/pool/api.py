@@ -6,10 +6,9 @@ import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from importlib.util import find_spec
 from operator import index
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal, Self
+from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,7 +26,9 @@ from tailrace.pool.folder import POLL_S, PoolFolder, PoolJob
 from tailrace.pool.seating import PoolMachine
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.status import RunStatus, Status
+from tailrace.protocol.scopes import Closing
 from tailrace.recording import reading
+from tailrace.recording.manifest import require_tables
 from tailrace.recording.members import MemberRecordings, joined
 
 if TYPE_CHECKING:
@@ -56,7 +57,7 @@ class PoolMember(Struct, frozen=True):
     """That of its cluster, if it has one that answers."""
 
 
-class Pool:
+class Pool(Closing):
     """The pool of small clusters in a folder. Members may come before or after a job is submitted."""
 
     def __init__(self, address: contact.Address, timeout: float = 60) -> None:
@@ -97,8 +98,7 @@ class Pool:
                 clash = "runs" if other.name == name else f"is kept in {directory}"
                 raise ValueError(f"the job {other.name!r} {clash} already: cancel it first")
         if directory:
-            if not (find_spec("xarray") and find_spec("zarr")):
-                raise ValueError("keep needs xarray and zarr: install tailrace[tables]")
+            require_tables("keep")
             MemberRecordings(directory).make()
         job = PoolJob(job_id, name, members, index(priority), directory, keep_states, keep_captures)
         self._folder.add_job(job, recipe)
@@ -204,12 +204,6 @@ class Pool:
         """Closes the clients that it has given out. The pool and its jobs go on."""
         while self._clients:
             self._clients.pop().close()
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
 
     def _job(self, name: str) -> PoolJob:
         if name not in (jobs := self._folder.jobs()):

@@ -6,15 +6,15 @@ import shutil
 import socket
 import tempfile
 import time
-from typing import Self
 
 from tailrace.errors import ClusterError
 from tailrace.local import START_TIMEOUT_S, Process
 from tailrace.pool.folder import POLL_S, PoolFolder
 from tailrace.protocol.control.memory import parse_limit
+from tailrace.protocol.scopes import Closing
 
 
-class LocalPool:
+class LocalPool(Closing):
     def __init__(self, members: int = 8, workers: int = 2, memory_limit: float | str | None = None) -> None:
         """It has room for so many `members` at once. `memory_limit` is each worker's."""
         if members < 1 or workers < 1:
@@ -41,12 +41,6 @@ class LocalPool:
             atexit.unregister(self.close)
             self.agent.kill()
             shutil.rmtree(self.address, ignore_errors=True)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
 
     def __repr__(self) -> str:
         return f"LocalPool({self.address!r})"

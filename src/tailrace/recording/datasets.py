@@ -2,17 +2,18 @@
 
 import logging
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.backends import BackendArray, InMemoryDataStore
-from xarray.core import indexing
+from xarray.backends import InMemoryDataStore
 
 from tailrace import storage
 from tailrace.formats.recordings import UNCHECKED_ROWS
 from tailrace.recording import gaps, manifest
+from tailrace.recording.lazy import lazy_array
 from tailrace.recording.manifest import (
     CHECKSUM,
     DAMAGED_ROWS,
@@ -33,25 +34,17 @@ SMALL_BYTES = 1 << 20
 """A variable of up to this size is checked whole as its store is opened."""
 
 
-class _Checked(BackendArray):
-    """A variable whose rows are read and checked when they are indexed."""
-
-    def __init__(self, store: CheckedStore, name: str) -> None:
-        self._store, self._name = store, name
-        self.shape, self.dtype = store.arrays[name].shape, store.arrays[name].dtype
-
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self.read)
-
-    def read(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        rows = np.arange(*key[0].indices(self.shape[0])) if isinstance(key[0], slice) else np.asarray(key[0])
-        blocks = []
-        for block in self._store.read(self._name, np.atleast_1d(rows)):
-            selected = block
-            for axis in reversed(range(1, len(key))):
-                selected = selected[(slice(None),) * axis + (key[axis],)]
-            blocks.append(selected.copy() if selected.size < block.size else selected)
-        return np.concatenate(blocks) if rows.ndim else blocks[0][0, ...]
+def _read_checked(store: CheckedStore, name: str, key: tuple[Any, ...]) -> NDArray[Any]:
+    """Reads and checks the rows of a variable that the key selects."""
+    count = store.arrays[name].shape[0]
+    rows = np.arange(*key[0].indices(count)) if isinstance(key[0], slice) else np.asarray(key[0])
+    blocks = []
+    for block in store.read(name, np.atleast_1d(rows)):
+        selected = block
+        for axis in reversed(range(1, len(key))):
+            selected = selected[(slice(None),) * axis + (key[axis],)]
+        blocks.append(selected.copy() if selected.size < block.size else selected)
+    return np.concatenate(blocks) if rows.ndim else blocks[0][0, ...]
 
 
 def dataset_of(
@@ -72,7 +65,9 @@ def dataset_of(
     stored = {}
     for name, array in store.arrays.items():
         if name in loaded or dims_of(array)[0] == ROW:
-            cells = loaded[name] if name in loaded else indexing.LazilyIndexedArray(_Checked(store, name))
+            cells = loaded.get(
+                name, lazy_array(partial(_read_checked, store, name), array.shape, array.dtype)
+            )
             # Without `fastpath`, xarray imports Dask to see whether these are its arrays.
             stored[name] = xr.Variable(dims_of(array), cells, _shown(dict(array.attrs)), fastpath=True)
             stored[name].encoding["preferred_chunks"] = dict(zip(dims_of(array), array.chunks, strict=True))
@@ -144,7 +139,7 @@ def _exact_values(data: xr.Dataset, store: CheckedStore) -> dict[str, xr.Variabl
     """The integers that xarray would round to floats. They are Python's objects if a value is missing."""
     exact = {}
     for name in (name for name in map(str, data) if _may_be_rounded(store.arrays[name])):
-        if has_large_integers(stored := _Checked(store, name).read((slice(None),))):
+        if has_large_integers(stored := _read_checked(store, name, (slice(None),))):
             is_missing = stored == missing(stored.dtype)
             cells = np.where(is_missing, np.nan, stored.astype(object)) if is_missing.any() else stored
             exact[name] = data.variables[name].copy(data=cells)

@@ -1,6 +1,7 @@
 """A recording's directory: `recording.json`, and a Zarr store for each analysis."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, cast
 
@@ -192,6 +193,11 @@ def _line_from(ancestor: str, runs: Sequence[RecordedRun]) -> list[str]:
         if run.follows in line:
             line[run.id] = None
     return list(line)
+
+
+def require_tables(purpose: str) -> None:
+    if not (find_spec("xarray") and find_spec("zarr")):
+        raise ValueError(f"{purpose} needs xarray and zarr: install tailrace[tables]")
 
 
 def read(directory: Path) -> Contents:

@@ -12,7 +12,7 @@ import numpy as np
 from tailrace import storage
 from tailrace.bridge.pool_member import Description
 from tailrace.client import tables
-from tailrace.client.columns import EXACT_IN_FLOATS
+from tailrace.client.columns import EXACT_IN_FLOATS, exceeds_floats
 from tailrace.net import contact
 from tailrace.recording import manifest
 
@@ -128,7 +128,7 @@ def _stacked(parts: Mapping[int, tuple[Any, "xr.Variable"]], members: int, steps
             np.result_type(*arrays, *[np.float64] * (has_gaps and arrays[0].dtype.kind in "iu")),
             np.nan,
         )
-        if dtype.kind in "fc" and any(map(_has_large_integers, arrays)):
+        if dtype.kind in "fc" and any(map(exceeds_floats, arrays)):
             dtype = np.dtype(object)
     stack = np.full(shape, blank, dtype) if has_gaps else np.empty(shape, dtype)
     for (number, (rows, _)), array in zip(parts.items(), arrays, strict=True):
@@ -145,10 +145,6 @@ def _has_flags(array: np.ndarray[Any, Any]) -> bool:
     if array.dtype != object:
         return bool(array.dtype == bool)
     return all(value is None or isinstance(value, tables.Flag) for value in np.asarray(array).flat)
-
-
-def _has_large_integers(array: np.ndarray[Any, Any]) -> bool:
-    return array.dtype.kind in "iu" and bool(((array > EXACT_IN_FLOATS) | (array < -EXACT_IN_FLOATS)).any())
 
 
 def _parameters(members: Sequence[Description]) -> dict[str, np.ndarray[Any, Any]]:

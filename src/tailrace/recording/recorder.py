@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import chain, product
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -24,6 +24,7 @@ from tailrace.errors import ResultsMissed
 from tailrace.formats.recordings import FORMAT
 from tailrace.formats.versioned import DamagedError
 from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.scopes import Closing
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import Named, Segment
@@ -74,7 +75,7 @@ class Reading:
             self.idle_polls = 0 if is_waiting else None
 
 
-class Recorder:
+class Recorder(Closing):
     """The only writer of a directory. If it is killed, another goes on where it stopped.
 
     It does the same itself after the disk was full or failed: it starts again from what is committed.
@@ -282,12 +283,6 @@ class Recorder:
         if self._lock:
             self._lock.release()
         self._lock = self._archives = None
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
 
     def _persist(self, write: Callable[[storage.WriterLock], T]) -> T:
         def attempt() -> T:

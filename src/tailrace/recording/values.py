@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.client.columns import EXACT_IN_FLOATS
+from tailrace.client.columns import exceeds_floats
 
 TEXT = np.dtypes.StringDType()
 
@@ -56,11 +56,8 @@ def holds(dtype: np.dtype[Any], value: NDArray[Any]) -> bool:
 
 
 def has_large_integers(array: NDArray[Any]) -> bool:
-    """Whether it has integers that a float64 would round."""
-    if array.dtype.kind not in "iu":
-        return False
-    known = array[array != missing(array.dtype)]
-    return known.size > 0 and max(int(known.max()), -int(known.min())) > EXACT_IN_FLOATS
+    """Whether it has integers that a float64 would round, beside the one that marks a missing value."""
+    return array.dtype.kind in "iu" and exceeds_floats(array[array != missing(array.dtype)])
 
 
 def missing(dtype: np.dtype[Any]) -> Any:

@@ -3,26 +3,20 @@
 A float32 extreme is float64 on a step where float32 cannot hold it. A recording then starts another variable.
 """
 
+from functools import partial
 from typing import Any
 
 import numpy as np
 import xarray as xr
-from xarray.backends import BackendArray
 from xarray.core import indexing
 
+from tailrace.recording.lazy import lazy_array
 
-class _Merged(BackendArray):
-    """Two variables, of which each row is missing in at least one. They are read when they are indexed."""
 
-    def __init__(self, narrow: xr.Variable, wide: xr.Variable) -> None:
-        self._narrow, self._wide, self.shape, self.dtype = narrow, wide, wide.shape, wide.dtype
-
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read)
-
-    def _read(self, key: tuple[Any, ...]) -> Any:
-        narrow = self._narrow[key].values
-        return np.where(np.isnan(narrow), self._wide[key].values, narrow)
+def _read_merged(narrow: xr.Variable, wide: xr.Variable, key: tuple[Any, ...]) -> Any:
+    """Each row is missing in at least one of the two variables."""
+    values = narrow[key].values
+    return np.where(np.isnan(values), wide[key].values, values)
 
 
 def completed(data: xr.Dataset) -> dict[str, xr.Variable]:
@@ -32,7 +26,7 @@ def completed(data: xr.Dataset) -> dict[str, xr.Variable]:
         own, field = data.variables[name], _field(name)
         for other in map(str, data.data_vars):
             if other != field == _field(other) and _is_wider(wide := data.variables[other], own):
-                lazy: Any = indexing.LazilyIndexedArray(_Merged(merged.get(name, own), wide))
+                lazy = lazy_array(partial(_read_merged, merged.get(name, own), wide), wide.shape, wide.dtype)
                 editable = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))  # type: ignore[no-untyped-call]
                 merged[name] = xr.Variable(own.dims, editable, own.attrs, fastpath=True)
     return merged

@@ -5,11 +5,11 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.run_state import Offer
 from tailrace.scheduler.flow import leases
-from tailrace.scheduler.flow.invariants import broken
 from tailrace.scheduler.flow.offering import Round
 from tailrace.scheduler.flow.rate import AHEAD_S, FIRST_AHEAD, MIN_AHEAD
 from tailrace.scheduler.flow.steps import StepTable
 from tests.simulated import users
+from tests.simulated.flow_invariants import broken
 from tests.simulated.invariants import Invariants
 from tests.simulated.story import SIZE, Story
 

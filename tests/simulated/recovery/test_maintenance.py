@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.flow.books import Books
-from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.placement import assignment
 from tailrace.worker.state_machine import Store
 from tailrace.worker.storage.replicas import Replicas
 from tests.simulated import maintenance
+from tests.simulated.flow_invariants import LedgerAudit
 from tests.simulated.invariants import Invariants
 from tests.simulated.story import Story
 
@@ -104,7 +104,7 @@ def test_a_plan_that_promises_too_much_memory_is_caught():
     seeds = (seed for seed in SEEDS if maintenance.has_least_memory(seed))
     with (
         mock.patch.object(Books, "_is_ample", lambda books: True),
-        mock.patch.object(Ledger, "violations", lambda *_: []),
+        mock.patch.object(LedgerAudit, "violations", lambda *_: []),
     ):
         found = (violation.what for seed in seeds for violation in maintenance.run(seed))
         assert any("bytes of pieces" in what for what in found)

@@ -498,8 +498,9 @@ def test_the_metrics_have_the_pages_states_and_one_label_for_all_legs():
 def test_a_refusal_goes_once_a_later_replacement_has_succeeded():
     room = Room()
     refused = replace(room.job, id=1, state="refused", first_step=None, analyses=[], reason="a typo")
-    for latest, shown in (room.job, ["running", "refused"]), (replace(room.job, id=2), ["running"]):
-        room.news = {"jobs": [refused, latest]}
+    succeeded = [replace(refused, state="cancelled", reason=""), replace(room.job, id=2)]
+    for jobs, shown in ([refused, room.job], ["running", "refused"]), (succeeded, ["running"]):
+        room.news = {"jobs": jobs}
         room.wait(1)
         assert [job.status.state for job in room.snapshot.jobs] == shown
 

@@ -29,7 +29,7 @@ from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import documents, rank_kinds
 from tailrace.scheduler.jobs.validation import open_job
 from tailrace.scheduler.placement.demand import Claim, Demand
-from tests.unit.harness import Simulation, blocks_on, tilings
+from tests.unit.harness import Simulation, blocks_on, rank_boxes, tilings
 
 SPACE = (1, 2, 3)
 
@@ -129,7 +129,7 @@ def test_each_rank_summarises_its_staggered_block_as_a_whole():
     layout = layout_on((16, 8, 8), is_staggered=True)
     (spec,) = compile_job("job", {"alert": BUILT_IN["alert"](source(Leg("run"), layout))}, None).analyses
     summarised = [(rank, read.box) for rank, reads in spec.reads.items() for read in reads if read.summary]
-    assert summarised == layout.rank_boxes()
+    assert summarised == rank_boxes(layout)
 
 
 def test_reads_that_tile_a_block_are_joined_for_all_ranks_at_once(monkeypatch):
@@ -137,7 +137,7 @@ def test_reads_that_tile_a_block_are_joined_for_all_ranks_at_once(monkeypatch):
     x = source(Leg("run"), layout := layout_on((4, 4, 1)))
     halves = np.exp(x[..., :7]).sum(SPACE), np.exp(x[..., 7:]).sum(SPACE)  # No rank can make these sums.
     (spec,) = compile_job("job", {"sum": sum(halves)}, None).analyses
-    assert [(rank, read.box) for rank, (read,) in spec.reads.items()] == layout.rank_boxes()
+    assert [(rank, read.box) for rank, (read,) in spec.reads.items()] == rank_boxes(layout)
 
 
 @given(st.lists(st.tuples(st.slices(6), st.slices(4)), min_size=2, max_size=5), tilings((6, 4)))

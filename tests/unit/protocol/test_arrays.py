@@ -14,7 +14,7 @@ from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Block, check_name
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire import documents
-from tests.unit.harness import tilings
+from tests.unit.harness import rank_boxes, tilings
 
 SHAPE = (7, 6, 3)
 
@@ -28,7 +28,7 @@ def declare(blocks):
 
 @given(tilings(SHAPE))
 def test_a_layout_has_each_ranks_block(blocks):
-    assert dict(assemble(declare(blocks))["phi"].rank_boxes()) == blocks
+    assert dict(rank_boxes(assemble(declare(blocks))["phi"])) == blocks
 
 
 @given(tilings(SHAPE), tilings(SHAPE), st.data())
@@ -38,7 +38,7 @@ def test_blocks_are_accepted_exactly_when_they_cover_each_element_once(blocks, o
     for box in blocks.values():
         counts[tuple(slice(*span) for span in box)] += 1
     if (counts == 1).all():
-        assert dict(assemble(declare(blocks))["phi"].rank_boxes()) == blocks
+        assert dict(rank_boxes(assemble(declare(blocks))["phi"])) == blocks
     else:
         with pytest.raises(ValueError, match=r"ranks \d+, \d+ overlap|gap.*rank") as raised:
             assemble(declare(blocks))
@@ -66,7 +66,7 @@ def test_arrays_with_the_same_blocks_share_one_table_on_every_process():
 
 def test_a_rank_may_hold_nothing_of_an_array():
     declared = [{}, {"wall": Block((4,), (0,), (4,), "int8")}, {"wall": Block((4,), (4,), (0,), "int8")}]
-    assert assemble(declared)["wall"].rank_boxes() == [(1, ((0, 4, 1),))]
+    assert rank_boxes(assemble(declared)["wall"]) == [(1, ((0, 4, 1),))]
 
 
 def test_a_disagreement_names_both_sides():
@@ -139,4 +139,4 @@ def test_any_declaration_is_joined_or_refused_by_name(declared):
         assert "'a'" in str(error) or "'b'" in str(error)
     else:
         for layout in layouts.values():
-            assert sum(np.prod(boxes.shape(box)) for _, box in layout.rank_boxes()) == np.prod(layout.shape)
+            assert sum(np.prod(boxes.shape(box)) for _, box in rank_boxes(layout)) == np.prod(layout.shape)

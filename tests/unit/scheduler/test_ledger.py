@@ -29,6 +29,7 @@ from tailrace.scheduler.flow.books import Books
 from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.placement import assignment, loads, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
+from tests.simulated.flow_invariants import LedgerAudit
 from tests.unit.scheduler.test_budget import MB, reading, rows
 
 RANKS, PIECE_BYTES = 12, 100 * MB
@@ -47,6 +48,7 @@ class Model:
 
     def __init__(self, seed):
         self.rng, self.numbers, self.ledger = random.Random(seed), count(100, 10), Ledger()
+        self.audit = LedgerAudit()
         self.limit_bytes = self.rng.choice([6000, 12_000, 24_000]) * MB
         self.members = [self.new_member() for _ in range(self.rng.randint(3, 9))]
         self.placement, self.jobs, self.claims, self.cursors = Placement(), {}, {}, {}
@@ -178,7 +180,7 @@ class Model:
                 )
 
     def check(self):
-        assert list(self.ledger.violations(self.run_state)) == []
+        assert list(self.audit.violations(self.ledger, self.run_state)) == []
         held_bytes = np.zeros(len(self.members))
         for step in self.run_state.schedule.leased:
             holders = {pipeline for pipeline, cursor in self.cursors.items() if step in cursor.leased}

@@ -1,7 +1,7 @@
 """Keeps what happens to lie in memory out of a recipe's definitions."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from functools import partial
 from types import FrameType
 from typing import Any
 
@@ -9,6 +9,7 @@ import numpy as np
 
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.replacements import replacement
+from tailrace.protocol.scopes import replacing
 
 
 def _zeroing(make: Callable[..., Any], caller: FrameType | None, /, *arguments: Any, **options: Any) -> Any:
@@ -22,12 +23,5 @@ def _zeroing(make: Callable[..., Any], caller: FrameType | None, /, *arguments: 
 _ZEROING = {name: replacement(getattr(np, name), _zeroing) for name in ("empty", "empty_like")}
 
 
-@contextmanager
-def zeroed() -> Iterator[None]:
-    """In this block, `np.empty` and `np.empty_like` give the analyst's own code zeros."""
-    originals = {name: getattr(np, name) for name in _ZEROING}
-    vars(np).update(_ZEROING)
-    try:
-        yield
-    finally:
-        vars(np).update(originals)
+zeroed = partial(replacing, np, _ZEROING)
+"""In its `with` block, `np.empty` and `np.empty_like` give the analyst's own code zeros."""

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import suppress
 from functools import cached_property
 from itertools import product
 from typing import TypeAlias
@@ -86,7 +85,7 @@ class RemoteShards:
         if not self._is_open(event):
             return
         loops.call(self._catch_up())
-        completing = asyncio.run_coroutine_threadsafe(self._complete(event), loops.background())
+        completing = loops.start(self._complete(event))
         wait([completing, cut], return_when=FIRST_COMPLETED)
         if not completing.cancel():
             completing.result()
@@ -163,8 +162,7 @@ class RemoteShards:
         raise CaptureLost(f"the capture of step {event.step} was dropped: {cause}")
 
     async def _catch_up(self) -> None:
-        with suppress(ClusterError):  # The workers serve a capture while the scheduler is away.
-            await self._directory.describe_once()
+        await self._directory.refresh()
         pipeline = self._placed_pipeline()
         if pipeline.ended:
             self._watermark, self._ended = pipeline.resume, True

@@ -5,10 +5,9 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import Any, Self
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,13 +27,14 @@ from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.control.job_records import NO_PROGRAM
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
 from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.scopes import Closing
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
 from tailrace.protocol.wire import messages as m
 
 
-class Stream(ResultIterator):
+class Stream(ResultIterator, Closing):
     """What `Client.stream` returns. Closing it, or dropping it, ends its job for all of its readers."""
 
     def __init__(
@@ -96,12 +96,6 @@ class Stream(ResultIterator):
         self._stop_reading()
         self._subscription.close()
         self._steps = None
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
 
     def __repr__(self) -> str:
         return f"Stream({self.name!r}, arrays={list(self._subscription.share)})"
@@ -185,7 +179,7 @@ class _EarlyRead:
         reading = shards.deliver_early(
             step, self._assembly.fill, self._assembly.place_for_span, self._committed.is_set
         )
-        self._epoch: Future[int | None] = asyncio.run_coroutine_threadsafe(reading, loops.background())
+        self._epoch = loops.start(reading)
 
     async def arrays_of(self, step: int, epoch: int) -> dict[str, NDArray[Any]] | None:
         """Returns its arrays, if they are those of this step as it was committed in this epoch."""
@@ -250,8 +244,7 @@ class _Steps(RunResults):
 
     def _value_of(self, section: Section, event: Event) -> dict[str, NDArray[Any]]:
         if self._epoch > self._job.directory.placement.epoch:
-            with suppress(ClusterError):  # The workers serve a stream while the scheduler is away.
-                loops.call(self._job.directory.describe_once())
+            loops.call(self._job.directory.refresh())
         elif self._early_read and (arrays := loops.call(self._early_read.arrays_of(event.step, self._epoch))):
             return arrays
         assembly = _Assembly(self._buffers)

@@ -273,5 +273,4 @@ class Subscription:
                 async with asyncio.timeout(REPEAT_S):
                     await self._has_moved.wait()
             except TimeoutError:
-                with suppress(ClusterError):
-                    await self.directory.describe_once()
+                await self.directory.refresh()

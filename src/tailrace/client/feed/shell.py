@@ -3,9 +3,8 @@
 import asyncio
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import suppress
 from functools import partial
-from typing import Any, Self
+from typing import Any
 
 from tailrace.client import deadlines
 from tailrace.client.directory import Directory
@@ -18,6 +17,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.scopes import Closing
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state.side_states import NO_PLACE
 from tailrace.protocol.state_machine import TICK_S, Payload
@@ -41,12 +41,6 @@ async def ask_scheduler(directory: Directory) -> None:
         await directory.describe()
 
 
-async def ask_scheduler_once(directory: Directory) -> None:
-    """While the scheduler is away, the workers still serve the programs that are known."""
-    with suppress(ClusterError):
-        await directory.describe_once()
-
-
 class OpenedPrograms:
     """Keeps one `RunJob` for each program, until the cluster has forgotten that."""
 
@@ -63,7 +57,7 @@ class OpenedPrograms:
         return program
 
 
-class FeedShell:
+class FeedShell(Closing):
     """Gives one thread the events of a feed. Its questions run side by side, so none holds up another."""
 
     def __init__(self, directory: Directory, feed: JobFeed, *, is_told: bool = False) -> None:
@@ -79,10 +73,7 @@ class FeedShell:
         self._answered_at = time.monotonic()
         self._waiting = Waiting()
 
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
+    def close(self) -> None:
         for question in filter(None, [*self._polls.values(), self._asking]):
             question.cancel()
 
@@ -138,10 +129,8 @@ class FeedShell:
                 self.programs.open(section.program)
                 self._pollers[section] = Poller(directory, section.pipeline, None)
             self._pollers[section].restart_timeout()
-            polling = self._pollers[section].records(
-                section.fetched, partial(setattr, section, "is_idle", True)
-            )
-            self._polls[section] = asyncio.run_coroutine_threadsafe(polling, loops.background())
+            on_idle = partial(setattr, section, "is_idle", True)
+            self._polls[section] = loops.start(self._pollers[section].records(section.fetched, on_idle))
         if self._asking:
             return
         is_waiting = self._is_between_legs() if self._is_told else feed.awaits_program
@@ -151,12 +140,12 @@ class FeedShell:
         if is_learning and waited_s >= pause_s:
             asking = ask_scheduler(directory)
         elif feed.wants_placement or (not self._is_told and waited_s >= STEADY_POLL_S):
-            asking = ask_scheduler_once(directory)
+            asking = directory.refresh()
         elif is_waiting and waited_s >= pause_s:
-            asking = ask_scheduler_once(directory) if feed.sections else ask_scheduler(directory)
+            asking = directory.refresh() if feed.sections else ask_scheduler(directory)
         else:
             return
-        self._asking = asyncio.run_coroutine_threadsafe(asking, loops.background())
+        self._asking = loops.start(asking)
 
     def _hear(self, section: Section, poll: Future[tuple[m.Records, Payload]]) -> None:
         assert section.program and section.pipeline

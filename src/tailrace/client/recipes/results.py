@@ -163,9 +163,8 @@ class JobResults(Results):
                 if is_learning:
                     self._job.await_news(Waiting(), self._timeout_s)
                 self._look(asks=False)
-                if not (
-                    is_learning or section.is_complete
-                ):  # It is if its program is withdrawn or forgotten.
+                # A section is complete if its program is withdrawn or forgotten.
+                if not (is_learning or section.is_complete):
                     raise
         if section.is_done:
             self._feed.finish(section)

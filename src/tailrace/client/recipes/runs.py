@@ -9,7 +9,7 @@ from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.feed import listings
 from tailrace.client.feed.listings import Listing
-from tailrace.client.feed.shell import POLL_S, OpenedPrograms, ask_scheduler, ask_scheduler_once
+from tailrace.client.feed.shell import POLL_S, OpenedPrograms, ask_scheduler
 from tailrace.client.job import Job
 from tailrace.client.run_job import RunJob
 from tailrace.errors import CaptureLost, ClusterError
@@ -52,7 +52,7 @@ class SubmittedJob(Job):
         """Asks the scheduler once, unless the job is still one program."""
         listing = listings.find(self._directory.placement, self.id) or self._first_listing
         if not (listing.is_one_program or self._directory.caller.is_closed):
-            loops.call(ask_scheduler_once(self._directory))
+            loops.call(self._directory.refresh())
 
     def await_news(self, waiting: Waiting, timeout_s: float | None) -> None:
         """Pauses for a moment and asks the scheduler again, unless the caller's deadline has passed."""
@@ -82,14 +82,12 @@ class SubmittedJob(Job):
         program = self.listing().program_with(analysis, run)
         return self.programs.open(program) if program else None
 
-    def latest(self, timeout: float | None = None) -> Job:
-        """Its program for the present run, or else for the last. Waits if it has had no run yet."""
-        waiting = Waiting()
-        with deadlines.within(timeout):
-            listing = self.present_listing()
-            while listing.may_grow and (listing.compiling_for or not listing.has_had_run):
-                self.await_news(waiting, timeout)
-                listing = self.listing()
+    def latest(self) -> Job:
+        """The job's program for the present run, or else for the last. Waits if it has had no run yet."""
+        listing, waiting = self.present_listing(), Waiting()
+        while listing.may_grow and (listing.compiling_for or not listing.has_had_run):
+            self.await_news(waiting, None)
+            listing = self.listing()
         if not (run := listing.latest_run):
             raise ClusterError(f"job {self.name!r} has had no run")
         if programs := listing.programs_in(run):

@@ -239,7 +239,7 @@ def _slowest(times_s: Mapping[str, float], allowed_s: float) -> str:
 
 def _name(job: JobEntry, pipeline: Pipeline) -> str:
     """Analyses that share their work cannot be told apart, so all of them are named."""
-    return f"analysis {' with '.join(map(repr, pipeline.sharers or [pipeline.name]))} of job {job.name!r}"
+    return f"analysis {' with '.join(map(repr, pipeline.analyses))} of job {job.name!r}"
 
 
 def _time(seconds: float) -> str:

@@ -47,14 +47,6 @@ class _Job:
     statuses: list[JobStatus] = field(default_factory=list)
     """Of the jobs that have had the name. The last is the one that counts."""
     panels: dict[str, Panel] = field(default_factory=dict)
-    ids: list[int] = field(default_factory=list)
-    """Those of the statuses, in the order in which they first appeared."""
-
-    @property
-    def refusals(self) -> list[JobStatus]:
-        """The replacements that were refused since the job that counts was submitted."""
-        later = self.ids[self.ids.index(self.status.id) + 1 :]
-        return [job for job in self.statuses if job.state == "refused" and job.id in later]
 
     @property
     def status(self) -> JobStatus:
@@ -160,7 +152,9 @@ class Board:
         for job in sorted(self._jobs.values(), key=lambda job: -job.status.priority):
             waits_s = [self._waited_s(panel, job, now) for panel in job.panels.values()]
             jobs.append(_job_view(job, waits_s))
-            jobs += [JobView(refused, None, None) for refused in job.refusals[-1:]]
+            jobs += [JobView(other, None, None) for other in job.statuses[:-1] if other.state == "refused"][
+                -1:
+            ]
             for panel, waited_s in zip(job.panels.values(), waits_s, strict=True):
                 own = job.status_for(panel.analysis)
                 condition = conditions.of_analysis(panel, own, run, waited_s, pace)
@@ -218,8 +212,6 @@ class Board:
                 self._jobs.setdefault(job.name, _Job()).statuses.append(job)
         for name, shown in self._jobs.items():
             job_ids = [job.id for job in status.jobs if job.name == name and job.first_step is not None]
-            present = [shown.status.id, *(job.id for job in shown.statuses)]
-            shown.ids = [n for n in dict.fromkeys([*earlier.get(name, _Job()).ids, *present]) if n in present]
             self._update_panels(shown, earlier.get(name, _Job()).panels, job_ids)
         for panel in before.difference(self._panels()):
             panel.dropped = True

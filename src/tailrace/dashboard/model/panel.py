@@ -82,9 +82,9 @@ class Panel:
         self.captures: list[HeldCapture] = []
         self._after_gap = False
         self.is_alert = False
+        """Whether its latest value is an alert's. A replacement may give the name to something else."""
         self.may_be_alert = True
         """False if the analysis is known to give only numbers. Otherwise its first value tells."""
-        """Whether its latest value is an alert's. A replacement may give the name to something else."""
         self.has_new_job = False
         """No value has come from the job that is being read, so a warm-up is not a pause between hops."""
         self.run: str | None = None

@@ -15,6 +15,8 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.protocol.scopes import setting
+
 WITHOUT_BLOCK = (
     "tailrace.noise has numbers for each block of a step, but this function gets other parts of it: "
     "draw them in x.map_blocks(f) or x.apply(f)"
@@ -51,28 +53,19 @@ _running: list[_RunningTask] = []
 _SEEDING = RLock()
 
 
-@contextmanager
-def _doing(task: _RunningTask | None) -> Iterator[None]:
-    token = _TASK.set(task)
-    try:
-        yield
-    finally:
-        _TASK.reset(token)
-
-
-def in_step(step: int) -> AbstractContextManager[None]:
+def in_step(step: int) -> AbstractContextManager[object]:
     """A context for the tasks of a step. Those that have noise enter `in_block` too."""
-    return _doing(_RunningTask(int(step), refusal=WITHOUT_BLOCK))
+    return setting(_TASK, _RunningTask(int(step), refusal=WITHOUT_BLOCK))
 
 
-def refusing(refusal: str) -> AbstractContextManager[None]:
+def refusing(refusal: str) -> AbstractContextManager[object]:
     """A context in which a draw raises ValueError."""
-    return _doing(_RunningTask(refusal=refusal))
+    return setting(_TASK, _RunningTask(refusal=refusal))
 
 
 def on_trial(function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Any:
     """Makes a call whose values do not matter, so that it may draw any numbers."""
-    with _doing(None):
+    with setting(_TASK, None):
         return function(*arguments, **keywords)
 
 
@@ -81,7 +74,7 @@ def in_block(block: tuple[int, ...]) -> Iterator[None]:
     outer = _TASK.get(None)
     _running.append(task := _RunningTask(outer.step if outer else 0, block))
     try:
-        with _doing(task):
+        with setting(_TASK, task):
             yield
     finally:
         _running.remove(task)

@@ -4,8 +4,8 @@ A selection such as `a[a > 1]` has an empty chunk for each rank where nothing is
 and its arrays' methods all call these helpers, so the tracer puts the corrections in their place.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from functools import partial
 from typing import Any
 
@@ -14,6 +14,7 @@ from dask.array import reductions
 from dask.utils import getargspec
 
 from tailrace.executor.kernels import guards
+from tailrace.protocol.scopes import replacing
 
 LINES = "along-axis"
 """The name in Dask's graph of what `np.apply_along_axis` gives."""
@@ -76,11 +77,5 @@ _CORRECTIONS: dict[str, Callable[..., Any]] = {
 """By their names in `dask.array.reductions`."""
 
 
-@contextmanager
-def corrected() -> Iterator[None]:
-    before = {name: getattr(reductions, name) for name in _CORRECTIONS}
-    vars(reductions).update(_CORRECTIONS)
-    try:
-        yield
-    finally:
-        vars(reductions).update(before)
+def corrected() -> AbstractContextManager[None]:
+    return replacing(reductions, _CORRECTIONS)

@@ -1,14 +1,16 @@
 """What Dask's own tasks allocate beside their values."""
 
 import re
-from collections.abc import Hashable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Hashable, Sequence
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
 from dask.utils import key_split
+
+from tailrace.protocol.scopes import setting
 
 DASK_COPIES = 8
 """A task of Dask's own may allocate this many times its value or its largest input."""
@@ -35,14 +37,9 @@ class LargestChunk(NamedTuple):
 _NOTED: ContextVar[dict[str, LargestChunk]] = ContextVar("noted_chunks")
 
 
-@contextmanager
-def noting_chunks() -> Iterator[dict[str, LargestChunk]]:
+def noting_chunks() -> AbstractContextManager[dict[str, LargestChunk]]:
     """By name, for the arrays that are traced meanwhile. A graph forgets those behind a Delayed."""
-    token = _NOTED.set({})
-    try:
-        yield _NOTED.get()
-    finally:
-        _NOTED.reset(token)
+    return setting(_NOTED, {})
 
 
 def note_chunk(array: Any) -> None:

@@ -158,9 +158,6 @@ class Layout(Struct, frozen=True):
     def boxes_of(self, rank: int) -> list[Box]:
         return self.blocks.boxes_of(rank)
 
-    def rank_boxes(self) -> list[tuple[int, Box]]:
-        return self.blocks.rank_boxes()
-
 
 def faults_of(layouts: Mapping[str, Layout]) -> dict[str, str]:
     return {name: layout.fault for name, layout in layouts.items() if layout.fault}

@@ -64,9 +64,6 @@ class Decomposition:
         """The rank's boxes that have an element of this one. Many questions about one rank are quick."""
         return list(_index_of(self, rank).meeting(box))
 
-    def rank_boxes(self) -> list[tuple[int, Box]]:
-        return list(zip(self.ranks.tolist(), self._boxes(slice(None)), strict=True))
-
     def meeting(self, box: Box) -> Integers:
         """The numbers of the blocks that reach into the box's bounds."""
         low, high, _ = np.array(box, INTEGER).reshape(-1, 3).T

@@ -212,6 +212,11 @@ class Pipeline(Struct, frozen=True, omit_defaults=True):
     """The first step that its analysis asks for. Its own `steps` begin no earlier than its job."""
 
     @property
+    def analyses(self) -> list[str]:
+        """The names of all the analyses that the pipeline runs."""
+        return self.sharers or [self.name]
+
+    @property
     def span(self) -> int:
         """How many steps it needs at once, to fill a time window or to keep its callers busy."""
         return max(self.stretch, self.concurrent + 1 if self.concurrent > 1 else 1)
@@ -272,9 +277,7 @@ class JobEntry(Struct, frozen=True, omit_defaults=True):
 
     def by_name(self) -> dict[str, Pipeline]:
         """Each analysis' pipeline, under the analysis' own name."""
-        found = {
-            name: pipeline for pipeline in self.pipelines for name in pipeline.sharers or [pipeline.name]
-        }
+        found = {name: pipeline for pipeline in self.pipelines for name in pipeline.analyses}
         return {name: replace(found[name], name=name) for name in self.order or found}
 
     def asks_from(self, step: int) -> bool:
@@ -289,6 +292,11 @@ class JobEntry(Struct, frozen=True, omit_defaults=True):
     @property
     def is_over(self) -> bool:
         return self.state in ("finished", "cancelled")
+
+    @property
+    def is_draining(self) -> bool:
+        """Whether the program is still finishing the steps of an earlier run or leg."""
+        return self.pipelines[0].draining is not None
 
     @property
     def has_served(self) -> bool:

@@ -33,13 +33,13 @@ def in_history(
     by_run = {segment.run: segment for segment in segments}
     if run not in by_run:
         return fresh_copies.in_doubt(fresh) if is_replacement else fresh
-    steps, names = replace(pipeline.steps, start=pipeline.first_asked), pipeline.sharers or [pipeline.name]
+    steps = replace(pipeline.steps, start=pipeline.first_asked)
     # No copy has had the steps of this run that came before a job which merely joined it.
     start = first_step if is_replacement else by_run[run].first_step
     for ancestor in surviving_in(segments, run):
         for analysis, end, earlier in by_run[ancestor].watched:
             is_own = ancestor == run and earlier.first_step >= first_step
-            if analysis in names and not is_own:
+            if analysis in pipeline.analyses and not is_own:
                 unseen = steps.between(end, first_step if ancestor == run else start)
                 return fresh_copies.following(earlier, fresh, are_all_steps_known=not unseen)
     return fresh_copies.in_doubt(fresh) if steps.between(0, start) else fresh

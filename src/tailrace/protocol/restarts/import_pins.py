@@ -44,9 +44,9 @@ def refusal(pins: bytes, imports: bytes) -> str:
 def in_earlier_legs(jobs: Iterable[JobEntry], version: JobVersion, leg: Leg, own: Pipeline) -> list[Pipeline]:
     """The pipelines that have had its analyses before that leg, where they may have shared others."""
     spans = takewhile(lambda span: span.run != leg, version.spans)
-    served, names = {span.job for span in spans if span.run.is_same_run(leg)}, own.sharers or [own.name]
+    served = {span.job for span in spans if span.run.is_same_run(leg)}
     pipelines = (old for job in jobs if job.id in served for old in job.pipelines)
-    return [old for old in pipelines if {*names} & {*(old.sharers or [old.name])}]
+    return [old for old in pipelines if {*own.analyses} & {*old.analyses}]
 
 
 def of_pipelines(run_state: RunState, pipelines: Iterable[Pipeline], pins: bytes = b"") -> bytes:

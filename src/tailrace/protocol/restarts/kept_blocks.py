@@ -1,10 +1,12 @@
 """Tracing an analysis on the blocks of an earlier run, whatever the ranks hold now."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from typing import NamedTuple, TypeAlias
+
+from tailrace.protocol.scopes import setting
 
 Spans: TypeAlias = Sequence[Sequence[tuple[int, int]]]
 """For each axis of an array: where the blocks that are to be kept start and stop."""
@@ -21,13 +23,8 @@ NONE = KeptBlocks({}, {})
 _KEPT: ContextVar[KeptBlocks] = ContextVar("kept blocks")
 
 
-@contextmanager
-def keeping(blocks: KeptBlocks) -> Iterator[None]:
-    token = _KEPT.set(blocks)
-    try:
-        yield
-    finally:
-        _KEPT.reset(token)
+def keeping(blocks: KeptBlocks) -> AbstractContextManager[object]:
+    return setting(_KEPT, blocks)
 
 
 def current() -> KeptBlocks:

@@ -22,8 +22,7 @@ def first_new_step(run: Run, history: History) -> int:
             return segment.first_step
 
     def restarted_at(step: int) -> History:
-        segment = new_segment(run, step)
-        return lineage.with_run(history, segment)
+        return lineage.with_run(history, new_segment(run, step))
 
     def analyses_that_go_on(step: int) -> set[str]:
         restarted, names = restarted_at(step), {state.analysis for state in history.snapshots}

@@ -5,13 +5,15 @@ its parameters then enter the identity of saved states, and nothing of how it is
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from functools import partial, wraps
 from inspect import BoundArguments, signature
 from typing import Any, ParamSpec, TypeAlias, TypeVar
 
 import numpy as np
+
+from tailrace.protocol.scopes import setting
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -28,13 +30,8 @@ def observe_by_default(observer: Observer) -> None:
     _default_observers[0] = observer
 
 
-@contextmanager
-def observed_by(observer: Observer | None) -> Iterator[None]:
-    token = _OBSERVER.set(observer)
-    try:
-        yield
-    finally:
-        _OBSERVER.reset(token)
+def observed_by(observer: Observer | None) -> AbstractContextManager[object]:
+    return setting(_OBSERVER, observer)
 
 
 def public_call(function: Callable[P, R]) -> Callable[P, R]:

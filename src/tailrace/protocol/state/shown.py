@@ -7,7 +7,7 @@ result hides none, and so does not count as the latest where it would.
 from collections.abc import Mapping, Sequence, Set
 
 from tailrace.protocol.state.legs import Leg
-from tailrace.protocol.state.snapshots import Segment, surviving_in
+from tailrace.protocol.state.snapshots import Segment, surviving_in, up_to
 
 NO_RESULT = ("skipped", "lost", "missed")
 """The statuses of the steps that an analysis has not taken."""
@@ -51,8 +51,8 @@ def by_simulation(
     segments: Sequence[Segment], leg: Leg, result_ends: Mapping[str, int]
 ) -> list[dict[str, int]]:
     """The `histories` while that leg was the latest, by whole run. Any other `leg` stands for the last."""
-    count = next((n + 1 for n, segment in enumerate(segments) if segment.run == leg), len(segments))
-    shown = histories(segments[:count], idle_runs(segments[:count], result_ends))
+    segments = up_to(segments, leg) or segments
+    shown = histories(segments, idle_runs(segments, result_ends))
     # The cluster forgets old legs, so each run's last leg speaks for them all.
     return [{own.whole_run: stop for own, stop in reversed(stops.items())} for stops in shown.values()]
 

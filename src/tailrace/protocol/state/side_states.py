@@ -6,7 +6,7 @@ they are saved or forgotten, and the latest line has the places that are left, w
 All other states stay only while a place is free.
 """
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Sequence, Set
 from itertools import takewhile
 from operator import attrgetter
 from typing import NamedTuple
@@ -20,6 +20,7 @@ from tailrace.protocol.state.snapshots import (
     History,
     Segment,
     Snapshot,
+    ascending,
     furthest,
     surviving_in,
     surviving_states,
@@ -75,7 +76,7 @@ def worth_keeping(
         return kept
     # A run that has made no state needs no place, so it displaces nothing.
     ids = {state.id for state in kept}
-    rest = _ascending(state for state in history.snapshots if state.id not in ids)
+    rest = ascending(state for state in history.snapshots if state.id not in ids)
     return _first([*kept, *reversed(rest)], _places(checkpoints) + 1)
 
 
@@ -126,19 +127,19 @@ def _runs_in_line(history: History, run: Leg) -> dict[Leg, int]:
 def _line(history: History, run: Leg) -> list[Snapshot]:
     """The states of the line that ends with this run, the furthest last."""
     stops = _runs_in_line(history, run)
-    return _ascending(state for state in history.snapshots if state.state_version < stops.get(state.run, 0))
+    return ascending(state for state in history.snapshots if state.survives(stops))
 
 
 def _latest_of_lines(history: History, states: list[Snapshot], checkpoints: int) -> list[Snapshot]:
     """Leaves out the states that their own line has left behind. The furthest come first."""
     lines = (_line(history, run) for run in dict.fromkeys(state.run for state in states))
     passed = [state for line in lines for state in line if state not in furthest(line, checkpoints)]
-    return _ascending(state for state in states if state not in passed)[::-1]
+    return ascending(state for state in states if state not in passed)[::-1]
 
 
-def _marked(ascending: list[Snapshot], count: int) -> list[Snapshot]:
+def _marked(line: list[Snapshot], count: int) -> list[Snapshot]:
     """The states at the last few checkpoints."""
-    return furthest(ascending, count)[:-1] if count else []
+    return furthest(line, count)[:-1] if count else []
 
 
 def _first(states: list[Snapshot], count: int) -> list[Snapshot]:
@@ -165,9 +166,7 @@ def wanted_on_disk(history: History) -> list[Snapshot]:
     wanted = [state for run in orphans for state in candidates_of(history, run)]
     for run in runs - {segment.run for segment in segments[-1:]}:
         stops = surviving_in(segments, run)
-        own = _ascending(
-            state for state in history.snapshots if state.state_version < stops.get(state.run, 0)
-        )
+        own = ascending(state for state in history.snapshots if state.survives(stops))
         for analysis in {state.analysis for state in own}:
             wanted += furthest((state for state in own if state.analysis == analysis), KEPT_CHECKPOINTS)
     return wanted
@@ -188,10 +187,6 @@ def candidates_of(history: History, run: Leg) -> list[Snapshot]:
     runs = history.segments[:place]
     for rival in parents.candidates(runs, history.segments[place]):
         stops = surviving_in(runs, rival)
-        own = _ascending([state for state in before if state.state_version < stops.get(state.run, 0)])
+        own = ascending([state for state in before if state.survives(stops)])
         found += [state for state in {s.analysis: s for s in own}.values() if state not in found]
     return sorted(found, key=lambda state: earlier[state.run])
-
-
-def _ascending(states: Iterable[Snapshot]) -> list[Snapshot]:
-    return sorted(states, key=attrgetter("state_version", "step"))

@@ -2,7 +2,7 @@
 
 `absorb` takes in a progress report: the ranks' votes give the offers their verdicts (`steps`), and the leases
 move on (`leases`, `provisional`). `publish` makes a round of new offers (`offering`), and says when the run
-state should go out (`batching`). `invariants` states what must hold from one run state to the next.
+state should go out (`batching`).
 """
 
 from collections.abc import Collection, Sequence, Set

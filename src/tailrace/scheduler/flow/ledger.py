@@ -5,12 +5,11 @@ A job's reservation (`placement/memory_plan.py`) is never lent. The rest floats,
 of it is lent meanwhile. What pipelines hold is read from the run state, so a successor has the same books.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence, Set
 from dataclasses import replace
 
 import numpy as np
 
-from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import EarlierCut, JobEntry, Pieces
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.legs import Leg
@@ -27,9 +26,6 @@ class Ledger:
         self._jobs: dict[int, JobEntry] = {}
         self._cut_for: dict[int, Tiling] = {}
         """By step: how ranks cut it into tiles, where that was for earlier jobs."""
-        self._has_balanced = False
-        self._halted_with: dict[int, Holder] = {}
-        """These two are what `violations` remembers of its last call."""
 
     def inherit(self, draining: Iterable[JobEntry]) -> None:
         """Notes the jobs of earlier runs, whose `backlog` counts before this run has a plan."""
@@ -73,7 +69,7 @@ class Ledger:
                 if not (isinstance(old, Demand) and old.pipelines == plan.demand.pipelines)
             }
         self.waiting = {job for job in newcomers if job in self.waiting or job not in self._jobs}
-        self._plan, self._jobs, self._has_balanced = plan, {job.id: job for job in jobs}, False
+        self._plan, self._jobs = plan, {job.id: job for job in jobs}
         self.settle(run_state)
 
     def settle(self, run_state: RunState, hung: Set[int] = frozenset()) -> None:
@@ -135,41 +131,6 @@ class Ledger:
         demands = {self._demand_of(step, pipelines) for step in steps or [0]}
         demands |= {self._cut_for[step] for step in steps & self._cut_for.keys()}
         return as_pieces(np.max([demand.pinned_by(pipelines) for demand in demands], axis=0))
-
-    def violations(self, run_state: RunState) -> Iterator[str]:
-        """The invariants that are broken, in words. The simulator asks after every event."""
-        if (plan := self._plan) is None:
-            return
-        books = self.books(run_state)
-        for job in map(self._jobs.__getitem__, self.waiting):
-            if job.pipelines[0].id in run_state.cursors:
-                yield f"job {job.name!r} has started without its reservation"
-
-        for pipeline in self._halted_with.keys() & books.holders.keys():
-            before, now = self._halted_with[pipeline], books.holders[pipeline]
-            if now.is_halted and {*now.open_steps} > {*before.open_steps}:
-                yield f"pipeline {pipeline} has been given a step although it hangs or drains"
-        stopped = {n for n, cursor in run_state.cursors.items() if cursor.suspended or cursor.is_draining}
-        self._halted_with = {n: holder for n, holder in books.holders.items() if n in stopped}
-
-        # A new plan may begin in debt, as after a loss. Once the books balance, the rest must stay true.
-        self._has_balanced = self._has_balanced or books.is_balanced()
-        if not self._has_balanced:
-            return
-        accounts = books.accounts().values()
-        held = books.together(holding for account in accounts for holding in account.holdings)
-        in_use = sum(np.minimum(account.room, books.together(account.holdings)) for account in accounts)
-        if not plan.loads.fit(held + books.reserved() - in_use, plan.capacity):
-            yield "some memory is promised twice"
-
-        for claims in plan.demand.by_job().values():
-            window = plan.demand.window_of(claims)
-            holders = [holder for holder in books.holders.values() if holder.job.name == claims[0].job_name]
-            is_alone = [holder.pipeline.id for holder in holders] == window.pipelines
-            keeps_up = len({step for holder in holders for step in holder.open_steps}) < window.steps
-            is_entitled = is_alone and keeps_up and not any(holder.is_halted for holder in holders)
-            if is_entitled and not self.books(run_state).lend(FOREVER, window.pipelines):
-                yield f"job {claims[0].job_name!r} cannot have a step that it has reserved"
 
     def _is_cut_again(self, step: int, run_state: RunState) -> bool:
         """Whether the ranks have cut the step for a later pipeline too. Those tiles outlast its lease."""

@@ -211,8 +211,7 @@ class Histories:
                 is_due = is_for_save or job.is_over or watermark.step >= run_state.end_of(pipeline)
                 if is_due or copies.have_changed:
                     end = watermark.step if is_due else copies.first_step + 1
-                    names = pipeline.sharers or [pipeline.name]
-                    seen[job.run] += [Watched(name, end, copies) for name in names]
+                    seen[job.run] += [Watched(name, end, copies) for name in pipeline.analyses]
         return [
             replace(segment, watched=fresh_copies.merged(segment.watched, tuple(seen[segment.run])))
             if segment.run in seen

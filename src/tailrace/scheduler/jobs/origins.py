@@ -116,18 +116,15 @@ class Origins:
         """The pipeline has stood still since the loss, so its watermark is the same everywhere."""
         assert pipeline.past
         table, watermark = self._registry.table, self._histories.watermark(pipeline)
-        segments = lineage.merged_segments(
-            recalled.saved, table.history(table.versions[job.version]).segments
+        known = table.history(table.versions[job.version]).segments
+        segments = snapshots.up_to(lineage.merged_segments(recalled.saved, known), job.run)
+        saved = (state for state in recalled.saved.snapshots if state.line == pipeline.past.line)
+        history = History(
+            segments, [replace(state, held=False) for state in saved if state.step < watermark.step]
         )
-        count = next((n + 1 for n, segment in enumerate(segments) if segment.run == job.run), 0)
-        own = (state for state in recalled.saved.snapshots if state.line == pipeline.past.line)
-        history = History(segments[:count], [replace(n, held=False) for n in own if n.step < watermark.step])
-        analysis = self._analysis(job, pipeline)
-        past = (
-            restore_sources.restore_source_of(pipeline.id, analysis, history, None, watermark.step)
-            if count
-            else None
-        )
+        analysis, past = self._analysis(job, pipeline), None
+        if segments:
+            past = restore_sources.restore_source_of(pipeline.id, analysis, history, None, watermark.step)
         if past and past.origin:
             # A checkpoint that was the earlier origin must not pass for the new one.
             checkpoints = tuple(own for own in watermark.checkpoints if own.state_version != RESUMED)
@@ -261,13 +258,12 @@ class Origins:
         if self._owes_state(earlier, old, due) or (is_behind and old.id not in admission.hung):
             return None
         version = self._registry.table.versions[job.version]
-        segments = self._registry.table.history(version).segments
-        runs = [segment.run for segment in segments]
+        segments = snapshots.up_to(self._registry.table.history(version).segments, job.run)
         analysis = self._analysis(job, pipeline)
-        if job.run not in runs:
+        if not segments:
             return restore_sources.without_state(pipeline.id, analysis, "its campaign's history is gone")
         states = [*filter(None, [past.origin]), *self._histories.states_of(earlier, old, watermark)]
-        history = History(segments[: runs.index(job.run) + 1], states)
+        history = History(segments, states)
         first_step = _begins_at(pipeline, analysis, due)
         resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, first_step)
         if self._registry.table.latest_version(version.id) and job.due_from is not None:

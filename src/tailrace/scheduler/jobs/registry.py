@@ -193,7 +193,7 @@ class JobRegistry:
 
     def running(self, name: str) -> list[JobEntry]:
         """The present run's running jobs of that name. While one replaces another, the newer comes last."""
-        return [n for n in self.table.programs(name) if n.state == "running" and not n.pipelines[0].draining]
+        return [job for job in self.table.programs(name) if job.state == "running" and not job.is_draining]
 
     def is_taken(self, name: str) -> bool:
         """Whether a new job of that name would replace one."""
@@ -356,7 +356,7 @@ class JobRegistry:
                 self.barred.setdefault(machine, set()).add(places[worker])
         run_state, verdicts_unknown = self.admission.run_state, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):
-            if job.pipelines[0].draining:
+            if job.is_draining:
                 job = drain.with_timestamps(job, reports)
             pipelines = [
                 resumption.resumed(pipeline, before, reports, run_state, verdicts_unknown, silent, epoch)
@@ -414,7 +414,7 @@ class JobRegistry:
 
     def own_jobs(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""
-        return [job for job in self.unfinished() if not job.pipelines[0].draining]
+        return [job for job in self.unfinished() if not job.is_draining]
 
     def _end(
         self, job: JobEntry, state: Literal["finished", "cancelled"], watermarks: Sequence[Watermark]
@@ -427,7 +427,7 @@ class JobRegistry:
             pipelines.append(replace(pipeline, resume=watermark, phase=ended))
         self.specs.pop(job.id, None)
         aborted = run_state.schedule.aborted if state == "finished" and self.ended else NO_REASON
-        aborted = job.aborted if job.pipelines[0].draining else aborted
+        aborted = job.aborted if job.is_draining else aborted
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 
     def _forget_old_jobs(self) -> None:

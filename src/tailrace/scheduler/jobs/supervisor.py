@@ -314,7 +314,7 @@ class Supervisor:
         for version in awaiting:
             self._histories.note_run(version)
         for job in self._table.programs(name):
-            if not (job.is_over or job.pipelines[0].draining):
+            if not (job.is_over or job.is_draining):
                 self._histories.grant_places(job)
         spans.note(registry, name)
         pasts = (n.past for job in self._table.programs(name) for n in job.pipelines if n.past)

@@ -92,14 +92,8 @@ def _all_fit(analyses: list[AnalysisSpec], run: Run) -> bool:
         return all(_fits(analysis, run) for analysis in analyses) and all(
             _can_read(analysis.reads.table(), analysis.index_lists, run) for analysis in reading.values()
         )
-    except (
-        zlib.error,
-        ValueError,
-        TypeError,
-        LookupError,
-        ArithmeticError,
-    ):  # One of their packed tables is damaged.
-        return False
+    except (zlib.error, ValueError, TypeError, LookupError, ArithmeticError):
+        return False  # One of their packed tables is damaged.
 
 
 def _fits(analysis: AnalysisSpec, run: Run) -> bool:

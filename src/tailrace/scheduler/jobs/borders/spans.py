@@ -66,7 +66,7 @@ def _present(
     ran_from = tuple(
         (name, step)
         for pipeline in program.pipelines
-        for name in pipeline.sharers or [pipeline.name]
+        for name in pipeline.analyses
         if name in span.left_out and not pipeline.left_out
         for step in pipeline.steps.between(first, end)[:1]
     )

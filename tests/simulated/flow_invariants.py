@@ -1,7 +1,10 @@
-"""What must hold from one run state to the next. The simulator checks it after every event."""
+"""What must hold from one run state to the next, and in the ledger. It is checked after every event."""
 
 from collections.abc import Iterator, Sequence
 
+import numpy as np
+
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import Offer, RunState
@@ -50,3 +53,48 @@ def _of_new_offer(
         is_any_unfinished = any(after.cursors[other].watermark.step < after.end for other in higher)
         if is_any_unfinished and not any(offer.step in after.steps_of(other) for other in higher):
             yield f"step {offer.step} was offered past a higher priority"
+
+
+class LedgerAudit:
+    """What must hold in one ledger's books."""
+
+    def __init__(self):
+        self._halted_with = {}
+        self._balanced_for = None
+        """The ledger's table of jobs when its books last balanced. Each plan brings a new table."""
+
+    def violations(self, ledger, run_state):
+        """The invariants that are broken, in words."""
+        if (plan := ledger._plan) is None:
+            return
+        books = ledger.books(run_state)
+        for job in map(ledger._jobs.__getitem__, ledger.waiting):
+            if job.pipelines[0].id in run_state.cursors:
+                yield f"job {job.name!r} has started without its reservation"
+
+        for pipeline in self._halted_with.keys() & books.holders.keys():
+            before, now = self._halted_with[pipeline], books.holders[pipeline]
+            if now.is_halted and {*now.open_steps} > {*before.open_steps}:
+                yield f"pipeline {pipeline} has been given a step although it hangs or drains"
+        stopped = {n for n, cursor in run_state.cursors.items() if cursor.suspended or cursor.is_draining}
+        self._halted_with = {n: holder for n, holder in books.holders.items() if n in stopped}
+
+        # A new plan may begin in debt, as after a loss. Once the books balance, the rest must stay true.
+        if books.is_balanced():
+            self._balanced_for = ledger._jobs
+        if self._balanced_for is not ledger._jobs:
+            return
+        accounts = books.accounts().values()
+        held = books.together(holding for account in accounts for holding in account.holdings)
+        in_use = sum(np.minimum(account.room, books.together(account.holdings)) for account in accounts)
+        if not plan.loads.fit(held + books.reserved() - in_use, plan.capacity):
+            yield "some memory is promised twice"
+
+        for claims in plan.demand.by_job().values():
+            window = plan.demand.window_of(claims)
+            holders = [holder for holder in books.holders.values() if holder.job.name == claims[0].job_name]
+            is_alone = [holder.pipeline.id for holder in holders] == window.pipelines
+            keeps_up = len({step for holder in holders for step in holder.open_steps}) < window.steps
+            is_entitled = is_alone and keeps_up and not any(holder.is_halted for holder in holders)
+            if is_entitled and not ledger.books(run_state).lend(FOREVER, window.pipelines):
+                yield f"job {claims[0].job_name!r} cannot have a step that it has reserved"
