@@ -96,5 +96,5 @@ def _meeting(spans: Integers, targets: StateMap) -> Integers:
 
 
 def _select(states: StateMap, mask_of: Callable[[BoxTable[StateSlot]], Integers]) -> StateMap:
-    slots, history = (own.take(mask_of(own.table)) for own in (states.slots, states.history))
+    slots, history = (part.take(mask_of(part.table)) for part in (states.slots, states.history))
     return replace(states, slots=slots, history=history)

@@ -130,7 +130,7 @@ def _folders(directory: Path) -> set[str]:
 
 
 def size_of(folder: Path) -> int:
-    """It is 0 for a folder that is gone."""
+    """The bytes in a folder's files, or 0 if the folder is gone."""
     return sum(file.stat().st_size for file in folder.iterdir()) if storage.exists(folder) else 0
 
 

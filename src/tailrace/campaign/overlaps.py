@@ -24,8 +24,8 @@ def overlapping(
         by_name[name(slot), len(slot.box)].append(slot)
     # There can be thousands of each, so NumPy finds the few that are near.
     spans = {
-        key: np.array([slot.box for slot in own], np.int64).reshape(len(own), len(own[0].box), 3)
-        for key, own in by_name.items()
+        key: np.array([slot.box for slot in slots], np.int64).reshape(len(slots), len(slots[0].box), 3)
+        for key, slots in by_name.items()
     }
     for target in targets:
         near = []

@@ -15,7 +15,7 @@ from tailrace.executor.copies.variables import dotted_names
 
 
 def pack_recipe(recipe: Any, files: NamedFiles | None = None) -> bytes:
-    """Its lazy arrays are noted in `files`."""
+    """Pickles a copy of the recipe, and notes the recipe's lazy arrays in `files`."""
     # A recipe runs only after it has been copied, when its `import_on_workers(module)` would come too late.
     for called, argument in pairwise(_values_named_in(recipe)):
         if called is import_on_workers and isinstance(argument, ModuleType):

@@ -133,7 +133,7 @@ def _latest(states: Iterable[Snapshot]) -> set[Snapshot]:
     by_line: dict[int, list[Snapshot]] = defaultdict(list)
     for state in snapshots.ascending(states):
         by_line[state.line].append(state)
-    return {state for own in by_line.values() for state in snapshots.furthest(own, KEPT_CHECKPOINTS)}
+    return {state for line in by_line.values() for state in snapshots.furthest(line, KEPT_CHECKPOINTS)}
 
 
 def _fits(places: dict[_Place, list[Snapshot]], room_bytes: int | None) -> bool:

@@ -31,7 +31,7 @@ class PoolWatch:
         self._seats: dict[str, str] = {}
         """By cluster: the member's key. It is empty once the watch is ending."""
         self._errors: list[Exception] = []
-        """Those that end the command, such as a closed pipe."""
+        """The errors that end the command, such as a closed pipe."""
         self._failed_commands: list[int] = []
         self._printers: dict[str, Printer] = {}
         """By cluster."""

@@ -74,7 +74,7 @@ class Job(ABC):
         """The compiled job, as the cluster has it."""
 
     def runs(self) -> list["Job"]:
-        """Its job for each run that the cluster retains, oldest first. A dict's job is its own only one."""
+        """A job for each run that the cluster retains, oldest first. A dict's job gives only itself."""
         return [self]
 
     @abstractmethod
@@ -224,7 +224,7 @@ class Results(ResultIterator):
 
     @abstractmethod
     def _labels_in(self, run: str) -> dict[str, Labels]:
-        """Those of the results that it has read of this run."""
+        """The labels of the results that have been read of this run."""
 
     @abstractmethod
     def _rows(self, wait: bool) -> Iterator[Result]:

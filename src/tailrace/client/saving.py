@@ -160,7 +160,7 @@ async def _try_to_save(
     pipelines = (
         own for job in directory.placement.running() if job.version == campaign for own in job.pipelines
     )
-    resumed = [own.past.origin for own in pipelines if own.past and own.past.origin]
+    resumed = [pipeline.past.origin for pipeline in pipelines if pipeline.past and pipeline.past.origin]
     for analysis in {state.analysis for state in (*states, *resumed)} - {
         state.analysis for state in everything.snapshots
     }:

@@ -48,8 +48,8 @@ async def submit(
         while any(fragments) and not (await asyncio.wait([asking], timeout=TICK_S))[0]:
             try:
                 await directory.describe_once()
-                for pipeline, own in enumerate(fragments, request.job):
-                    await _upload(directory, pipeline, own)
+                for pipeline, parts in enumerate(fragments, request.job):
+                    await _upload(directory, pipeline, parts)
             except ClusterError as error:  # If a coordinator has failed, the next round finds its successor.
                 waiting.note(f"the upload of the job's program: {error}")
         return (await asking)[0]

@@ -48,7 +48,7 @@ class Monitor:
             return self._board.sheet(key, view)
 
     def token(self) -> str:
-        """That of the cluster which it follows now. A new contact file may bring another."""
+        """The token of the cluster that is followed now. A new contact file may bring another."""
         return self._client.directory.caller.token
 
     @property

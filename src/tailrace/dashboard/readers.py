@@ -38,7 +38,7 @@ class PanelReader:
         self._shell = FeedShell(client.directory, self._feed, is_told=True)
         self._job_ids: list[int] = []
         self._programs: list[tuple[int, Job]] = []
-        """Those whose results the panel shows, each with the id of its job."""
+        """The programs whose results the panel shows, each with the id of its job."""
         self._hidden_runs: set[tuple[int, Leg]] = set()
         """By job: the earlier runs of jobs that have only the name in common with the latest."""
         self._reading: Section | None = None

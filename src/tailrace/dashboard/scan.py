@@ -62,7 +62,7 @@ class ScanView(Struct, frozen=True):
     trouble: str
     """Why the figures may be out of date."""
     names: list[str]
-    """Those of all series."""
+    """The names of all series."""
     chosen: str | None
     members: list[MemberView]
 
@@ -101,12 +101,12 @@ class RecordedScan:
 
     def overview(self, chosen: str | None) -> ScanView:
         members, views = self._members, []
-        names = sorted({name for _, summaries in members for own in summaries for name in own.series})
+        names = sorted({name for _, summaries in members for summary in summaries for name in summary.series})
         chosen = chosen if chosen in names else next(iter(names), None)
         for member, summaries in members:
             shown = next((own for own in summaries if chosen in own.series), next(iter(summaries), None))
             series = shown.series.get(chosen or "") if shown else None
-            fired = [own.alerts for own in summaries if own.alerts.tone == "bad"]
+            fired = [summary.alerts for summary in summaries if summary.alerts.tone == "bad"]
             run = member.run
             ending = f"its run {run.end_reason.description}" if run and run.reason else ""
             views.append(
@@ -143,7 +143,7 @@ class RecordedScan:
             except TROUBLE as error:
                 self._trouble = str(error)
             pause_s = max(REFRESH_S, (time.monotonic() - started) * (1 / REFRESH_SHARE - 1))
-            if any(own.alerts is _UNREAD for _, summaries in self._members for own in summaries):
+            if any(summary.alerts is _UNREAD for _, summaries in self._members for summary in summaries):
                 pause_s = REFRESH_S
         for _, stack in self._monitors.values():
             stack.close()

@@ -27,14 +27,14 @@ class SavedArray:
         """A static array has no `time_axis`."""
         self.name, self.stored, self.time_axis = name, stored, time_axis
         self.shape = tuple(length for axis, length in enumerate(stored.shape) if axis != time_axis)
-        """That of one step."""
+        """The shape of one step."""
         self._chunk_steps = 1 if time_axis is None else max(1, stored.chunk_length(time_axis))
         self._slabs: dict[tuple[Span, ...], tuple[range, NDArray[Any]]] = {}
         """For each box that has been read: the latest steps, and their values."""
 
     @cached_property
     def dtype(self) -> np.dtype[Any]:
-        """That of the values which are read. A packed variable declares the type that it stores."""
+        """The type of the values that are read. A packed variable declares the type that it stores."""
         return self.stored.dtype.newbyteorder("=")
 
     @cached_property
@@ -114,7 +114,7 @@ class SavedRun:
 
     @cached_property
     def names(self) -> list[str]:
-        """Those of the arrays of numbers. Text and dates are left out."""
+        """The names of the arrays of numbers. Text and dates are left out."""
         return [name for name, array in self.stored.items() if array.has_numbers]
 
     def find(self, name: str) -> PlainArray | None:
@@ -190,7 +190,7 @@ class SavedRun:
         return {path: describe(array) for path, array in members_of_whole_file(self._group).items()}
 
     def times(self, given: PlainArray | None) -> tuple[NDArray[np.float64], str | None]:
-        """Those that are given, or else the file's, with the name that they have there."""
+        """The times that are given, or else the file's, with the name that they have there."""
         steps = self.steps
         if given:
             return time_axes.as_numbers(given, steps), None

@@ -71,7 +71,7 @@ class PlainArray:
 
     @property
     def dtype(self) -> np.dtype[Any]:
-        """That of the decoded values."""
+        """The type of the decoded values."""
         return self.decoded(tuple(0 if length else slice(0) for length in self.shape)).dtype
 
     def decoded(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
@@ -407,7 +407,7 @@ def _computed(values: Any) -> NDArray[Any]:
 
 
 def _plain_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
-    """Those of the CF conventions, with text for bytes, and a number for an array of one."""
+    """The attributes of the CF conventions, with text for bytes, and a number for an array of one."""
     found = {key: np.asarray(attributes[key]).squeeze()[()] for key in netcdf.ATTRIBUTES if key in attributes}
     return {
         key: value.decode(errors="replace") if isinstance(value, bytes) else value

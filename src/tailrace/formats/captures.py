@@ -6,7 +6,7 @@ from typing import Any
 
 FORMAT = 5
 ATTRIBUTES = {"tailrace_capture_format": FORMAT}
-"""Those by which a capture's store tells its format."""
+"""The attributes by which a capture's store tells its format."""
 LISTS = Path("step", "checksums.json"), Path("value", "checksums.json")
 """Where a store lists the checksums of its files: today, and in format 4.
 

@@ -8,7 +8,7 @@ from tailrace import storage
 
 FORMAT = 5
 ARRAYS_FORMAT = 4
-"""That of `arrays.json`. Earlier formats have no such file."""
+"""The format of `arrays.json`. Earlier recordings have no such file."""
 _NUMBER = "tailrace_format"
 OLDER_ROWS = "tailrace_older_rows"
 """The attribute of a store that began before format 3. It counts those rows, which BLANK_ROWS omits."""

@@ -138,7 +138,7 @@ class Agent:
             self._attendants[cluster].start()
 
     def _announce(self) -> None:
-        homes = {cluster: own.home for cluster, own in self._attendants.items() if own.home}
+        homes = {cluster: thread.home for cluster, thread in self._attendants.items() if thread.home}
         idle = {cluster for cluster, home in homes.items() if home.is_idle}
         self._idle = [cluster for cluster in dict.fromkeys([*self._idle, *idle]) if cluster in idle]
         ended = [cluster for cluster, home in homes.items() if home.has_ended]

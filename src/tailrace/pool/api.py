@@ -46,7 +46,7 @@ class PoolMember(Struct, frozen=True):
     state: Literal["queued", "starting", "running", "finished", "ended"]
     """A finished member still has its cluster, though its run is over. An ended one has freed its place."""
     parameters: Parameters
-    """Those of its latest run."""
+    """The parameters of the member's latest run."""
     machines: list[str]
     """Where its workers are."""
     run: RunStatus | None
@@ -54,7 +54,7 @@ class PoolMember(Struct, frozen=True):
     remark: str
     """What it waits for, or what is wrong with it."""
     status: Status | None
-    """That of its cluster, if it has one that answers."""
+    """The status of the member's cluster, if it has one that answers."""
 
 
 class Pool(Closing):
@@ -110,7 +110,7 @@ class Pool(Closing):
         self._folder.recipe_file(job).unlink(missing_ok=True)
 
     def jobs(self) -> dict[str, PoolJob]:
-        """Those that are not cancelled."""
+        """The jobs that are not cancelled, by name."""
         return {name: job for name, job in self._folder.jobs().items() if not job.is_cancelled}
 
     def machines(self) -> list[PoolMachine]:

@@ -119,7 +119,7 @@ class PoolFolder:
         return self.machines_folder / f"{storage.file_name(name)}.json"
 
     def machines(self, now: float | None = None) -> list[PoolMachine]:
-        """Those that are alive. `now` is best the age of a fresh file here, since clocks differ."""
+        """The machines that are alive. `now` is best the date of a fresh file here, since clocks differ."""
         found, now = [], now or time.time()
         for path in sorted(self.machines_folder.glob("*.json")):
             with suppress(FileNotFoundError), path.open("rb") as file:  # On NFS, opening refreshes the age.
@@ -143,7 +143,7 @@ class PoolFolder:
         return self.member(key).folder / "member.json"
 
     def description(self, key: str) -> Description | None:
-        """That of the member's latest run, or else that of a launch which has yet to become one."""
+        """The description of the member's latest run, or else of a launch that has yet to become one."""
         own = self.description_file(key)
         paths = [own] if own.exists() else [*self._launches(key), own, own.with_name(UNPLACED)]
         return next(filter(None, (read(path, Description) for path in paths)), None)

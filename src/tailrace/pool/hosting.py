@@ -167,9 +167,9 @@ def _unsaved(placement: Placement, wanted: Mapping[str, PoolJob]) -> str:
     """Names what stopping the cluster would lose."""
     to_keep = {name for name, job in wanted.items() if job.keep}
     kept = (
-        own
-        for own in listings.submitted(placement)
-        if own.recorder or (own.is_active and own.name in to_keep)
+        listing
+        for listing in listings.submitted(placement)
+        if listing.recorder or (listing.is_active and listing.name in to_keep)
     )
     recorded = {
         own.id for listing in kept for program in listing.programs.values() for own in program.pipelines

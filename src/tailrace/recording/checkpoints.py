@@ -29,7 +29,7 @@ class RecordedSoFar(NamedTuple):
     pipeline: Pipeline
     headway: Headway
     next_row: int
-    """Its results before this step are on disk."""
+    """The analysis' results before this step are on disk."""
 
 
 class Announcer:
@@ -86,7 +86,7 @@ def _checkpoints(saved: History) -> set[tuple[str, int]]:
 
 
 def _why_not_saved(saved: History, run: str, step: int, analyses: Sequence[RecordedSoFar]) -> str | None:
-    """It is empty if a restart at `step` would find everything, and None while that may yet come."""
+    """Returns "" if a restart at `step` would find everything, and None while that may yet come."""
 
     def has_begun(analysis: RecordedSoFar) -> bool:
         first = analysis.headway.first

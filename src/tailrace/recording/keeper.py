@@ -138,7 +138,7 @@ class Keeper:
         self._recipe_ids = [recipe.id for recipe in recipes]
         self._earlier = set(self._recipe_ids[:-1])
         self._recipes: list[Listing] = []
-        """Those that the cluster lists, in the order in which they were submitted."""
+        """The followed recipes that the cluster lists, in the order in which they were submitted."""
         self._programs: dict[int, JobEntry] = {}
         """Their programs, as far as the cluster retains them."""
         self._campaign = recipes[-1].present_listing()
@@ -469,7 +469,7 @@ class Keeper:
         self._captures.mend({follower.job.id: follower.job for follower in followers})
 
     def _announce(self) -> None:
-        pipelines = {job: own for recipe in self._recipes for job, own in recipe.pipelines.items()}
+        pipelines = {job: by_name for recipe in self._recipes for job, by_name in recipe.pipelines.items()}
         analyses = [
             RecordedSoFar(
                 follower.leg_of_job,

@@ -97,8 +97,8 @@ def histories(runs: Sequence[RecordedRun], simulation: str | None = None) -> dic
 def places_of(stops: Iterable[Mapping[str, int]], ids: NDArray[Any], steps: NDArray[Any]) -> NDArray[np.intp]:
     """As `shown.place_of`, for each row. One that lacks its run or its step is superseded."""
     places, runs = np.full(len(ids), -1, np.intp), ids.tolist()
-    for place, own in enumerate(stops):
-        places[(steps >= 0) & (steps < np.array([own.get(run, 0) for run in runs], np.int64))] = place
+    for place, history in enumerate(stops):
+        places[(steps >= 0) & (steps < np.array([history.get(run, 0) for run in runs], np.int64))] = place
     return places
 
 

@@ -46,7 +46,7 @@ class MemberRecordings:
         contact.write(self.directory / DESCRIPTIONS / f"{storage.file_name(member.name)}.json", member)
 
     def members(self) -> list[Description]:
-        """Those that have a recording, by name."""
+        """The members that have a recording, sorted by name."""
         paths = (self.directory / DESCRIPTIONS).glob("*.json")
         found = (msgspec.json.decode(path.read_bytes(), type=Description) for path in paths)
         recorded = (own for own in found if storage.exists(self.recording(own.name) / manifest.FILE_NAME))

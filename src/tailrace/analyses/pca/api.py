@@ -184,7 +184,7 @@ def _spelt_out(components: Any, axes: int) -> list[Any]:
 
 
 def _mode_labels(x: VirtualArray, request: Request) -> Labels | None:
-    """Those of one component in its `feature_shape`, along which the dashboard draws it."""
+    """The labels of one component in its `feature_shape`, along which the dashboard draws it."""
     labels = x.labels
     shown = [n for n in range(len(request.feature_axes)) if n not in request.picked]
     dims = tuple(labels.dims[request.feature_axes[n]] for n in shown)

@@ -25,7 +25,7 @@ from tailrace.simd import _native
 
 SIDE = 192
 TILE_SHAPE = (SIDE, 2, SIDE)
-"""That of a tile's sums: the rows of buckets, the two sums, and the columns."""
+"""The shape of a tile's sums: the rows of buckets, the two sums, and the columns."""
 SUMS = math.prod(TILE_SHAPE)
 LEAST_TILES, MOST_TILES = 2, 64
 """With the most tiles the sketch is more accurate than the truncated basis that follows it."""

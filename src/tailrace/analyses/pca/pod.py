@@ -49,7 +49,7 @@ class Form(NamedTuple):
     """What the state's arrays depend on, besides the request and the chunks."""
 
     dtype: np.dtype[Any]
-    """That of the kept snapshots."""
+    """The type of the kept snapshots."""
     directions: int
     batch: int
     is_single: bool

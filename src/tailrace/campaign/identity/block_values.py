@@ -37,7 +37,7 @@ _NO_CALL = PublicCall("", [])
 
 
 def name_of(name: str, arguments: BoundArguments) -> str:
-    """That of a public call, or of the function or the ufunc that NumPy has passed on to it.
+    """The name of a public call, or of the function or the ufunc that NumPy has passed on to it.
 
     An `apply` with a state counts as a scan.
     """
@@ -119,7 +119,7 @@ class BlockValues:
             return False
         both = call.inputs[0], array
         shapes = [_shapes(x) for x in (*both, *(self._undivided.get(id(own)) for own in both))]
-        if any(len(own) != 1 for own in shapes):
+        if any(len(shape) != 1 for shape in shapes):
             return False
         whole, part, other_whole, other_part = (prod(shape) for (shape,) in shapes)
         return part * other_whole != other_part * whole and not any(
@@ -131,7 +131,7 @@ class BlockValues:
         return self._calls.get(id(result), _NO_CALL)
 
     def _behind(self, results: list[Analysis]) -> Iterable[Analysis]:
-        """Those, and all that they were made from."""
+        """The results, and all that they were made from."""
         found, unvisited = {}, list(results)
         while unvisited:
             if id(result := unvisited.pop()) not in found:
@@ -141,7 +141,7 @@ class BlockValues:
 
 
 def _shapes(result: Analysis | None) -> list[tuple[int, ...]]:
-    """Those of the arrays in one of its steps."""
+    """The shapes of the arrays in one step of the result."""
     with suppress(TypeError):  # Particles have no step of a fixed shape.
         if result is not None:
             return [x.shape for x in nested.split(as_reaction(result).array.step, Expression)[1]]

@@ -63,7 +63,7 @@ def with_findings(order: Compile, found: Mapping[str, ByBlock]) -> Compile:
 
 
 def may_pick_blocks(names: Set[str], trace: RecipeTrace) -> set[str]:
-    """Those of the analyses that have to be judged on their own blocks, which a restart no longer knows."""
+    """The analyses that have to be judged on their own blocks, which a restart no longer knows."""
     if not trace.definitions.may_show_blocks:
         return set()
     values, with_past = BlockValues(trace.definitions.calls(), {}), {*WITH_STATE, *LOOKING_BACK}

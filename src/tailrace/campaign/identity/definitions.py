@@ -38,7 +38,7 @@ class Definition:
     exact: str
     """A digest of all the calls behind a value."""
     declared: str
-    """The same, except that a `version=` stands for its call and for all before it."""
+    """Like `exact`, except that a `version=` stands for its call and for all before it."""
     doubt: str = ""
     """Why `declared` serves on this cluster alone, if it does."""
     states: Mapping[int, "Definition"] = field(default_factory=dict)
@@ -81,7 +81,7 @@ class _DigestedCall(NamedTuple):
     arguments: Digests
     """It has met all of the arguments."""
     inputs: list[Definition]
-    """Those of the virtual arrays among them."""
+    """The definitions of the virtual arrays among the arguments."""
     doubt: str
 
 
@@ -123,7 +123,7 @@ class Definitions:
         }
 
     def after_recipe(self, x: VirtualArray | Reaction) -> Definition:
-        """Its definition once the recipe has returned, which differs only in the ways of earlier releases."""
+        """The definition of `x` once the recipe has returned. Only earlier releases added to it then."""
 
         def completed(made: Definition) -> Definition:
             if not (added := self._digests(self._texts).added_after_recipe(made.classes)):

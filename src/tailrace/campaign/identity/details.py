@@ -103,7 +103,7 @@ def of_member(member: Enum) -> dict[str, Any]:
 
 
 def of_numba_function(function: Any) -> dict[str, Any]:
-    """Its signatures count only if they are fixed. Others depend on how it has been called so far."""
+    """Numba's options. The signatures count only if they are fixed, since others depend on past calls."""
     if not (jitted.is_numbas(function) and hasattr(function, "_reduce_states")):
         return {}
     states = function._reduce_states()

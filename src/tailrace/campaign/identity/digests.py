@@ -426,7 +426,7 @@ def _parts_of_class(kind: type) -> Iterable[Any]:
 
 
 def _details_of_class(kind: type) -> dict[str, Any]:
-    """These include the special methods that are no plain function of the analyst's, as under a decorator."""
+    """A class' details, with the special methods that are no plain functions, as under a decorator."""
     methods = {
         name: item
         for name, item in sorted(vars(kind).items())

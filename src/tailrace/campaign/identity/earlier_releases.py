@@ -134,7 +134,7 @@ class _EarlierDigests(Digests):
 
 
 class DigestsOf050(_EarlierDigests):
-    """These varied with the versions of NumPy and Python."""
+    """The digests of 0.5.0, which varied with the versions of NumPy and Python."""
 
     def _steady_name(self, item: Any) -> str:
         return ""

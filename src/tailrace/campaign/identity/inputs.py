@@ -38,7 +38,7 @@ class RecipeInputs:
         return {name for name in new if not name.startswith("importlib_metadata.")}
 
     def digest(self) -> str:
-        """It is empty if the code may have read what cannot be observed."""
+        """The digest of all inputs. It is empty if the code may have read what cannot be observed."""
         self.take()
         with suppress(OSError):
             return digest(*self._parts()) if self._is_complete else ""

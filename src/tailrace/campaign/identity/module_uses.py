@@ -16,7 +16,7 @@ class ModuleUse(NamedTuple):
     module: ModuleType
     names: frozenset[str]
     handed_on: frozenset[str] = frozenset()
-    """Those of the names whose values it may do anything with."""
+    """The names whose values the function may do anything with."""
     has_text: bool = True
     """Whether all of the module's text counts too."""
 

@@ -45,7 +45,7 @@ def _is_built_here(package: Distribution) -> bool:
 
 
 def built_from_source(modules: Iterable[str]) -> list[tuple[str, str, str]]:
-    """The same for packages of any size that came from no index, by the hashes of their code."""
+    """As `describe`, for packages of any size that came from no index, by the hashes of their code."""
     return _recorded(modules, _CODE)
 
 

@@ -199,7 +199,7 @@ class Recognition:
         may_write: bool = True,
         run: Run | None = None,
     ) -> list[RecipeTrace]:
-        """Its trace, or none if it raises. It then proves nothing, and harms nothing."""
+        """The copy's trace, or none if the copy raises. It then proves nothing, and harms nothing."""
         with suppress(Exception, SystemExit), own_modules.uninstalled_afterwards():
             return [self._tracer.trace(copy, run or self._run, digests, may_write=may_write)]
         return []

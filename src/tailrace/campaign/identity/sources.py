@@ -34,7 +34,7 @@ class Text(NamedTuple):
 
 
 def own_texts(names: Iterable[str], *, follows_calls: bool = True) -> dict[str, own_modules.ModuleText]:
-    """Those of the modules that are the analyst's own, with all such that they may import. None is run."""
+    """The texts of the analyst's own modules among these, and of all such that they import. None is run."""
     found: dict[str, own_modules.ModuleText] = {}
     waiting, seen = [*names], {"", "__main__"}
     while waiting:

@@ -182,5 +182,5 @@ def _argument(place: int) -> Any:
 
 
 def _table(number: int) -> Any:
-    """Likewise for one of the transcript's tables."""
+    """Stands in a call's pickle for one of the transcript's tables, as `_argument` does for an input."""
     return _argument(number)

@@ -41,8 +41,8 @@ def with_transcript(first: Build) -> JobSpec:
     """The job of a recipe's first leg, with all that the later legs are compiled from."""
     job, states = first.job, {pipeline.name: pipeline.states for pipeline in first.job.analyses}
     identity = _FirstLegFindings(
-        {name: own.signature for name, own in states.items() if own.signature},
-        {name: own.classes for name, own in states.items()},
+        {name: state.signature for name, state in states.items() if state.signature},
+        {name: state.classes for name, state in states.items()},
         {name: Named(spec.definition, job.marks.get(name, ())) for name, spec in job.by_name().items()},
         first.modules,
     )
@@ -109,7 +109,7 @@ def _compile_dict(analyses: Mapping[str, Analysis], order: Compile) -> JobSpec:
     stateful = {pipeline.name for pipeline in recipes.with_state(job)}
     classes = bytecode.dumps((modules, [])) if (modules := own_modules.to_send()) else b""
     pipelines = [
-        recipes.signed(own, dicts.signature_of(own.states) if own.name in stateful else None, classes, 1)
-        for own in job.analyses
+        recipes.signed(spec, dicts.signature_of(spec.states) if spec.name in stateful else None, classes, 1)
+        for spec in job.analyses
     ]
     return replace(job, analyses=pipelines)

@@ -70,7 +70,7 @@ class Rehearsal(NamedTuple):
     registry: JobRegistry
     placement: Placement
     refusal: str
-    """That of the first job to be refused, in the words of `submit`."""
+    """Why the first job to be refused was refused, in the words of `submit`."""
 
 
 def compile_recipes(

@@ -53,7 +53,7 @@ def place(
 
 
 def parts_within(parts: list[Part], start: int, stop: int) -> list[Part]:
-    """Those in a span of a shard's bytes, with their offsets from its start."""
+    """The parts that begin in a span of a shard's bytes, with their offsets from the span's start."""
     return [replace(part, offset=part.offset - start) for part in parts if start <= part.offset < stop]
 
 

@@ -205,7 +205,7 @@ class _Steps(RunResults):
         self._was_ok = False
         """Whether the last result was. Waiting early for a skipped step costs the links that waited."""
         self._epoch = 0
-        """That of the coordinator which gave the latest records."""
+        """The epoch of the coordinator that gave the latest records."""
 
     def _read_next(self) -> Result:
         try:

@@ -77,7 +77,7 @@ class Subscription:
         (compiled,) = spec.analyses
         assert compiled.shards
         self.plan = compiled.shards
-        """That of the job which it reads."""
+        """The shards of the job that is being read."""
         readers = len(analysis.shares)
         digest = digest_of(spec, request.priority) if readers > 1 else ""
         seat = m.ReaderSeat(name, spec.run, number, readers, digest)
@@ -88,7 +88,7 @@ class Subscription:
         self.finished: JobEntry | None = None
         """The latest job that it has read to its end."""
         self._next_number = 0
-        """That of the span which it reads, or is to read next."""
+        """The number of the span that is being read, or is to be read next."""
         self._first_unread = self._gaps_end = 0
         self._has_moved = asyncio.Event()
         self._missing = ""

@@ -86,7 +86,7 @@ class JobEnded:
 
     job: int
     reason: EndReason
-    """That of its last run."""
+    """Why the job's last run was cut short. It is false if that run was closed."""
     is_forgotten: bool = False
     """The cluster dropped the job before it was read to its end, or another cluster has taken its place."""
 

@@ -44,7 +44,7 @@ class Listing:
         self.saved, self.adopt, self.line = version.saved, version.adopt, version.line
         self.recorder, self.recorded = version.recorder, version.recorded
         self.restored_in = version.restored_in
-        """All these are as in `JobVersion`."""
+        """All the attributes above are as in `JobVersion`."""
         self.is_one_program = version.is_one_program
         """Whether it is a dict whose ranks have not redistributed. Its readers need no scheduler."""
         self.history = record.history(version)
@@ -70,7 +70,7 @@ class Listing:
 
     @property
     def analyses(self) -> list[str]:
-        """Those that any of its retained programs has."""
+        """The names of the analyses in any of the job's retained programs."""
         return [*{analysis: None for pipelines in self.pipelines.values() for analysis in pipelines}]
 
     def program_with(self, analysis: str, run: Leg | None = None) -> JobEntry | None:
@@ -81,7 +81,7 @@ class Listing:
         return None
 
     def programs_in(self, run: Leg) -> list[JobEntry]:
-        """Those of all the run's legs."""
+        """The job's programs for all legs of that run."""
         return [program for program in self.programs.values() if program.run.is_same_run(run)]
 
     @property
@@ -130,7 +130,7 @@ class Listing:
 
     @property
     def present_program(self) -> JobEntry | None:
-        """That of the latest run or leg, if it has one."""
+        """The job's program for the latest run or leg, if it has one."""
         return self.programs.get(self.spans[-1].job) if self.spans else None
 
     @property
@@ -224,7 +224,7 @@ class Listing:
         """While that run is the latest: by whole run, the step from which a later run supersedes it."""
         segments = [] if self.is_dict else self.history.segments
         # The cluster forgets old legs, so each run's last leg speaks for them all.
-        last_leg = next((own.run for own in reversed(segments) if own.run.is_same_run(run)), run)
+        last_leg = next((segment.run for segment in reversed(segments) if segment.run.is_same_run(run)), run)
         by_leg = snapshots.surviving_in(segments, last_leg) or {run: FOREVER}
         return {leg.whole_run: stop for leg, stop in reversed(by_leg.items())}
 
@@ -236,7 +236,7 @@ def find(placement: Placement, job_id: int) -> Listing | None:
 
 
 def recipes(placement: Placement) -> list[Listing]:
-    """Those of one name come in the order of their submits. A dict is one too, after a redistribution."""
+    """The recipes, and the dicts whose ranks have redistributed. Namesakes come in the order of submits."""
     return [listing for listing in _all(placement) if not listing.is_one_program]
 
 

@@ -38,7 +38,7 @@ class RunProgress:
         self.run = NO_LEG
         """The present run or leg."""
         self.checkpoint: int | None = None
-        """Its latest checkpoint that every followed state has passed."""
+        """The run's latest checkpoint that every followed state has passed."""
         self.is_root_leaving = False
         """Whether the root worker has been told to retire."""
         self._run_state = RunState()

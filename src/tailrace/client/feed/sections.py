@@ -33,7 +33,7 @@ class Section:
     analysis: str
     run: Leg
     steps: Steps
-    """Those that the analysis asks for."""
+    """The steps that the analysis asks for."""
     program: JobEntry | None = None
     """The program that gives the results. If none does, one of the same run that describes them."""
     pipeline: Pipeline | None = None
@@ -45,7 +45,7 @@ class Section:
     """
     first: int = 0
     end: int = FOREVER
-    """These two bound the steps that it owes. They are exact only once the end is known."""
+    """`first` and `end` bound the steps that the section owes. They are exact once the end is known."""
     why_skipped: str = ""
     """Why its steps had no program, if so."""
     refusal: RunRefusal | None = None

@@ -26,7 +26,7 @@ from tailrace.protocol.wire import messages as m
 POLL_S = 2 * TICK_S
 """Between two questions to the scheduler, while a reader waits for a program."""
 STEADY_POLL_S = 2.0
-"""The same while every analysis has a program. One may hang, and must not hide a replacement for long."""
+"""The pause while every analysis has a program. One may hang, and must not hide a replacement for long."""
 
 
 async def ask_scheduler(directory: Directory) -> None:

@@ -66,7 +66,7 @@ class JobFeed:
         self._analyses, self._start = list(analyses), start
         self._follows_name, self._joins_jobs = follows_name, joins_jobs
         self.sections: list[Section] = []
-        """Those that have yet to be read to their end, in the order of their steps."""
+        """The sections that have yet to be read to their end, in the order of their steps."""
         self.wants_placement = False
         """A section has ended, and only a new placement can tell whether another follows it."""
         self._jobs: dict[int, _Followed] = {}
@@ -74,7 +74,7 @@ class JobFeed:
         self._is_current = False
         """Whether every followed job has been looked up in that placement."""
         self._earlier_jobs: set[int] | None = None
-        """Those that were there before the feed, and so are nobody's successors."""
+        """The jobs that were there before the feed, and so are nobody's successors."""
         self._runs: dict[str, int] = {}
         """The place of each whole run."""
         self._furthest: dict[Hashable, Section] = {}
@@ -93,7 +93,7 @@ class JobFeed:
 
     @property
     def listings(self) -> list[Listing]:
-        """Those of the followed jobs that the cluster lists, the earliest first."""
+        """The listings of the followed jobs that the cluster still has, the earliest first."""
         return [job.listing for job in self._jobs.values() if job.listing]
 
     @property
@@ -300,7 +300,7 @@ class JobFeed:
                 self._events.append(events.Replaced(replaced[-1], listing.id))
 
     def _present_analyses(self, job: _Followed) -> list[str]:
-        """Those of the job's latest program that are read, and that ask for further steps."""
+        """The analyses of the job's latest program that the feed reads, and that ask for further steps."""
         pipelines = next(reversed(job.listing.pipelines.values()), {}) if job.listing else {}
         names = [name for name in self._analyses or pipelines if name in pipelines]
         return [name for name in names if not _has_all_steps(job, name)]

@@ -67,7 +67,7 @@ class SubmittedJob(Job):
         loops.call(ask_scheduler(self._directory))
 
     def runs(self) -> list[Job]:
-        """Its program for each run or leg that the cluster retains, oldest first."""
+        """The job's program for each run or leg that the cluster retains, oldest first."""
         self.present_listing()
         return [*self.known_runs()]
 

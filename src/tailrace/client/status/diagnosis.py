@@ -54,13 +54,13 @@ class Measurements:
     def __init__(self, placement: Placement, stats: Sequence[WorkerStats | None]) -> None:
         self._placement = placement
         self._workers = {
-            member.name: own for member, own in zip(placement.members, stats, strict=False) if own
+            member.name: report for member, report in zip(placement.members, stats, strict=False) if report
         }
         self._fed = [
             (job, pipeline) for job in placement.fed() if not job.is_peek for pipeline in job.pipelines
         ]
         self.period_s = median_low([own.period_s for own in self._workers.values() if own.period_s] or [0.0])
-        tables = [own.executors for own in self._workers.values()]
+        tables = [report.executors for report in self._workers.values()]
         self._rows = np.frombuffer(b"".join(tables), executor_stats.ROW)
         self._pipelines = self._rows["pipeline"].copy()
         counts = np.array([len(table) // executor_stats.ROW.itemsize for table in tables], int)
@@ -118,7 +118,7 @@ class Measurements:
     def _beside_relieved_worker(self, pipeline: Pipeline, cause: _Cause) -> _Cause:
         """If most workers are full after taking over a slow one's ranks, that one is to blame."""
         executors, speeds = self.executors_of(pipeline), self._placement.speeds
-        times_s = {name: max(own.step_s, own.last_step_s) for name, own in executors.items()}
+        times_s = {name: max(row.step_s, row.last_step_s) for name, row in executors.items()}
         are_most_full = self._usual(times_s, cause.worker) >= FULL_SHARE * self._allowed_s(pipeline)
         if min(speeds, default=1) == 1 or not are_most_full:
             return cause
@@ -132,9 +132,9 @@ class Measurements:
 
     def _long_step(self, pipeline: Pipeline) -> _Cause | None:
         """A step's time is known only once it ends, which it may never do if it hangs or gets no core."""
-        for worker, own in self.executors_of(pipeline).items():
-            if own.unfinished_s > 2 * max(own.step_s, own.last_step_s, self._allowed_s(pipeline)):
-                finding = f"One step has taken {own.unfinished_s:.0f} s so far on worker {worker}."
+        for worker, row in self.executors_of(pipeline).items():
+            if row.unfinished_s > 2 * max(row.step_s, row.last_step_s, self._allowed_s(pipeline)):
+                finding = f"One step has taken {row.unfinished_s:.0f} s so far on worker {worker}."
                 return _Cause(
                     worker,
                     finding,
@@ -144,7 +144,7 @@ class Measurements:
 
     def _slow_tasks(self, pipeline: Pipeline) -> _Cause | None:
         executors, allowed_s = self.executors_of(pipeline), self._allowed_s(pipeline)
-        times_s = {name: own.step_s for name, own in executors.items()}
+        times_s = {name: row.step_s for name, row in executors.items()}
         if max(times_s.values(), default=0.0) < FULL_SHARE * allowed_s:
             return None
         worker = _slowest(times_s, allowed_s)
@@ -171,7 +171,7 @@ class Measurements:
 
     def _slow_last_step(self, pipeline: Pipeline) -> _Cause | None:
         """A mean takes many steps to show trouble that has just begun. One step is too little for advice."""
-        times_s = {name: own.last_step_s for name, own in self.executors_of(pipeline).items()}
+        times_s = {name: row.last_step_s for name, row in self.executors_of(pipeline).items()}
         if max(times_s.values(), default=0.0) <= (allowed_s := self._allowed_s(pipeline)):
             return None
         worker = _slowest(times_s, allowed_s)
@@ -207,7 +207,7 @@ class Measurements:
         )
 
     def _slow_link(self, tasks_load: float) -> _Cause | None:
-        shares = {name: own.receiving_share for name, own in self._workers.items()}
+        shares = {name: report.receiving_share for name, report in self._workers.items()}
         worker = max(shares, key=shares.__getitem__)
         own, usual = self._workers[worker], self._usual(shares, worker)
         if own.receiving_share < FULL_SHARE or self._link_load(own) <= tasks_load:

@@ -128,7 +128,7 @@ class Survey:
 
 
 def _run_states(stats: Sequence[m.WorkerStats | None]) -> list[RunState]:
-    return [own.run_state for own in stats if own and own.run_state]
+    return [report.run_state for report in stats if report and report.run_state]
 
 
 def _without_the_dead(placement: Placement, silent: list[Silence]) -> Placement:

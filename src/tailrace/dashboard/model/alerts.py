@@ -43,7 +43,7 @@ class AlertLog:
         self.stretch_count = 0
         """It includes the stretches that are too old to be held."""
         self.fired_steps = 0
-        """Those that a restart has gone back over are taken off again."""
+        """Steps that a restart has gone back over are taken off this count again."""
         self._worst_excess = 0.0
         self._late: dict[int, Alert] = {}
         """By step: what a replaced job found after later steps had been recorded."""

@@ -59,7 +59,7 @@ class _Job:
         return is_compiling or self.status.state == "refused"
 
     def status_for(self, analysis: str) -> JobStatus:
-        """That of the latest job which has the analysis, or which may turn out to have it."""
+        """The status of the latest job that has the analysis, or that may turn out to have it."""
         having = (job for job in self.statuses[::-1] if any(own.name == analysis for own in job.analyses))
         latest = next(having, self.status)
         return self.status if latest.state == "cancelled" and self.status.state == "starting" else latest

@@ -33,7 +33,7 @@ class Past:
         """Its series and waterfalls hold `capacity` times the rows that `history` allows by default."""
         self._capacity = capacity
         self.stops: Mapping[str, int] = {}
-        """Its runs, as `snapshots.surviving` gives them."""
+        """The runs of this history, as `snapshots.surviving` gives them."""
         self.end = 0
         """It has plotted no step from this one on."""
         self.known_from = 0
@@ -47,7 +47,7 @@ class Past:
         """None unless a value has shown that the analysis is an alert."""
         self.series: dict[str, Series] = {}
         self.waterfalls: dict[str, list[Waterfall]] = {}
-        """Both are by title, which has the unit. A title's latest waterfall comes last."""
+        """Series and waterfalls go by title, which has the unit. A title's latest waterfall comes last."""
 
     def agrees_until(self, stops: Mapping[str, int]) -> int:
         """The step before which this history is also that of these runs."""

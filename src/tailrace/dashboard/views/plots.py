@@ -104,7 +104,7 @@ class Band(NamedTuple):
     """A curve as one column of a waterfall."""
 
     axis: PlotAxis
-    """That of the whole curve."""
+    """The axis of the whole curve."""
     values: NDArray[Any]
     length: int
     """How many points of the curve each value stands for."""
@@ -126,7 +126,7 @@ class Drawing(NamedTuple):
     bands: dict[str, Band] = {}
     """By the title of their curves."""
     errors: dict[str, float] = {}
-    """Those of the `numbers` that have one."""
+    """The error of each of the `numbers` that has one."""
 
     @property
     def size_bytes(self) -> int:

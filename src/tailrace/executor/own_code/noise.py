@@ -95,7 +95,7 @@ class Noise(np.random.Generator):
         super().__init__(np.random.PCG64(seed))
         self.seed, self._chosen_seed = seed, chosen_seed
         self._task_id: int | None = None
-        """That of the task which it was last seeded for."""
+        """The id of the task that it was last seeded for."""
 
     def reduce_for_a_call(self) -> tuple[Any, ...]:
         return Noise, (self.seed, secrets.randbits(128) if self.seed is None else None)

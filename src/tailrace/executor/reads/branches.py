@@ -44,7 +44,7 @@ def _is_harmless(statement: list[dis.Instruction]) -> bool:
 
 
 def _from(instructions: list[dis.Instruction], offset: int) -> Iterator[dis.Instruction]:
-    """Those that run from there on if no test branches off, until a loop would repeat them."""
+    """The instructions that run from there on if no test branches off, until a loop would repeat them."""
     taken = set[int]()
     while offset not in taken:
         taken.add(offset)

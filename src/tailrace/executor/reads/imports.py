@@ -28,7 +28,7 @@ class ImportChangedError(Exception):
 
 
 class ImportReads:
-    """Those of one executor."""
+    """What the imports of one executor have read."""
 
     def __init__(self) -> None:
         self.packed = b""

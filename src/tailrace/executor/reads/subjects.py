@@ -56,7 +56,7 @@ class _FieldUse(NamedTuple):
 class Observed:
     subjects: set[Subject] = field(default_factory=set)
     written: set[Subject] = field(default_factory=set)
-    """Those of the files that were also made, replaced or appended to."""
+    """The files that were also made, replaced or appended to."""
     dates_at_opening_ns: dict[int, int] = field(default_factory=dict)
     """By inode, for the files that were opened for updating."""
     incidental: set[Subject] = field(default_factory=set)

@@ -58,7 +58,7 @@ class Watcher:
             return self._picker.pick(events)
 
     def packed(self, observed: Observed | None) -> bytes:
-        """Those reads as a state keeps them."""
+        """The observed reads, in the form in which a state keeps them."""
         if not (self._log and (observed or self._held)):
             return b""
         observed = observed or Observed()

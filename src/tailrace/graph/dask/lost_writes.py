@@ -88,7 +88,7 @@ class _Tracked:
     """This keeps its `id` from being used again."""
     place: _Cells
     writes: list[_Cells] = field(default_factory=list)
-    """Those to its memory. All arrays that share the memory have this one list."""
+    """The writes to the array's memory. All arrays that share the memory have this one list."""
     seen: frozenset[_Cells] = frozenset()
     """The writes that its graph has, or that lie beside it."""
     own: frozenset[_Cells] = frozenset()
@@ -103,7 +103,7 @@ class _Tracked:
 
 
 class Writes:
-    """Those of one call of an analyst's function. Arrays go by their `id`, since equal ones share a name."""
+    """The writes in one call of an analyst's function. Arrays go by `id`, since equal ones share a name."""
 
     def __init__(self) -> None:
         self._tracked: dict[int, _Tracked] = {}

@@ -109,7 +109,7 @@ def _needed_exactly(root: Expression) -> set[Any]:
 
 
 def _steep_operands(x: Elementwise) -> Sequence[Any]:
-    """Those in which a tiny change can make a large one in the result."""
+    """The operands in which a tiny change can make a large one in the result."""
     if x.function is np.divide:
         return x.operands[1:]
     if x.function is np.where:

@@ -45,7 +45,7 @@ _TIME_BEFORE = _TimeBefore()
 
 
 def mean_time_step(spans: Sequence[LagRange]) -> Expression:
-    """That of the first span. A step fails if another span's differs, or if time has not advanced."""
+    """The first span's time step. A step fails if another span's differs, or if time has not advanced."""
     times = [
         field.view().lagged(lag)
         for latest, earliest in spans

@@ -157,7 +157,7 @@ def blocks_of(decomposition: Decomposition, is_staggered: bool) -> Blocks:
 
 
 def _even_edges(edges: tuple[int, ...], width: float) -> tuple[int, ...]:
-    """Those of the edges that are nearest to being `width` apart."""
+    """The edges that are nearest to being `width` apart."""
     wanted = np.linspace(0, edges[-1], max(2, round(edges[-1] / width)) + 1)
     nearest = np.interp(wanted, edges, range(len(edges))).round().astype(int)
     return tuple(edges[number] for number in np.unique(nearest))

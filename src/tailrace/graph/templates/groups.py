@@ -13,7 +13,7 @@ Tasks: TypeAlias = Integers
 
 class Groups(NamedTuple):
     tasks: Tasks
-    """Those of the first group, then those of the second, and so on."""
+    """The tasks of the first group, then those of the second, and so on."""
     sizes: Integers
 
     @staticmethod

@@ -14,7 +14,7 @@ from tailrace.protocol.control.jobs import COORDINATOR
 ANYWHERE = -2
 """The partition of a task with no inputs that every worker can run for itself: a time or a constant."""
 NOWHERE = -3
-"""That of a task which nothing draws to a partition yet."""
+"""The home of a task which nothing draws to a partition yet."""
 NEAR_TIE = 0.75
 """Partitions that pull with this share of the strongest pull take turns at the tasks that join chunks."""
 LEAST_PULL = 1e-9

@@ -43,7 +43,7 @@ def measure(extents: Sequence[Any], *functions: Callable[[Any], int]) -> Iterato
 
 
 def cell_number(edges: Sequence[int], indices: Indices) -> int:
-    """That of the cell in which ascending indices start."""
+    """The number of the cell in which ascending indices start."""
     return bisect_right(edges, indices.start) - 1
 
 

@@ -42,7 +42,7 @@ class Feed:
         """The program's own number for its latest output."""
         self._settings, self._report = settings, report
         self._regular_iteration = number if first.iteration is None else first.iteration
-        """That of the latest output which was a step, or else of the first."""
+        """The iteration of the latest output that was a step, or else of the first output."""
         self._step_offset = number - settings.step_at(self._regular_iteration)
         """By how much its steps' numbers exceed those that their iterations give, as with `FirstStep`."""
         self._held: tuple[int, SortedStep] | None = None

@@ -13,7 +13,7 @@ from tailrace.native.engine.steps import AdiosStep, AdiosVariable, SortedStep, w
 class OutputSeries:
     def __init__(self, settings: Settings, report: Callable[[str], None]) -> None:
         self.settings = settings
-        """Those of its latest file."""
+        """The settings of the series' latest file."""
         self.feed: Feed | None = None
         """The present run."""
         self.is_dropped = False

@@ -57,10 +57,10 @@ class Species(NamedTuple):
 @dataclass
 class SortedStep:
     fields: dict[str, AdiosVariable] = field(default_factory=dict)
-    """Those of which this rank has a block."""
+    """The fields of which this rank has a block."""
     particles: dict[str, Species] = field(default_factory=dict)
     grids: dict[str, Grid] = field(default_factory=dict)
-    """Those of all meshes, since the rank may later get a block of any."""
+    """The grids of all meshes, since the rank may later get a block of any."""
     arrays: dict[str, str] = field(default_factory=dict)
     """Each variable's field or species, even if that is ignored. The keys are `without_iteration`."""
     time: float | None = None

@@ -170,11 +170,11 @@ class Index:
         self._all = (1 << len(self._boxes)) - 1
 
     def meeting(self, box: Box) -> Iterator[Box]:
-        """Those that have an element in common with `box`, in order."""
+        """The boxes that have an element in common with `box`, in order."""
         return (other for other in self.near(box) if intersect(box, other) is not None)
 
     def near(self, box: Box) -> Iterator[Box]:
-        """Those whose bounds overlap the bounds of `box`, in order."""
+        """The boxes whose bounds overlap the bounds of `box`, in order."""
         near = self._all
         for (start, stop, _), (starts, started, stops, stopped) in zip(box, self._axes, strict=False):
             near &= started[bisect_left(starts, stop)] & ~stopped[bisect_right(stops, start)]

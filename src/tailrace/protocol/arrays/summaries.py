@@ -63,7 +63,7 @@ class BoxSummary(NamedTuple):
     lowest: float
     highest: float
     shape: tuple[int, ...]
-    """That of the elements. It is not sent."""
+    """The shape of the summarised elements. It is not sent."""
 
     @classmethod
     def unpack(cls, payload: Payload, offset: int, shape: tuple[int, ...]) -> "BoxSummary":

@@ -218,7 +218,7 @@ class BoxTable(Generic[Boxed]):
         return self.forms == other.forms and all(map(np.array_equal, self.columns(), other.columns()))
 
     def take(self, rows: Integers) -> "BoxTable[Boxed]":
-        """Those at some positions, or under a mask."""
+        """The rows at some positions, or under a mask."""
         if rows.dtype == bool:
             return self if rows.all() else self.take(rows.nonzero()[0])
         return BoxTable(

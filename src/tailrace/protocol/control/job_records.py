@@ -32,7 +32,7 @@ class Span(Struct, frozen=True, array_like=True):
     run: Leg
     first: int
     end: int = FOREVER
-    """These two are exact only once it is closed."""
+    """`first` and `end` are exact only once the span is closed."""
     job: int = 0
     """The program that gives the results. Without one the steps are `skipped`."""
     refusal: str = ""
@@ -97,7 +97,7 @@ class Reserved(NamedTuple):
     step_bytes: int = 0
     state_bytes: int = 0
     capture_bytes: int = 0
-    """These three are one copy on all workers together."""
+    """The bytes of steps, states and captures are those of one copy, on all workers together."""
     task_bytes: int = 0
     """For its executors, on the worker where they need the most."""
     ranks: int = 1
@@ -135,7 +135,7 @@ class JobVersion(Struct, frozen=True):
     """Oldest first. Only the last can be open, and it may yet get a program, or another."""
     reserved: Reserved = Reserved()
     transcript: KeptTranscript | None = None
-    """That of its latest run. A dict has none until its ranks redistribute."""
+    """The transcript of the version's latest run. A dict has none until its ranks redistribute."""
     is_kept: bool = False
     """Whether `saved` is a recorder's directory."""
     recorded: list[int] = []
@@ -153,7 +153,7 @@ class JobVersion(Struct, frozen=True):
 
     @property
     def document(self) -> str:
-        """That of its recipe. A dict has none."""
+        """The name of the document that holds the recipe. A dict has none."""
         return "" if self.is_dict else recipe_document(self.id)
 
     @property
@@ -167,11 +167,11 @@ class JobVersion(Struct, frozen=True):
         return not (self.ending or self.is_one_program)
 
     def span_in(self, leg: Leg) -> Span | None:
-        """Its span in that leg, which must be the present one."""
+        """The version's span in that leg, which must be the present one."""
         return self.spans[-1] if self.spans and self.spans[-1].run == leg else None
 
     def earlier_legs(self, leg: Leg) -> list[Span]:
-        """Its spans in the same run before that leg, which must be the present one."""
+        """The version's spans in the same run before that leg, which must be the present one."""
         return [span for span in self.spans if span.run.is_other_leg(leg)]
 
     def goes_on_in(self, leg: Leg) -> bool:
@@ -247,16 +247,16 @@ class JobRecord(Struct, frozen=True):
         recipes = [version for version in self.living if not version.is_dict]
         versions = [
             JobVersion(
-                *(own.id, own.name, own.priority, own.deadline_s, own.saved, own.adopt),
-                line=own.line,
-                is_kept=own.is_kept,
-                recorded=[other.id for other in recipes if other.id in own.recorded],
-                recorder=own.recorder,
-                resumed_run=max(own.resumed_run, own.saved_run),
+                *(recipe.id, recipe.name, recipe.priority, recipe.deadline_s, recipe.saved, recipe.adopt),
+                line=recipe.line,
+                is_kept=recipe.is_kept,
+                recorded=[other.id for other in recipes if other.id in recipe.recorded],
+                recorder=recipe.recorder,
+                resumed_run=max(recipe.resumed_run, recipe.saved_run),
             )
-            for own in recipes
+            for recipe in recipes
         ]
-        runs = {own.line: History(self.history(own).segments) for own in recipes if not own.saved}
+        runs = {recipe.line: History(self.history(recipe).segments) for recipe in recipes if not recipe.saved}
         return JobRecord(self.name, versions, runs)
 
     def history(self, version: JobVersion) -> History:
@@ -270,8 +270,8 @@ class JobRecord(Struct, frozen=True):
         return version.ending == "replaced" or not (version.ending or self.is_latest(version))
 
     def runs_in_use(self, version: JobVersion) -> set[Leg]:
-        """Those of which the version's line has a span or a state."""
-        spans = (span for own in self.versions if own.line == version.line for span in own.spans)
+        """The runs and legs of which the version's line has a span or a state."""
+        spans = (span for other in self.versions if other.line == version.line for span in other.spans)
         with_states = {state.run for state in self.history(version).snapshots}
         return with_states.union(span.run for span in spans)
 
@@ -284,12 +284,12 @@ class JobRecord(Struct, frozen=True):
         due = [latest] if (latest := self.latest) else []
         if (serving := self.serving) and (proposed := self.proposed):
             is_mid_run = proposed.joined.is_same_run(leg) or serving.goes_on_in(leg)
-            has_program = any(span.job for own in self.living[1:] if (span := own.span_in(leg)))
+            has_program = any(span.job for version in self.living[1:] if (span := version.span_in(leg)))
             due = [serving, proposed] if is_mid_run and not has_program else due
         return [version for version in due if _lacks_program(version, leg)]
 
     def awaits(self, version: JobVersion, leg: Leg) -> bool:
-        return any(own.id == version.id for own in self.awaiting(leg))
+        return any(other.id == version.id for other in self.awaiting(leg))
 
 
 def _lacks_program(version: JobVersion, leg: Leg) -> bool:

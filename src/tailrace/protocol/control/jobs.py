@@ -257,7 +257,7 @@ class StateSlots(Packed, Sequence[StateSlot]):
         return BoxTable.of_columns(self.contents[1], np.array(self._columns[1:]))
 
     def take(self, rows: Integers) -> "StateSlots":
-        """Those at some positions, or under a mask."""
+        """The slots at some positions, or under a mask."""
         return StateSlots.of_table(self.numbers[rows], BoxTable.end_to_end([self.table.take(rows)]))
 
     @cached_property

@@ -55,7 +55,7 @@ FORFEIT = -1
 RESUMED = -2
 """The state version of an analysis that goes on from `RestoreSource.origin`, until a step changes it."""
 RECALLING = -3
-"""That of an analysis whose state is lost. It stands still until an epoch gives it a saved state, or none."""
+"""The state version of an analysis whose state is lost. It waits for an epoch to give it a saved one."""
 
 
 class Checkpoint(NamedTuple):
@@ -94,16 +94,16 @@ class Watermark(Struct, frozen=True, array_like=True):
     remark: str = ""
     """What its next value has to say: that the state began afresh, or left steps out."""
     times: Times = Times()
-    """Those of its scans' state, as far as they are known."""
+    """The times of the first and the last step in its scans' state, as far as they are known."""
     turns: tuple[TimeReversal, ...] = ()
-    """Those that led to a step which it still lags to. By them a new executor knows a stray time."""
+    """The reversals that led to a step which it still lags to. A new executor knows a stray time by them."""
     reads: bytes = b""
     """As `Signature.reads`, for its state."""
     coverage: Coverage = Coverage()
     imports: bytes = b""
     """What its executors' imports have read in this run. See `import_pins`."""
     copies: Copies | None = None
-    """Those of its analyst's functions, once one has been called."""
+    """How the copies of the analyst's functions stand, once one has been called."""
 
     @property
     def first_covered(self) -> int | None:
@@ -267,7 +267,7 @@ class JobEntry(Struct, frozen=True, omit_defaults=True):
     version: int = 0
     """The id of the `JobVersion` that it was compiled from."""
     state_holders: tuple[int, ...] = ()
-    """Its pipelines whose states outlive it, and have yet to pass into the job's history."""
+    """The pipelines whose states outlive the program, and have yet to pass into the job's history."""
     is_recorded: bool = False
     """Whether it is over, and a recorder has written all of its results and captures."""
     due_from: int | None = None
@@ -433,7 +433,7 @@ class Placement(Struct, frozen=True):
         return named - {""}
 
     def transcripts(self) -> list[KeptTranscript]:
-        """Those that a later leg of the present run may be compiled from."""
+        """The transcripts that a later leg of the present run may be compiled from."""
         living = (version.transcript for record in self.records for version in record.living)
         return [kept for kept in living if kept and kept.leg.is_same_run(self.run)]
 

@@ -38,7 +38,7 @@ class GivenUp(IntEnum):
 
     NONE = 0
     UNREACHABLE = 1
-    """Those whose machines answer no worker on a control link."""
+    """The ranks whose machines answer no worker on a control link."""
     SILENT = 2
     """Also those that send nothing, as a rank does that is paused or holds the GIL."""
 

@@ -61,7 +61,7 @@ class AnalysisStatus(Struct, frozen=True):
     step_bytes: int = 0
     """The elements that the ranks send it for a step. Summaries are too small to count."""
     memory_bytes: int = 0
-    """That of its executors, on all workers together."""
+    """The memory of the analysis' executors, on all workers together."""
 
 
 class JobStatus(Struct, frozen=True):

@@ -15,7 +15,7 @@ MOST_LISTED = 8
 
 
 def name_of(state: Snapshot) -> str:
-    """That of its folder. A state that is only in memory has one of the same form."""
+    """The name of the state's folder. A state that is only in memory has a name of the same form."""
     return basename(state.folder) or _name_in_memory(state)
 
 

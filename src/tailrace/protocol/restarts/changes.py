@@ -81,7 +81,7 @@ def going_on_from(old: Signature, new: Signature) -> Signature:
 
 
 def signature_so_far(past: RestoreSource, own_reads: bytes) -> Signature:
-    """That of a running pipeline, with all that it has read. `own_reads` are those of its watermark."""
+    """A running pipeline's signature, with all that it has read. `own_reads` are its watermark's reads."""
     inherited = past.origin.signature.reads if past.origin else b""
     return replace(past.signature, reads=own_reads or reads.merged(inherited, past.signature.reads))
 

@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple, TypeAlias
 DATA = "data"
 """In place of a fingerprint: it has changed during a run."""
 OUTPUT = "output"
-"""The same, where the analysis itself has written it."""
+"""In place of a fingerprint: the analysis itself has written it during a run."""
 MOST_FILES = 1000
 """A process notes this many files one by one. Each further one counts with the like files of its folder."""
 MOST_COMPARED = 1200

@@ -67,7 +67,7 @@ class Room(Struct, frozen=True, array_like=True):
     is_tight: bool = False
     """Whether the quota is that of a single capture, so that the next leg's may not fit beside it."""
     tenants: tuple[tuple[int, int], ...] = ()
-    """Its captures of earlier legs that lie in this room until it makes one: each one's pipeline and step."""
+    """The pipeline and step of each capture from an earlier leg that lies here until a new one comes."""
 
 
 class Event(Struct, frozen=True, array_like=True):

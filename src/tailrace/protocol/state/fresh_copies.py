@@ -69,7 +69,7 @@ def in_doubt(fresh: Copies) -> Copies:
 
 
 def after_step(known: Copies, behind_step: Copies, forfeited: int = 0) -> Copies:
-    """Those of the watermark after a step. `forfeited` is as in `Pipeline`."""
+    """The watermark's `copies` after a step. `forfeited` is as in `Pipeline`."""
     if behind_step.first_step > known.first_step:
         return following(known, behind_step, are_all_steps_known=forfeited <= known.first_step)
     return known._replace(have_changed=known.have_changed or behind_step.have_changed)

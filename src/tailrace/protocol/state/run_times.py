@@ -32,7 +32,7 @@ def rules_out(history: History, parent: Leg, first_step: int, first: Moment) -> 
 
 def _restarts(history: History, run: Leg) -> set[int]:
     """The first step with a time, of the run and of each of its ancestors."""
-    ancestry = {own for own in surviving_in(history.segments, run) if not own.is_later}
+    ancestry = {leg for leg in surviving_in(history.segments, run) if not leg.is_later}
     return {s.clock.times[0].step for s in history.segments if s.run in ancestry and s.clock.times}
 
 

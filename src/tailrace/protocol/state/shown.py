@@ -54,7 +54,7 @@ def by_simulation(
     segments = up_to(segments, leg) or segments
     shown = histories(segments, idle_runs(segments, result_ends))
     # The cluster forgets old legs, so each run's last leg speaks for them all.
-    return [{own.whole_run: stop for own, stop in reversed(stops.items())} for stops in shown.values()]
+    return [{leg.whole_run: stop for leg, stop in reversed(stops.items())} for stops in shown.values()]
 
 
 def place_of(shown: Sequence[Mapping[str, int]], run: str, step: int) -> int:

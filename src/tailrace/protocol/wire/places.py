@@ -28,6 +28,6 @@ class ProcessPlace(Struct, frozen=True, array_like=True, gc=False):
         return cls(None, processes[0], tuple((distance, len(list(same))) for distance, same in distances))
 
     def processes(self) -> Iterator[int]:
-        """Those of the communicator, in the order of their ranks."""
+        """The processes of the communicator, in the order of their ranks."""
         distances = (distance for distance, count in self.strides for _ in range(count))
         return accumulate(distances, initial=self.first)

@@ -38,7 +38,7 @@ class Listed(Struct, frozen=True, array_like=True, gc=False):
 
     partition: int
     size_bytes: int = 0
-    """That of its packed part."""
+    """The size of the state's packed part."""
     blobs: list[BlobId] = []
 
 
@@ -101,7 +101,7 @@ class Incoming:
     def __init__(self) -> None:
         self._blobs: dict[int, Blobs] = {}
         self.recipes: dict[int, dict[BlobId, Recipe]] = {}
-        """Those of the blobs that have come since the last `claim`."""
+        """The recipes of the blobs that have come since the last `claim`."""
 
     def add(self, message: Blob, payload: Payload) -> None:
         self._blobs.setdefault(message.partition, {})[message.id] = payload

@@ -179,7 +179,7 @@ class Outcome(Message):
     imports: bytes = b""
     """What the imports of the step's executors have read. See `restarts.import_pins`."""
     copies: Copies | None = None
-    """Those of the analyst's functions that the step's executors have called."""
+    """How the copies stand of the analyst's functions that the step's executors have called."""
 
 
 class Finished(Message):

@@ -140,7 +140,7 @@ class Archive:
         for file in self._undecodable_chunks(self.rows - 1, self.rows) if self.rows else ():
             stores.set_aside(file)
         self._definition: str | None = None
-        """That of the last surviving row with a value, once it has been looked up."""
+        """The definition of the last surviving row with a value, once it has been looked up."""
         self._axes = Axes()
         self._schema: ResultSchema | None = None
         self._runs: list[RecordedRun] = []

@@ -120,10 +120,10 @@ class CheckedStore:
 
     def damaged_rows(self) -> dict[int, Path]:
         """By row: one of the files that lack a part of it."""
-        return {row: file for own in self.damage.values() for row, file in own.items()}
+        return {row: file for files in self.damage.values() for row, file in files.items()}
 
     def warn(self) -> None:
-        for file in sorted({file for own in self.damage.values() for file in own.values()}):
+        for file in sorted({file for files in self.damage.values() for file in files.values()}):
             logger.warning("%s is damaged, incomplete or missing. The rows that it lacks are not `ok`.", file)
 
     def _batches(self, name: str, rows: Rows) -> Iterator[Rows]:

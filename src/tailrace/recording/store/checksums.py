@@ -41,7 +41,7 @@ def page_path(store: Path, row: int) -> Path:
 
 
 def read(store: Path, rows: int) -> Checksums:
-    """Those of the store's first rows. A page that is damaged or missing has no cell, not even of `step`."""
+    """The checksums of the store's first rows. A damaged or missing page has no cell, not even of `step`."""
     found: Checksums = defaultdict(np.zeros(rows, _TYPE).copy)
     for first in range(0, rows, PAGE_ROWS):
         for key, own in _read_page(page_path(store, first)).items():

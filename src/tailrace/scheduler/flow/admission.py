@@ -42,7 +42,7 @@ class Admission:
         self.tried_elsewhere: Set[int] = frozenset()
         """The pipelines that hang again after their work has moved, and so need no further patience."""
         self.out_of_time: Set[int] = frozenset()
-        """Those whose work has moved after a hang, and that no other pipeline is to skip for any longer."""
+        """The pipelines whose work has moved after a hang, and that no other is to skip for any longer."""
         self._needed_ahead = MIN_AHEAD
         """How many coming steps the pace alone calls for."""
         self._lingerers, self._dependencies = leases.Lingerers(), Dependencies()

@@ -32,7 +32,7 @@ class Holder:
     pipeline: Pipeline
     lagged_steps: list[int]
     open_steps: list[int]
-    """Those that are on offer to it or that it has yet to commit, oldest first."""
+    """The steps that are on offer to the pipeline or that it has yet to commit, oldest first."""
     is_halted: bool
     """Whether it is suspended, drains, or waits for the state of one that drains."""
     is_hung: bool

@@ -106,7 +106,7 @@ class Histories:
             registry.table.put_history(version, lineage.decided(history, first))
 
     def programs_of_line(self, version: JobVersion) -> list[JobEntry]:
-        """Those whose states belong to the version: its own, and those of the versions that it carries on."""
+        """The programs whose states belong to the version: its own, and those of its predecessors."""
         table = self._registry.table
         return [n for n in table.programs(version.name) if table.versions[n.version].line == version.line]
 
@@ -146,7 +146,7 @@ class Histories:
     def _over_gaps(self, states: Iterable[Snapshot], version: JobVersion) -> list[Snapshot]:
         """As `job_records.over_gaps`, for all the versions that have carried on from one another."""
         line = (own for own in self._registry.table.record(version.name).versions if own.line == version.line)
-        return job_records.over_gaps(states, [span for own in line for span in own.spans])
+        return job_records.over_gaps(states, [span for other in line for span in other.spans])
 
     def end_of_run(self, job: JobEntry) -> int:
         """The step at which the job's run has ended, as far as that is known."""
@@ -241,9 +241,9 @@ class Histories:
             saved, names = set(version.saved_states), {state.analysis for state in kept}
             worthy = [
                 state
-                for n in job.pipelines
-                if n.past and n.name in names
-                for state in side_states.worth_keeping(whole, n.name, n.past.checkpoints, saved)
+                for pipeline in job.pipelines
+                if pipeline.past and pipeline.name in names
+                for state in side_states.worth_keeping(whole, pipeline.name, pipeline.past.checkpoints, saved)
             ]
             kept = [
                 state for state in dict.fromkeys(kept) if state in worthy or state.analysis in span.left_out
@@ -296,6 +296,6 @@ class Histories:
         return side_states.checkpoint_places(history, pipeline.name, pipeline.past.checkpoints, saved)
 
     def _own_programs(self, version: JobVersion) -> list[tuple[Span, JobEntry]]:
-        """Those that the cluster retains, oldest first."""
+        """The version's programs that the cluster retains, each with its span, oldest first."""
         jobs = self._registry.jobs
         return [(span, jobs[span.job]) for span in version.spans if span.job in jobs]

@@ -65,7 +65,7 @@ class Origins:
         job = self._registry.jobs[job_id]
         if settled := self._settled(job, pipeline, past):
             pipelines = [
-                replace(own, past=settled) if own.id == pipeline.id else own for own in job.pipelines
+                replace(other, past=settled) if other.id == pipeline.id else other for other in job.pipelines
             ]
             self._registry.table.put_pipelines(job_id, pipelines)
 
@@ -127,7 +127,7 @@ class Origins:
             past = restore_sources.restore_source_of(pipeline.id, analysis, history, None, watermark.step)
         if past and past.origin:
             # A checkpoint that was the earlier origin must not pass for the new one.
-            checkpoints = tuple(own for own in watermark.checkpoints if own.state_version != RESUMED)
+            checkpoints = tuple(mark for mark in watermark.checkpoints if mark.state_version != RESUMED)
             watermark = replace(
                 watermark, state_version=RESUMED, remark="", coverage=Coverage(), checkpoints=checkpoints
             )

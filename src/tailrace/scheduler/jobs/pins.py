@@ -48,7 +48,7 @@ class PinKeeper:
         """By pipeline and version: the tick at which a state is let go."""
         self._goals: dict[int, _Goal] = {}
         self._saves: dict[int, deque[_Save]] = {}
-        """Both are by recipe."""
+        """Goals and saves go by the id of the recipe."""
 
     def pin_present(self, version: JobVersion, ticks: int) -> None:
         """Keeps the present states of the job's pipelines for a short time."""

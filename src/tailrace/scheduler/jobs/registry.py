@@ -56,7 +56,7 @@ class JobRegistry:
         """While retiring workers serve on for the sake of their memory: the workers that stay."""
         self._latest_demand: Demand | None = None
         self._safer: memory_plan.Reservations | None = None
-        """Those of a placement without the retiring workers, or with copies further apart, if one fits."""
+        """The reservations of a placement that fits without the retiring workers, or with safer copies."""
         self._quotas = quotas.Quotas()
         self._copies_all: dict[Leg, bool] = {}
         self._result_bytes: Mapping[int, int] = {}
@@ -197,7 +197,7 @@ class JobRegistry:
 
     def is_taken(self, name: str) -> bool:
         """Whether a new job of that name would replace one."""
-        return bool(self.running(name)) or any(own.may_grow for own in self.table.record(name).versions)
+        return bool(self.running(name)) or any(other.may_grow for other in self.table.record(name).versions)
 
     def why_not_steer(self, names: Sequence[str]) -> str:
         """Why the run cannot take these steering names too. Empty if it can."""
@@ -244,7 +244,7 @@ class JobRegistry:
                 stopped = (
                     progress
                     and progress.revision >= job.revision
-                    and all(n.id in progress.pipelines.stopped for n in job.pipelines)
+                    and all(pipeline.id in progress.pipelines.stopped for pipeline in job.pipelines)
                 )
                 if not self.has_started(job):
                     self._end(job, "cancelled", watermarks)

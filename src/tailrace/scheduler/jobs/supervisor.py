@@ -153,7 +153,7 @@ class Supervisor:
         if version := self._table.versions.get(job_id):
             record, programs = self._table.record(version.name), [n.job for n in version.spans if n.job]
             if record.is_latest(version):
-                lines = {own.line for own in record.living}
+                lines = {version.line for version in record.living}
                 unfinished = (job for job in self._table.programs(version.name) if not job.is_over)
                 earlier = [job.id for job in unfinished if self._table.versions[job.version].line in lines]
                 present = registry.running(version.name) if not version.is_dict else []
@@ -508,7 +508,7 @@ class Supervisor:
         transcript = registry.keep_transcript(job.id) or version.transcript
         table.put_version(replace(table.versions[version.id], transcript=transcript))
         segments = lineage.recent(history.segments, table.record(version.name).runs_in_use(version))
-        segments = [replace(own, unserved=False) if own.run == run.id else own for own in segments]
+        segments = [replace(leg, unserved=False) if leg.run == run.id else leg for leg in segments]
         segments = lineage.adopting(segments, {state.run for state in verdict.adopted.values()})
         states = table.history(version).snapshots + restart_points(pasts, run.id, first_step)
         table.put_history(version, History(segments, states))

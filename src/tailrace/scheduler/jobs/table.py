@@ -24,7 +24,7 @@ class JobTable:
         self._versions = {version.id: version for version in placement.job_versions()}
         self._unfinished = {job.id: job for job in placement.jobs if not job.is_over}
         self._by_name: dict[str, dict[int, JobEntry]] = {}
-        """These three only index the two before them."""
+        """`_versions`, `_unfinished` and `_by_name` are only indexes of `_records` and `_jobs`."""
         for job in placement.jobs:
             self._by_name.setdefault(job.name, {})[job.id] = job
         self._changed = dict.fromkeys(self._records)
@@ -83,7 +83,7 @@ class JobTable:
         So do the legs whose captures no recorder has saved, until later captures have dropped those.
         """
         at_work = {job.version for job in self._unfinished.values()}
-        lines = {own.line for own in self._versions.values() if not own.ending or own.id in at_work}
+        lines = {other.line for other in self._versions.values() if not other.ending or other.id in at_work}
         stopped = [job for job in self._jobs.values() if job.is_over and not job.is_peek]
         by_line: dict[int, dict[tuple[int, str], list[JobEntry]]] = defaultdict(dict)
         for job in reversed(stopped):
@@ -158,7 +158,7 @@ class JobTable:
     def put_history(self, version: JobVersion, history: History) -> None:
         """A line whose versions have all ended keeps no state."""
         record = self._records[version.name]
-        if all(own.line != version.line for own in record.living):
+        if all(other.line != version.line for other in record.living):
             history = History(history.segments)
         if history != record.history(version):
             self._put_record(replace(record, histories=record.histories | {version.line: history}))

@@ -183,5 +183,5 @@ def _ever_smaller(
     for left_out in chain([[]], leaving_out.larger_parts(registry.run, spec) if may_shrink else ()):
         yield (rest := leaving_out.without(spec, left_out)), left_out
         if any(analysis.snapshots > 1 for analysis in rest.analyses):
-            analyses = [replace(own, snapshots=min(1, own.snapshots)) for own in rest.analyses]
+            analyses = [replace(analysis, snapshots=min(1, analysis.snapshots)) for analysis in rest.analyses]
             yield replace(rest, analyses=analyses), left_out

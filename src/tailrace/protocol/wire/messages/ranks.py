@@ -103,7 +103,7 @@ class StandingVote(Struct, frozen=True, array_like=True):
     """
 
     serial: int
-    """That of the latest schedule that the rank has heard."""
+    """The serial of the latest schedule that the rank has heard."""
     revision: int
     admitted_before: Step
     """The rank knows that it is to send all its coming steps before this one."""

@@ -15,7 +15,7 @@ from tailrace.protocol.wire.documents import Run
 
 
 def without(spec: JobSpec, names: list[str]) -> JobSpec:
-    analyses = [_idle(own) if own.name in names else own for own in spec.analyses]
+    analyses = [_idle(analysis) if analysis.name in names else analysis for analysis in spec.analyses]
     return replace(spec, analyses=analyses) if names else spec
 
 
