@@ -29,7 +29,7 @@ from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, STREAM_PRIORITY, Placement
 from tailrace.protocol.control.status import SchedulerStatistics, Status
-from tailrace.protocol.scopes import Closing
+from tailrace.protocol.scopes import Closable
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import documents
@@ -40,7 +40,7 @@ if TYPE_CHECKING:
     from tailrace.graph import Analysis, VirtualArray
 
 
-class Client(Closing):
+class Client(Closable):
     """A connection to an analysis cluster, for building and submitting analyses.
 
     It is safe to share between threads, and closing it ends its streams but leaves its other jobs running.

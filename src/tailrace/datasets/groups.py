@@ -38,9 +38,8 @@ def members_of_whole_file(group: Any) -> dict[str, Any]:
         root = parent
     if root is group:
         return {}
-    if hasattr(
-        type(root), "subtree"
-    ):  # A node of xarray's DataTree lists its children, and not their arrays.
+    # A node of xarray's DataTree lists its children, and not their arrays.
+    if hasattr(type(root), "subtree"):
         return {
             f"{node.path}/{name}".lstrip("/"): array
             for node in root.subtree

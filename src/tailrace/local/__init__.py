@@ -19,7 +19,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.preload import ONE_THREAD
 from tailrace.protocol.control.memory import parse_limit
-from tailrace.protocol.scopes import Closing
+from tailrace.protocol.scopes import Closable
 from tailrace.protocol.state_machine import TICK_S
 
 START_TIMEOUT_S = 180.0
@@ -74,7 +74,7 @@ class Process:
             )
 
 
-class LocalCluster(Closing):
+class LocalCluster(Closable):
     def __init__(
         self,
         workers: int = 4,

@@ -26,7 +26,7 @@ from tailrace.pool.folder import POLL_S, PoolFolder, PoolJob
 from tailrace.pool.seating import PoolMachine
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.status import RunStatus, Status
-from tailrace.protocol.scopes import Closing
+from tailrace.protocol.scopes import Closable
 from tailrace.recording import reading
 from tailrace.recording.manifest import require_tables
 from tailrace.recording.members import MemberRecordings, joined
@@ -57,7 +57,7 @@ class PoolMember(Struct, frozen=True):
     """The status of the member's cluster, if it has one that answers."""
 
 
-class Pool(Closing):
+class Pool(Closable):
     """The pool of small clusters in a folder. Members may come before or after a job is submitted."""
 
     def __init__(self, address: contact.Address, timeout: float = 60) -> None:

@@ -11,10 +11,10 @@ from tailrace.errors import ClusterError
 from tailrace.local import START_TIMEOUT_S, Process
 from tailrace.pool.folder import POLL_S, PoolFolder
 from tailrace.protocol.control.memory import parse_limit
-from tailrace.protocol.scopes import Closing
+from tailrace.protocol.scopes import Closable
 
 
-class LocalPool(Closing):
+class LocalPool(Closable):
     def __init__(self, members: int = 8, workers: int = 2, memory_limit: float | str | None = None) -> None:
         """It has room for so many `members` at once. `memory_limit` is each worker's."""
         if members < 1 or workers < 1:

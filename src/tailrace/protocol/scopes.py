@@ -10,7 +10,7 @@ from typing import Self, TypeVar
 T = TypeVar("T")
 
 
-class Closing(ABC):
+class Closable(ABC):
     """An object that is closed at the end of its `with` block."""
 
     @abstractmethod

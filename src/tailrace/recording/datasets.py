@@ -13,7 +13,6 @@ from xarray.backends import InMemoryDataStore
 from tailrace import storage
 from tailrace.formats.recordings import UNCHECKED_ROWS
 from tailrace.recording import gaps, manifest
-from tailrace.recording.lazy import lazy_array
 from tailrace.recording.manifest import (
     CHECKSUM,
     DAMAGED_ROWS,
@@ -26,6 +25,7 @@ from tailrace.recording.manifest import (
     RecordedRun,
 )
 from tailrace.recording.store.checked import Array, CheckedStore, dims_of, load
+from tailrace.recording.store.lazy import lazy_array
 from tailrace.recording.values import TEXT, has_large_integers, missing
 
 logger = logging.getLogger("tailrace")

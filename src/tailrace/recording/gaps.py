@@ -7,7 +7,7 @@ import numpy as np
 import xarray as xr
 
 from tailrace.client.tables import FLAG_ENCODING, with_gaps
-from tailrace.recording.lazy import lazy_array
+from tailrace.recording.store.lazy import lazy_array
 
 MOST_READ_AT_ONCE = 1 << 24
 """A variable with more flags than this, such as a mask of a picture, is read only where it is indexed."""

@@ -24,7 +24,7 @@ from tailrace.errors import ResultsMissed
 from tailrace.formats.recordings import FORMAT
 from tailrace.formats.versioned import DamagedError
 from tailrace.protocol.control.jobs import Steps
-from tailrace.protocol.scopes import Closing
+from tailrace.protocol.scopes import Closable
 from tailrace.protocol.state import legs
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state.snapshots import Named, Segment
@@ -75,7 +75,7 @@ class Reading:
             self.idle_polls = 0 if is_waiting else None
 
 
-class Recorder(Closing):
+class Recorder(Closable):
     """The only writer of a directory. If it is killed, another goes on where it stopped.
 
     It does the same itself after the disk was full or failed: it starts again from what is committed.

@@ -10,7 +10,7 @@ import numpy as np
 import xarray as xr
 from xarray.core import indexing
 
-from tailrace.recording.lazy import lazy_array
+from tailrace.recording.store.lazy import lazy_array
 
 
 def _read_merged(narrow: xr.Variable, wide: xr.Variable, key: tuple[Any, ...]) -> Any:

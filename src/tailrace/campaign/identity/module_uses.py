@@ -6,6 +6,8 @@ from itertools import pairwise
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from tailrace.executor.copies.names import variables_of
+
 _LOOKUPS = "LOAD_ATTR", "LOAD_METHOD"
 _OTHER_LOADS = "LOAD_ATTR", "LOAD_NAME", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
 
@@ -66,16 +68,12 @@ def _handed_on_imports(instructions: list[dis.Instruction]) -> frozenset[str]:
     imported, handed_on = dict[str, str](), set[str]()
     for instruction, following in pairwise(i for i in instructions if i.opname != "EXTENDED_ARG"):
         if instruction.opname.startswith("IMPORT") and following.opname.startswith("STORE"):
-            imported[_named_by(following)[0]] = instruction.argval
+            imported[variables_of(following)[0]] = instruction.argval
         elif "LOAD_FAST" in instruction.opname or instruction.opname == "LOAD_DEREF":
-            handed_on.update(_named_by(instruction)[: -1 if following.opname in _LOOKUPS else None])
+            handed_on.update(variables_of(instruction)[: -1 if following.opname in _LOOKUPS else None])
     return frozenset(
         name for variable in handed_on & imported.keys() for name in (variable, imported[variable])
     )
-
-
-def _named_by(instruction: dis.Instruction) -> tuple[str, ...]:
-    return instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
 
 
 def public_names(module: ModuleType) -> frozenset[str]:

@@ -27,14 +27,14 @@ from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.control.job_records import NO_PROGRAM
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
 from tailrace.protocol.control.placement import JobEntry
-from tailrace.protocol.scopes import Closing
+from tailrace.protocol.scopes import Closable
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
 from tailrace.protocol.wire import messages as m
 
 
-class Stream(ResultIterator, Closing):
+class Stream(ResultIterator, Closable):
     """What `Client.stream` returns. Closing it, or dropping it, ends its job for all of its readers."""
 
     def __init__(

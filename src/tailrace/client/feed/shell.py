@@ -17,7 +17,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import JobEntry
-from tailrace.protocol.scopes import Closing
+from tailrace.protocol.scopes import Closable
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state.side_states import NO_PLACE
 from tailrace.protocol.state_machine import TICK_S, Payload
@@ -57,7 +57,7 @@ class OpenedPrograms:
         return program
 
 
-class FeedShell(Closing):
+class FeedShell(Closable):
     """Gives one thread the events of a feed. Its questions run side by side, so none holds up another."""
 
     def __init__(self, directory: Directory, feed: JobFeed, *, is_told: bool = False) -> None:

@@ -78,7 +78,7 @@ def _reads(steps: list[dis.Instruction]) -> Iterator[DottedName]:
         if step.opname == "STORE_NAME":
             in_class_body.add(step.argval)
         elif is_global or step.opname in _CELL_LOADS or "LOAD_FAST" in step.opname:
-            *others, last = _variables_of(step)
+            *others, last = variables_of(step)
             if step.opname.startswith("LOAD"):
                 yield from (DottedName(name, (), False) for name in others)
             following = (steps[later] for later in range(place + 1, len(steps)))
@@ -94,7 +94,7 @@ def _imports(steps: list[dis.Instruction]) -> Iterator[Import]:
             stores = (later for later in steps[place:] if later.opname.startswith("STORE_"))
             for item, store in zip(items or [None], stores, strict=False):
                 is_local = store.opname.startswith(("STORE_FAST", "STORE_DEREF"))
-                yield Import("." * level + step.argval, item, binds_top, _variables_of(store)[0], is_local)
+                yield Import("." * level + step.argval, item, binds_top, variables_of(store)[0], is_local)
 
 
 def _add_lookups(names: UsedNames, steps: list[dis.Instruction]) -> None:
@@ -112,6 +112,6 @@ def _add_lookups(names: UsedNames, steps: list[dis.Instruction]) -> None:
             names.looked_up.append(module)
 
 
-def _variables_of(step: dis.Instruction) -> tuple[str, ...]:
+def variables_of(step: dis.Instruction) -> tuple[str, ...]:
     """From Python 3.13 on, one instruction may serve two local variables."""
     return step.argval if isinstance(step.argval, tuple) else (step.argval,)

@@ -161,10 +161,11 @@ def _at_points(x: VirtualArray, first: int, lists: Sequence[Any]) -> VirtualArra
         if not np.ndim(lists[n]):
             x = along(x, first + n, int(lists[n]))
     lists = [indices for indices in lists if np.ndim(indices)]
+    # Each list runs along an axis of its own, as those of np.ix_ do.
     if len(lists) == len(shape) and all(
         indices.size == shape[n] == np.broadcast_shapes(indices.shape, (1,) * len(shape))[n]
         for n, indices in enumerate(lists)
-    ):  # Each list runs along an axis of its own, as those of np.ix_ do.
+    ):
         for n, indices in enumerate(lists):
             x = _along_one_axis(x, first + n, indices.ravel())
         return x

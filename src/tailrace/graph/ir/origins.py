@@ -16,9 +16,8 @@ def _centre(terms: Sequence[range]) -> range:
     if any(len(term) != len(first) or (len(term) > 1 and term.step != first.step) for term in terms):
         return first
     start = median({term.start for term in terms})
-    if start % 1 or not any(
-        int(start) in term for term in terms
-    ):  # No slice has the cells between two probes.
+    # No slice has the cells between two probes.
+    if start % 1 or not any(int(start) in term for term in terms):
         return first
     return range(int(start), int(start) + first.stop - first.start, first.step)
 

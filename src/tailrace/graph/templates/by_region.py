@@ -53,9 +53,8 @@ class TasksByRegion:
 
     def _columns(self, regions: Regions, tasks: Tasks) -> Integers:
         table = np.array([*map(self._numbers_along, regions.axes), tasks, tasks])
-        table[-2] = (
-            _WEIGHTS[: len(regions.axes)] @ table[:-2] >> 64 - BUCKET_BITS
-        )  # It may count from the end.
+        # It may count from the end.
+        table[-2] = _WEIGHTS[: len(regions.axes)] @ table[:-2] >> 64 - BUCKET_BITS
         return table
 
     def _numbers_along(self, axis: Varying[Indices]) -> Integers:

@@ -197,9 +197,8 @@ class Admission:
             self._steps.release_before(heard_before, set(run_state.schedule.leased).union(*unsettled))
         self._run_state = replace(run_state, schedule=self._steps.written_into(run_state.schedule))
         self.progress = progress
-        if (
-            short_of_room := progress.pipelines.short_of_room
-        ):  # They take up ranks' buffers, and delay `close`.
+        # They take up ranks' buffers, and delay `close`.
+        if short_of_room := progress.pipelines.short_of_room:
             self._suspend(self.hung & short_of_room)
 
     def publish(self, now: float) -> RunState | None:

@@ -125,9 +125,8 @@ class Reasons:
         cursors, latest, reached = dict(after.cursors), after.latest_skip, after.schedule.reached
         passed = [offer for offer in declined if offer.step < reached]
         gave_way = {offer.step for offer in passed if offer.gives_way}.intersection(after.schedule.admitted)
-        for job in sorted(
-            jobs, key=lambda job: job.priority
-        ):  # The status shows the highest priority's skip.
+        # The status shows the highest priority's skip.
+        for job in sorted(jobs, key=lambda job: job.priority):
             for pipeline in (pipeline for pipeline in job.pipelines if pipeline.id in cursors):
                 cursor = cursors[pipeline.id]
                 # One that starts or resumes was given its reason in advance, for the steps that others held.
