@@ -263,7 +263,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
-| [size-of-the-source.md](size-of-the-source.md) | The size of the source |
+| [size-of-the-source.md](size-of-the-source.md) | Where are the lines of the source, and what would a smaller one cost? |
 | [fewer-mechanisms.md](fewer-mechanisms.md) | Which mechanisms could be deleted or merged, and why do the others stay? |
 | [names.md](names.md) | What are things called, and what were they called in the older entries? |
 | [readable-manual.md](readable-manual.md) | How did the manual lose over a quarter of its words, and where did its details go? |
