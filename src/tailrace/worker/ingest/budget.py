@@ -22,11 +22,11 @@ QUEUE_EXPONENT = 0.8
 LULL_EVERY_S, LULL_S = 2.0, 0.2
 LULL_SHARE = 0.7
 """A lull's budget holds this much of a round trip. So one that was taken too long is soon corrected."""
-LONGEST_ADDED_S = 0.2
+LONGEST_ADDED_S = 0.15
 """The most that a lull may add to TCP's round trip. It bounds the queue if the workers' clocks disagree."""
 
 
-class Budget:
+class PathBudget:
     def __init__(self, wall_clock: Callable[[], float]) -> None:
         self.bytes_per_s = 8 * LEAST_GRANT_BYTES / QUEUE_S
         self.least_round_trip_s = 0.0

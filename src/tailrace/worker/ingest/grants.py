@@ -19,7 +19,7 @@ from tailrace.net.pump import Turn
 from tailrace.net.sockets import LEAST_WINDOW_BYTES, QUEUE_S, ROUND_TRIPS
 from tailrace.net.stream.segments import UNLIMITED
 from tailrace.protocol.state_machine import TICK_S
-from tailrace.worker.ingest.budget import LEAST_GRANT_BYTES, Budget
+from tailrace.worker.ingest.budget import LEAST_GRANT_BYTES, PathBudget
 
 CALM_S = 0.25
 """The longest that a calm link takes over a step. It has to halve that to become calm again."""
@@ -69,7 +69,7 @@ class Grants:
     ) -> None:
         """`working_s` totals the time in which bytes waited for this worker, and not for the network."""
         self.is_calm = False
-        self.budget = Budget(wall_clock)
+        self.budget = PathBudget(wall_clock)
         self._clock, self._working_s = clock, working_s
         self._senders: set[Sender] = set()
         self._requests: dict[Sender, _Request] = {}

@@ -1,0 +1,76 @@
+"""The budgets of several workers whose bytes share one hop, on a model in which each always uses its own."""
+
+import pytest
+
+from tailrace.worker.ingest.budget import HEADROOM, LONGEST_ADDED_S, LULL_EVERY_S, PathBudget
+
+MOMENT_S = 0.005
+WORKERS = 8
+SHORT_QUEUE_S = 0.08
+
+
+class Hop:
+    def __init__(self, bytes_per_s, round_trip_s=MOMENT_S, skew_s=0.0):
+        """Each worker's clock is `skew_s` ahead of the one before."""
+        self.now, self.bytes_per_s, self.round_trip_s = 0.0, bytes_per_s, round_trip_s
+        self.budgets = [PathBudget(lambda n=n: self.now + n * skew_s) for n in range(WORKERS)]
+
+    def run(self, seconds):
+        """Returns the share of the hop that was used, and its longest queue."""
+        used_bytes = longest_queue_s = 0.0
+        for _ in range(round(seconds / MOMENT_S)):
+            sizes = [budget.size_bytes for budget in self.budgets]
+            delay_s = max(self.round_trip_s, sum(sizes) / self.bytes_per_s)
+            self.answer(delay_s)
+            for budget, size_bytes in zip(self.budgets, sizes, strict=True):
+                budget.note_bytes(size_bytes * MOMENT_S / delay_s, MOMENT_S, longest_s=1.0)
+            used_bytes += sum(sizes) * MOMENT_S / delay_s
+            longest_queue_s = max(longest_queue_s, delay_s - self.round_trip_s)
+            self.now += MOMENT_S
+        return used_bytes / seconds / self.bytes_per_s, longest_queue_s
+
+    def answer(self, delay_s):
+        """The grants of this moment are answered after the delay."""
+        now, self.now = self.now, self.now + delay_s
+        for budget in self.budgets:
+            budget.note_answer(delay_s)
+        self.now = now
+
+
+@pytest.mark.parametrize("bytes_per_s", [30e6, 1e9, 20e9])
+@pytest.mark.parametrize("round_trip_s", [MOMENT_S, 0.03, 0.1])
+def test_workers_fill_a_hop_and_do_not_take_each_others_queue_for_a_longer_path(bytes_per_s, round_trip_s):
+    hop = Hop(bytes_per_s, round_trip_s)
+    hop.run(10)
+    used, longest_queue_s = hop.run(30)
+    assert used > 0.95
+    assert longest_queue_s < SHORT_QUEUE_S
+
+
+def test_a_starved_worker_soon_has_as_much_as_the_others():
+    hop = Hop(800e6)
+    hop.run(3)
+    hop.budgets[0].bytes_per_s = 1e6
+    hop.run(3)
+    assert hop.budgets[0].bytes_per_s > 0.9 * hop.bytes_per_s / WORKERS
+
+
+def test_the_queue_shrinks_again_once_the_path_is_as_short_as_before():
+    hop = Hop(800e6, 0.1)
+    hop.run(10)
+    hop.round_trip_s = MOMENT_S
+    hop.run(10)
+    assert hop.run(4)[1] < SHORT_QUEUE_S
+
+
+def test_the_queue_is_bounded_even_if_no_two_lulls_coincide():
+    hop = Hop(800e6, skew_s=LULL_EVERY_S / WORKERS)
+    hop.run(30)
+    assert hop.run(10)[1] < HEADROOM * LONGEST_ADDED_S + SHORT_QUEUE_S
+
+
+def test_an_idle_worker_forgets_a_long_round_trip():
+    hop = Hop(800e6, 0.1)
+    hop.run(10)
+    hop.now += 10
+    assert hop.budgets[0].round_trip_s == PathBudget(float).round_trip_s
