@@ -118,9 +118,6 @@ def restart(request, tmp_path_factory):
                 eventually(lambda run=run: len(job.runs()) == run)
                 # A job is `starting` until the rank has said from which step it cuts for it.
                 eventually(lambda: {job.state for job in client.status().jobs} == {"running"})
-                if request.param is give_the_recipe_up:
-                    # The wait no longer covers the recipe, whose offer may reach the rank after the status.
-                    eventually(lambda: not bridge._machine.needs_news)
                 first = step
                 for _ in range(12):
                     assert bridge.wait_for_analysis(60)

@@ -279,6 +279,25 @@ def test_a_late_alert_skips_no_accepted_step_once_it_runs_though_the_ranks_are_c
     assert used == [step for step in accepted if step >= used[0]] and used[-1] > began + 8
 
 
+@pytest.mark.parametrize("compile_s", [5, 40])
+def test_a_late_recipe_gets_a_step_that_is_put_as_soon_as_it_runs(compile_s):
+    """The put beats any message that is sent from then on. After 30 s the rank waits for no recipe."""
+    story = Borders(0)
+    story.submit(alert, "alert", priority=1)
+    story.submit(sums, compile_s=compile_s)
+    world = story.world
+    run = story.run = MovingRun(world, "run", 0, 0.1, edges=[0, LENGTH])
+
+    def lower_jobs():
+        return [job for job in story.placement.fed() if not job.priority]
+
+    assert world.run(60, lower_jobs)
+    while not any(map(story._run_state.has_started, lower_jobs())):
+        world.run(0.0001)
+    put(story, 4, waits=not run.nodes[0].machine.is_ready)
+    assert story.finish(run) == ["ok"] * 4
+
+
 def test_a_replacement_from_before_the_first_step_owes_no_step_of_a_leg_that_its_incumbent_has_served():
     story = Borders(0)
     story.submit(alert, "alert", priority=1)

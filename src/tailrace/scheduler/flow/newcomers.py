@@ -97,9 +97,11 @@ class Newcomers:
         """The jobs that are ready before a run's first offer simply start together.
 
         A job `is_late` if coming steps have been promised without it, which it must not skip once it runs.
+        If the ranks no longer wait for it, only an invitation keeps their next put from beating its offer.
         """
         is_any_left = first < run_state.schedule.after_promised or not self._invitations[job.id]
-        return run_state.next_offer > 0 and is_any_left and (job.due_from is None or is_late)
+        is_awaited = job.due_from is not None and self._may_wait
+        return run_state.next_offer > 0 and is_any_left and (is_late or not is_awaited)
 
     def note_invited(self, job: JobEntry) -> None:
         self._invitations[job.id] += 1
