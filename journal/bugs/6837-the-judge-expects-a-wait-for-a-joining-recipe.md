@@ -17,6 +17,7 @@ The judge assumed that some version always serves, so that a recipe owes every l
 ## Fix
 
 `_is_joining` in the judge excuses a step only if a replacement was submitted in the leg just before, and no version has any result for that step or an earlier one of the run, not even `skipped`.
+Since the release's review, it also demands that no earlier version has had a first step in that run.
 An accepted step that no analysis has used is still a violation, and so is any gap after the recipe's first result.
 
 ## Test

@@ -51,3 +51,13 @@ The restored campaign test checks more than it did, but no longer submits under 
 
 After that, the lead swapped two lines of `test_blocks_are_captured_through_a_fault...`, which asked for a capture before the accepted steps were analysed.
 In 24 of 24 probes the capture was missing then, with only one or two steps published, and was there once all were.
+
+## Three tests made strict again
+
+The release tester, a model, did this. Nobody has checked these edits.
+
+| Test | What was lost | Now |
+|---|---|---|
+| The generator's judge, `_is_joining` | It also excused an incumbent that had started, and had no results. | Each put notes which jobs have a first step in its run. The excuse needs every earlier version to have none. A new test gives the judge one record with and one without such a start. |
+| `test_a_late_recipe_has_a_row_for_each_step` | It waited for the offer, and so never put a step between `running` and that offer. | The wait is gone. It had hidden [7410](../bugs/7410-a-running-recipe-begins-with-a-skip.md), which is fixed. A simulated test forces that moment. |
+| The campaign test of a simulation that outlives its cluster | It no longer submitted under the old name while the restored recipe was starting. | `test_a_submit_resumes_while_the_restored_recipe_of_its_name_is_starting` holds the restored recipe in its compile until the scheduler has taken the submit. It does so with the same recipe and with an edited one, and checks the note and all four states. The product was right. |

@@ -56,6 +56,19 @@ def recipe(level=3.0, components=2):
     return analyses
 
 
+def recipe_behind(gate, level=3.0):
+    """It does not compile until the file `gate` exists, and makes `gate.waiting` meanwhile."""
+    analyses = recipe(level)
+
+    def gated(arrays):
+        while not gate.exists():
+            gate.with_suffix(".waiting").touch()
+            time.sleep(0.01)
+        return analyses(arrays)
+
+    return gated
+
+
 STATEFUL = ("exact", "pod", "mean", "peaks")
 
 

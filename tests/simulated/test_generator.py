@@ -6,6 +6,8 @@ import pytest
 
 from tests.simulated.generator import planted
 from tests.simulated.generator.features import CHANCES, features_of
+from tests.simulated.generator.judge import judge
+from tests.simulated.generator.record import Job, Put, Record, Result, Run
 from tests.simulated.generator.story import play
 from tests.simulated.seeds import mostly_slow
 
@@ -66,6 +68,21 @@ def test_a_planted_bug_is_found(bug):
 def test_the_story_that_shows_a_planted_bug_passes_without_it(bug):
     features, seed, _ = PLANTED[bug]
     assert play(seed, features.split()) == []
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_the_judge_excuses_a_replacements_late_start_only_if_its_incumbent_never_started(has_started):
+    """Neither version has a result for step 1, which begins a leg. A stream has used every step."""
+    run = Run(0, 0, "", 0, None, False, frozenset(), frozenset(), {"run"})
+    for step in range(3):
+        run.puts[step] = Put(step, step, min(step, 1), False, step > 0, False, ["accepted"])
+    used = [Result("run", step, "ok", step, [step]) for step in run.puts]
+    incumbent = Job("edge", "recipe", 0, 0, 0, results={"peak": []})
+    replacement = Job("edge", "recipe", 0, 0, 1, run.puts[0], results={"peak": used[2:]})
+    stream = Job("stream", "stream", 0, -100, 0, results={"token": used})
+    run.puts[0].started = frozenset([incumbent] * has_started)
+    found = judge(Record([run], [incumbent, replacement, stream]))
+    assert [(violation.promise, violation.step) for violation in found] == [("saved", 1)] * has_started
 
 
 @pytest.mark.slow

@@ -10,8 +10,9 @@ import pytest
 import tailrace
 from tailrace.campaign import files
 from tailrace.client import saving
+from tailrace.client.recipes.job import RecipeJob
 from tests.cluster import campaigns
-from tests.cluster.campaigns import STATEFUL, Simulation, check, killed_at, recipe
+from tests.cluster.campaigns import STATEFUL, Simulation, check, killed_at, recipe, recipe_behind
 from tests.system import eventually
 
 
@@ -334,6 +335,34 @@ def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_
             simulation.put_until(10)
             last = next(result for result in repeated.results("pod", timeout=20) if result.step == 9)
             check("pod", [9], [last.value])
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_submit_resumes_while_the_restored_recipe_of_its_name_is_starting(is_edited, tmp_path, monkeypatch):
+    (gate := tmp_path / "gate").touch()
+    with tailrace.LocalCluster(workers=1) as cluster, Simulation(cluster.address, (2, 1)) as simulation:
+        with tailrace.Client(cluster.address) as client:
+            first = client.submit(recipe_behind(gate), "edge")
+            simulation.put_until(7)
+            eventually(lambda: {analysis.committed for analysis in status_of(client, "edge").analyses} == {7})
+            first.save(tmp_path / "states")
+        cluster.workers[0].kill()
+        gate.unlink()
+        cluster.restart_scheduler()
+        cluster.add_worker()
+        eventually(gate.with_suffix(".waiting").exists)
+        # A submit calls this once the scheduler has taken it, so the gate opens only then.
+        wait_for_start = RecipeJob.wait_for_start
+        monkeypatch.setattr(RecipeJob, "wait_for_start", lambda job: gate.touch() or wait_for_start(job))
+        with tailrace.Client(cluster.address) as client:
+            job = client.submit(recipe_behind(gate, 3.0 + is_edited), "edge", resume=tmp_path / "states")
+            job.latest()
+            assert (job.id != first.id) == is_edited
+            assert notes(client, "edge")["pod"] == "goes on from its state after step 6"
+            simulation.put_until(10)
+            for name in STATEFUL:
+                last = next(result for result in job.results(name, timeout=20) if result.step == 9)
+                check(name, [9], [last.value])
 
 
 def test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_noted(tmp_path):

@@ -83,6 +83,17 @@ class Analysts:
         }
         return prompt >= {(job.name, name) for job in recipes for name in job.results}
 
+    def started_in(self, run):
+        """The jobs that have a first step in some leg of the run. A call for the status would take time."""
+        registry = self.day.cluster.scheduler.machine.registry
+        versions = {
+            program.version
+            for program in registry.jobs.values()
+            if program.run.whole_run in run.ids
+            and registry.admission.run_state.first_of(program.pipelines[0]) is not None
+        }
+        return frozenset(job for job, handle in self._handles.items() if handle.id in versions)
+
     @property
     def is_quiet(self):
         return all(program.is_done for program in self._guests[self.is_recording :])

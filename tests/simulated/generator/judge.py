@@ -185,12 +185,16 @@ class Analysis:
                     yield "progress", step, f"the step was put in the calm, and its result is {got}"
 
     def _is_joining(self, run, step):
-        """Whether a replacement came in the leg before, and no version has had any result in this run yet.
+        """Whether a replacement came in the leg before, and no version before it has started in this run.
 
         It is then like a new recipe, for which the ranks wait only after its second redistribution.
         """
-        legs = {job.latest_put.leg for job in self.jobs if job.first_run == run.number + 1 and job.latest_put}
-        return run.puts[step].leg - 1 in legs and all(got.step > step for got in self.sequences[run])
+        came = (job for job in self.jobs if job.first_run == run.number + 1 and job.latest_put)
+        joining = next((job for job in came if job.latest_put.leg == run.puts[step].leg - 1), None)
+        if joining is None or any(got.step <= step for got in self.sequences[run]):
+            return False
+        incumbents = self.jobs[: self.jobs.index(joining)]
+        return all(put.started.isdisjoint(incumbents) for own, put in run.puts.items() if own <= step)
 
     def _judge_values(self, run):
         for got in self.sequences[run]:

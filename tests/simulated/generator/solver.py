@@ -215,6 +215,7 @@ class Solver:
             is_checkpoint = (step + 1) % self.checkpoint_every == 0
             was_awaited = awaits and all(rank.is_ready for rank in machines)
             put = Put(next(self._tokens), self.time, self.leg, is_checkpoint, was_awaited, must_reach_all)
+            put.started = self.day.analysts.started_in(run)
             run.puts[step], waits = put, rng.random() < 0.2
             self.receipts[step] = [self.ranks.put(rank, step, put, waits) for rank in range(len(machines))]
             if rng.random() < 0.2 and not self.record.has_even_clock:
