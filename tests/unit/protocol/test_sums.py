@@ -1,6 +1,7 @@
 """Ranks sum in place of workers where that is cheap, and no bit of a result shows who did."""
 
 import random
+import time
 from itertools import combinations
 from unittest import mock
 
@@ -358,3 +359,23 @@ def test_no_other_job_changes_a_sum_of_a_slice_of_an_array_in_neither_order():
     steps = [plasma.draw(random.Random(0))]
     (alone,), (in_company,) = (plasma.results(some, steps, layouts)[0] for some in (specs[:1], specs))
     assert bits(alone.value) == bits(in_company.value)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 7411, which depends on the caches")
+def test_a_sum_of_a_transposed_view_costs_a_put_no_more_than_its_copy():
+    """It compares the thread's own times, at best, since cache misses cannot be counted here."""
+    plasma = Plasma("float32", (2, 2, 2048, 2048), rows=(0, 2), columns=(0, 2048), ranks=1)
+    f, step = plasma.arrays["f"], {name: np.ones(shape, "float32") for name, shape in plasma.shapes.items()}
+    step["f"] = step["f"].transpose(0, 1, 3, 2)
+    blocks, costs = plasma.blocks(0, step, dict.fromkeys(step, np.asarray)), []
+    for analysis in f.sum(axis=(1, 2, 3, 4)), f:
+        specs = compile_job("", {"only": analysis}, None).analyses
+        cut = plasma.contract(specs, summing=(summing := Summing())).largest
+        piece, seconds = np.ones(cut.size_bytes, "uint8").data, []
+        for number in range(5):
+            began = time.thread_time()
+            cut.copy(blocks, piece, number, 0)
+            seconds.append(time.thread_time() - began)
+            summing.compile_missing()
+        costs.append(min(seconds))
+    assert costs[0] < 1.5 * costs[1]
