@@ -19,7 +19,7 @@ class Put:
     """Whether it was put in the calm at the end, with ample time for every job."""
     verdicts: list[str] = field(default_factory=list)
     """What each rank was told in the end."""
-    started: frozenset["Job"] = frozenset()
+    started: frozenset["Job"] = field(default=frozenset(), repr=False)
     """The jobs for which the status showed a first step in this run, as the step was put."""
 
     @property
