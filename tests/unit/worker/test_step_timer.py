@@ -48,6 +48,8 @@ class Worker:
 
     def __init__(self, link, sender=inf, speed=1.0):
         self.link, self.sender, self.now, self.tests = link, sender, 0.0, 0
+        self.readings = []
+        """What the next tests of the link find, in place of its true rate."""
         self.sockets = {rank: Socket() for rank in range(RANKS)}
         self.intake = Intake(self.sockets, lambda: self.now)
         members = [Member(name, name, name, 1) for name in "ab"]
@@ -67,7 +69,8 @@ class Worker:
 
     def _test_link(self, address):
         self.tests += 1
-        return SimpleNamespace(bytes_per_s=self.link, tick=lambda: None, end=lambda: None)
+        bytes_per_s = self.readings.pop(0) if self.readings else self.link
+        return SimpleNamespace(bytes_per_s=bytes_per_s, tick=lambda: None, end=lambda: None)
 
     def step(self):
         """Returns how long after the put each piece was complete."""
@@ -103,13 +106,27 @@ def test_pieces_take_turns_on_a_slow_link_and_it_stays_full():
     assert took_s[-1] == pytest.approx(4, rel=0.03)
     timing = worker.timing
     assert (timing.period_s, timing.own_s) == pytest.approx((5, 4), rel=0.03)
-    assert worker.tests == 1
+    assert worker.tests == 2
 
 
 def test_slow_senders_all_send_at_once_and_the_link_is_not_blamed():
     worker = Worker(link=200e6, sender=2.5e6)
     assert worker.settle()[-1] == pytest.approx(4, rel=0.03)
     assert (worker.timing.took_s, worker.timing.own_s) == pytest.approx((4, 0.5), rel=0.03)
+
+
+@pytest.mark.parametrize("earlier_steps", [0, 4])
+def test_one_poor_test_does_not_blame_the_link_for_its_slow_senders(earlier_steps):
+    """The peer that a link is tested against may itself be slow, or busy at that moment."""
+    worker = Worker(link=200e6, sender=5e6)
+    for _ in range(earlier_steps):
+        worker.step()
+    worker.sender, worker.readings, own_s = 2.5e6, [40e6], []
+    for _ in range(6):
+        worker.step()
+        own_s += [worker.timing.own_s] if worker.timing else []
+    assert not worker.readings
+    assert max(own_s) == pytest.approx(0.5, rel=0.03)
 
 
 def test_one_bad_step_counts_for_nothing_and_two_do():
@@ -148,7 +165,7 @@ def test_a_link_that_has_recovered_is_not_taken_to_be_as_slow_as_its_ranks():
     worker.settle()
     worker.link = 200e6
     took_s = worker.settle()
-    assert (worker.link_timer.bytes_per_s, worker.tests) == (200e6, 2)
+    assert (worker.link_timer.bytes_per_s, worker.tests) == (200e6, 3)
     assert took_s[-1] == pytest.approx(2.5, rel=0.05)
 
 

@@ -1,7 +1,8 @@
 """Measuring how long a step's pieces take to arrive, and how much of that is due to this worker's link.
 
 The link is tested only while the pieces take long enough to matter: when they slow down, and every few
-windows while they seem to fill it, since it may have got faster.
+windows while they seem to fill it, since it may have got faster. It counts as slower than it was only after
+two tests, against different peers if there are several.
 """
 
 from collections import deque
@@ -111,8 +112,10 @@ class LinkTimer:
         if test:
             test.end()
         if test and test.bytes_per_s:
-            self.bytes_per_s = max(test.bytes_per_s, carried_bytes_per_s)
-            self._usual_bytes_per_s, self._untested = carried_bytes_per_s or inf, 0
+            before, self.bytes_per_s = self.bytes_per_s, max(test.bytes_per_s, carried_bytes_per_s)
+            # The fault may be the peer's, so a worse result must not stand for the next window too.
+            is_doubtful = OVERDUE * self.bytes_per_s < before or not carried_bytes_per_s
+            self._usual_bytes_per_s, self._untested = inf if is_doubtful else carried_bytes_per_s, 0
             return
         self._untested += 1
         outrun = carried_bytes_per_s > OUTRUN * self.bytes_per_s
