@@ -56,6 +56,22 @@ Before, four of those skips blamed ranks that "send too slowly". A window in whi
 
 The first two were found on paper.
 
+## Moves that could not help
+
+In floods on [separate machines](grants-on-real-links.md), ranks left workers that were equal to the others, and came back while the run drained. Those runs kept no timings, so the causes there are not proved.
+A trace of `benchmarks.slow_links` on one machine showed three faults. It had four workers, of which one had a link of a quarter of its need and the others of 1.5 times theirs, and a PCA below an alert.
+
+| Fault | The rule now | What it changed |
+|---|---|---|
+| A link's capacity is the better of two windows, but one test of 0.3 s against one peer stood for both. The first move is due at about the tenth second, on that single test. | A test that finds less than the one before is repeated in the next window, against the next peer. | In the unit test, one poor reading made a link seem five times as slow, and now has no effect. A link that is really slow is still relieved after two windows. |
+| A worker with a part of its share kept all of its second copies, and each step waited for the state to cross its link. | Below half a share it gives them up, as one with no share did ([4529](bugs/4529-slow-link-keeps-its-second-copies.md)). | After the move the PCA fell behind by 2.8 s a step, about as fast as before it. Now it does by 0.6 s, behind the ranks' own capped link. That is one run each, with 128 ranks. |
+| Once the run had closed, a probation could end without any timing. The slow worker then got the backlog back. | It waits until the last steps are done, unless a task hangs. | The simulator's test has one move in place of two. On real processes that return had come 25 s into a drain of 59 s. |
+
+**What a move costs the alert is unchanged.** In four such runs, with 64 to 256 ranks, the latest alert took 0.28 to 0.69 s. In two more, on cores that were probably short of time, it took 2.0 and 2.8 s. The 2 s of the separate machines were not reproduced on quiet cores.
+A move still ends the epoch, and does not wait for a gap between steps while some stage is full.
+
+With 4,096 ranks on four shared cores, one of eight equal workers lost its share because a lower job's first step had taken it 9.5 s, and the others 1.2 s. That rule is unchanged, since a starved machine looks the same.
+
 ## Cost
 
 An analysis that hangs by its own fault on a few workers now idles those for 30 s, and costs two epochs. So does an honest task of over 10 s that is more than twice as long as both the time between its steps and all its earlier steps. It then starts again.

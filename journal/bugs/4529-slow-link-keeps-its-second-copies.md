@@ -11,11 +11,11 @@ A worker with a slow link is "relieved", but stays a standby, so a large state s
 ## Fix
 
 Second copies leave a worker that gets no work, as long as the others hold them just as far apart and the jobs still fit (`_sparing_the_relieved` in `scheduler/placement/assignment.py`).
-In the case 40 of 40 steps are now accepted. A worker that keeps a part of its share also keeps its second copies, and so does one of only two machines.
+In the case 40 of 40 steps are now accepted. A worker that keeps half of its share or more also keeps its second copies ([at first any part did](../stragglers.md#moves-that-could-not-help)), and so does one of only two machines.
 
 ## Test
 
-`test_a_worker_with_a_very_slow_link_gives_up_its_second_copies_too` in `tests/simulated/placement/test_capacity.py`.
+`test_a_worker_with_a_slow_link_gives_up_its_second_copies_too` in `tests/simulated/placement/test_capacity.py`.
 
 ## Cost
 

@@ -227,9 +227,15 @@ class Balance:
         for stage in self._timings.stages.values():
             for timing in (timing for timing in stage.slowest if timing.worker in speeds):
                 speeds[timing.worker] = min(speeds[timing.worker], speed_of(timing, stage, placement.members))
-        if self._registry.open_run and not self._is_measured:
+        if not self._is_measured and (self._registry.open_run or self._is_draining):
             return {}
         return {w: speed for w, speed in speeds.items() if speed >= min(1.0, FASTER * placement.speeds[w])}
+
+    @property
+    def _is_draining(self) -> bool:
+        """Whether steps are left, and nothing hangs. A return would hand them to a worker that was slow."""
+        is_any_hung = any(stage.hung for stage in self._timings.stages.values())
+        return bool(self._registry.admission.run_state.schedule.uncommitted) and not is_any_hung
 
     def _impose_probation(self, worker: str, ticks: int) -> None:
         last = self._probations.get(worker, _Probation(ticks + 1, FIRST_PROBATION_TICKS))

@@ -45,10 +45,14 @@ class Measured(story.Story):
         self._began_at = {}
         self.untimed = set()
         """The workers that have yet to time their tasks, as is usual for some steps after a move."""
+        self.is_timed = True
+        """Whether steps come by which to time anything."""
         self.first_epoch = self.scheduler.epochs
         keep_measuring(self.world, self.cluster.live_workers, self._measure)
 
     def _measure(self, node, view):
+        if not self.is_timed:
+            return {LINK: None}
         size_bytes, speed = (
             (PIECE_BYTES * len(view.ranks), view.speed) if view.ranks else (4 * PIECE_BYTES, 1)
         )
@@ -131,12 +135,13 @@ def test_relieving_a_slow_worker_keeps_the_cover_for_a_loss(room_steps):
         assert run.scheduler.registry.admission.run_state.is_covered, "the move gave up the cover"
 
 
-def test_a_worker_with_a_very_slow_link_gives_up_its_second_copies_too(run):
+@pytest.mark.parametrize("rate", [5, 60])
+def test_a_worker_with_a_slow_link_gives_up_its_second_copies_too(run, rate):
     def standbys():
         placement = run.scheduler.placement
         return {placement.members[worker].id for worker in placement.standbys}
 
-    run.links["worker1"] = 5
+    run.links["worker1"] = rate
     assert run.world.run(18, lambda: "worker1" not in standbys())
     run.links.clear()
     assert run.world.run(40, lambda: "worker1" in standbys())
@@ -166,6 +171,19 @@ def test_a_worker_that_stays_slow_is_not_tried_again(run):
     run.links["worker1"] = ORDINARY / 4
     run.world.run(45)
     assert (run.ranks_of("worker1"), run.moves) == (1, 1)
+
+
+def test_a_slow_worker_gets_no_ranks_back_while_a_closed_run_has_steps_left(run, monkeypatch):
+    monkeypatch.setattr(rebalance, "FIRST_PROBATION_TICKS", 50)
+    run.links["worker1"] = ORDINARY / 4
+    assert run.world.run(18, lambda: run.moves)
+    run.is_timed = False
+    run.world.hung.add(100)
+    run.simulation.last_step = run.simulation.position + 1
+    run.world.run(8)
+    assert (run.scheduler.registry.open_run, run.moves) == (None, 1)
+    run.world.hung.clear()
+    assert run.world.run(10, lambda: run.scheduler.placement.speeds == [1] * WORKERS)
 
 
 def test_a_small_difference_moves_ranks_only_if_the_worker_would_fall_behind(run):

@@ -31,6 +31,8 @@ PEER_SHARE = 0.5
 """Of the workers that must stand by for another group, those with this share of the most memory do so."""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
+STANDBY_SPEED = 0.5
+"""A slower worker would take longer over one worker's second copies than another over those of two."""
 UNPLACED = -1
 
 
@@ -209,11 +211,11 @@ def _arrange_by(
 def _sparing_the_relieved(
     usual: Placement, before: Placement, demand: Demand, barred: Mapping[str, Set[int]], weights: list[float]
 ) -> Placement | None:
-    """Keeps second copies off the workers that get no work, if that is just as safe.
+    """Keeps second copies off the workers that get little or no work, if that is just as safe.
 
     Their links may be what is slow, and each step waits for the second copy of its state.
     """
-    able = {worker for worker in usual.standbys if usual.speeds[worker] > NO_SPEED}
+    able = {worker for worker in usual.standbys if usual.speeds[worker] >= STANDBY_SPEED}
     if not able or able == set(usual.standbys):
         return None
     spared = _spread(before, usual.members, demand, barred, weights, able)
