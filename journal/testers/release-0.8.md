@@ -7,6 +7,7 @@ The checks ran on `8e2ccdb5`, and the installations on `a8340a82`, which changes
 |---|---|---|
 | [7410](../bugs/7410-a-running-recipe-begins-with-a-skip.md) | promise | A recipe that ranks no longer wait for was `running`, and then began with a skip. |
 | [7411](../bugs/7411-a-sum-of-a-transposed-view-overruns-put.md) | promise | A rank's sum of a transposed view overran `put`, which 0.7.0 did not. |
+| [7412](../bugs/7412-the-generator-gives-up-on-an-unconfirmed-submit.md) | in the checks alone | The generator's analysts gave up on a submit that a lost scheduler had listed. It showed in one of 42 fresh seeds, and the others passed. |
 
 We found no loss and no wrong value. [Three weak tests](changed-tests-after-2a8158aa.md#three-tests-made-strict-again) are strict again.
 

@@ -48,6 +48,12 @@ def test_the_promises_hold_where_a_few_features_meet(features, seed):
     assert play(seed, features.split()) == []
 
 
+@pytest.mark.slow
+def test_the_analysts_read_a_recipe_whose_submit_a_lost_scheduler_had_listed():
+    """This seed showed bug 7412."""
+    assert play(741023, features_of(741023) | {"legs", "replacements", "slow-starts", "priorities"}) == []
+
+
 def test_the_seeds_have_every_feature_on_and_off():
     drawn = [features_of(seed) for seed in SEEDS]
     assert frozenset.union(*drawn) == CHANCES.keys() and not frozenset.intersection(*drawn)

@@ -142,7 +142,7 @@ class Analysts:
         # The call returns only once the recipe has started, which may be never.
         self.programs.wait_until(lambda: directory.placement.job_version(job_id) or submitting.is_done)
         if listing := listings.find(directory.placement, job_id):
-            self._follow(job, RecipeJob(directory, listing), names)
+            self._follow(job, RecipeJob(directory, listing), names, submitting)
 
     def _propose(self, job, job_id, function, resume):
         self.day.job_ids.next_id = job_id
@@ -151,13 +151,13 @@ class Analysts:
         except JobRefused as refusal:
             job.refusals.append(str(refusal))
 
-    def _follow(self, job, handle, names):
+    def _follow(self, job, handle, names, submitting=None):
         self._handles[job] = handle
         for name in names:
             results = job.results.setdefault(name, [])
-            self._lasting.append(self.programs.start(self._read, job, handle, name, results))
+            self._lasting.append(self.programs.start(self._read, job, handle, name, results, submitting))
 
-    def _read(self, job, handle, name, into):
+    def _read(self, job, handle, name, into, submitting=None):
         try:
             results = handle.results(name)
         except KeyError:
@@ -173,6 +173,10 @@ class Analysts:
             except ClusterError:
                 if job.kind == "recipe" and into is job.results[name] and into:
                     raise
+                if submitting and not submitting.is_done:
+                    # A lost scheduler may have listed a submit that it never confirmed, and that comes again.
+                    self.programs.wait_until(lambda: submitting.is_done)
+                    self._read(job, handle, name, into)
                 return  # The cluster forgets a job that has never started.
             except StopIteration:
                 return
