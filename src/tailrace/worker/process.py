@@ -480,6 +480,7 @@ class _StoreShell(Shell[Store]):
     def flush(self) -> None:
         """What the events have called for leaves first, since an alert may wait for it."""
         if self._timer:
+            self.machine.publish()
             self.carry_out(self.machine.take_actions())
         super().flush()
         self._landings.forget_landed()

@@ -129,6 +129,8 @@ class Store(Machine):
         """The epoch and the time of the latest flush, by which the next one times an install."""
         self._stirred: set[int] = set()
         """The pipelines for which something has come that may let them commit, or their readers read."""
+        self._has_published = self._has_committed = False
+        """Whether `publish` has had work since the last flush, and whether that calls for a new report."""
         self._needs_review = False
         """Whether to look at every pipeline and build a new progress report, which is costly."""
 
@@ -299,6 +301,14 @@ class Store(Machine):
             for unreachable in self._control_links.upheld_complaints():
                 self._tell(unreachable.primary, unreachable, b"")
 
+    def publish(self) -> None:
+        """The part of `advance` that results wait for. A shell may run it first, and send its messages."""
+        self.pipelines.carry_states()
+        if self._stirred and not self._needs_review and self._is_steady:
+            self._has_committed |= self.pipelines.commit(sorted(self._stirred))
+            stirred, self._stirred, self._has_published = self._stirred, set(), True
+            self._results.answer(self.running, self._stale, stirred)
+
     def advance(self, now: float) -> None:
         if self.view.epoch != self._flushed[0]:
             self._reachability.install_ticks = round((now - self._flushed[1]) / TICK_S)
@@ -307,16 +317,14 @@ class Store(Machine):
             self._scheduler_link.dial_if_due(self._registration())
         self.lobby.report()
         self._takes.answer(self.view)
-        self.pipelines.carry_states()
+        self.publish()
         if self._needs_review or (self._stirred and not self._is_steady):
             self._review()
-        elif self._relay and (self._stirred or self._ranks.has_news or not self._relay.is_merged):
-            has_committed = self.pipelines.commit(sorted(self._stirred))
-            stirred, self._stirred = self._stirred, set()
-            self._results.answer(self.running, self._stale, stirred)
-            if has_committed or self._ranks.has_news:
+        elif self._relay and (self._has_published or self._ranks.has_news or not self._relay.is_merged):
+            if self._has_committed or self._ranks.has_news:
                 self._relay.report(self._progress(afresh=False))
             self._pass_up(self._relay)
+        self._has_published = self._has_committed = False
 
     def _review(self) -> None:
         self._replicas.announce_more()
