@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from tailrace.analyses import averages
 from tailrace.analyses.averages import Interval
+from tailrace.analyses.growing import Rows, rows_of
 from tailrace.analyses.uniform import zeros
-from tailrace.executor.kernels.growing import Rows, rows_of
 from tailrace.executor.kernels.samples.moments import precise
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.executor.packing import read_only

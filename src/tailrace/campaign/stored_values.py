@@ -15,8 +15,8 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.analyses.growing import Rows
 from tailrace.executor import bytecode
-from tailrace.executor.kernels.growing import Rows
 from tailrace.executor.kernels.histories import LagState, WindowState, in_segments
 from tailrace.executor.kernels.logs import Logged
 from tailrace.executor.program import ABSENT, PADDED_STEPS

@@ -5,10 +5,10 @@ import pytest
 import scipy.signal
 
 import tailrace
+from tailrace.analyses import growing
 from tailrace.campaign import stored_values
 from tailrace.client import Result, tables
 from tailrace.executor import packing
-from tailrace.executor.kernels import growing
 from tests.unit.harness import Simulation
 
 
