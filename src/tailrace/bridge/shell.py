@@ -230,6 +230,7 @@ class RankShell(Shell[Rank]):
         if reason == REJECTED and link in self._earlier_links:  # The peer is alive, and has tired of waiting.
             ending = Ending.CLOSED
         super().lost(link, reason, ending)
+        self._ask_for_place()  # A first dial fails as soon as it has found a pool that has no cluster for it.
 
     def schedule_tick(self) -> None:
         self._expect_tick(TICK_S)
@@ -269,9 +270,12 @@ class RankShell(Shell[Rank]):
         super().tick()
         if self.machine.lookup.needs_addresses:
             self._locator.failed()
+        self._ask_for_place()
+        self._note_waiting()
+
+    def _ask_for_place(self) -> None:
         if self._applicant and self._applicant.may_ask and self._is_in_no_run():
             self.spawn(self._applicant.ask_while(self._is_in_no_run))
-        self._note_waiting()
 
     def _is_in_no_run(self) -> bool:
         return not (self.machine.session or self.machine.closing or self.is_stopping)
