@@ -47,7 +47,7 @@ from tailrace.protocol.state_machine import (
 )
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.campaign_messages import HELPER, Fragment, Order
+from tailrace.protocol.wire.campaign_messages import HELPER, Fragment, Order, Recorded
 from tailrace.protocol.wire.messages import (
     Assignment,
     Attach,
@@ -111,7 +111,7 @@ _COMMONEST_ARRIVALS = frozenset(
     [*_COMMONEST_SENDS, Blob, RankStatus, Poll, Leading, CouldLead, tasks.Outcome, tasks.Finished]
 )
 """The shell only passes these on, so they skip the checks for all the other kinds."""
-_PERIODIC = (Poll, Leading, CouldLead)
+_PERIODIC = (Poll, Probe, Recorded, Leading, CouldLead)
 _MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Ingredient | tasks.ProgramTable
 """An executor reads the payloads of these in the shared memory, if they lie there."""
 
