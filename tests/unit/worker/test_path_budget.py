@@ -74,3 +74,21 @@ def test_an_idle_worker_forgets_a_long_round_trip():
     hop.run(10)
     hop.now += 10
     assert hop.budgets[0].round_trip_s == PathBudget(float).round_trip_s
+
+
+@pytest.mark.parametrize("jump_s", [-3600.7, 3600.7])
+def test_a_clock_that_is_set_costs_no_bytes_for_long(jump_s):
+    hop = Hop(800e6, 0.1)
+    hop.run(10)
+    hop.now += jump_s
+    hop.run(5)
+    assert hop.run(4)[0] > 0.95
+
+
+def test_a_lull_in_which_the_rank_was_stalled_is_corrected_by_the_next_answer():
+    hop = Hop(800e6)
+    hop.answer(0.1)
+    hop.now += LULL_EVERY_S / 2
+    hop.answer(0.03)
+    hop.answer(0.06)
+    assert hop.budgets[0].round_trip_s == 0.03

@@ -8,6 +8,7 @@ the same moments of the wall clock.
 """
 
 from collections.abc import Callable
+from math import inf
 
 from tailrace.net.sockets import QUEUE_S
 
@@ -22,7 +23,7 @@ QUEUE_EXPONENT = 0.8
 LULL_EVERY_S, LULL_S = 2.0, 0.2
 LULL_SHARE = 0.7
 """A lull's budget holds this much of a round trip. So one that was taken too long is soon corrected."""
-LONGEST_ADDED_S = 0.15
+LONGEST_ADDED_S = 0.1
 """The most that a lull may add to TCP's round trip. It bounds the queue if the workers' clocks disagree."""
 
 
@@ -32,7 +33,7 @@ class PathBudget:
         self.least_round_trip_s = 0.0
         """What TCP has measured on the nearest link."""
         self._wall_clock = wall_clock
-        self._measured_s, self._measured_lull = 0.0, 0.0
+        self._measured_s, self._measured_lull = 0.0, -inf
         """The round trip, and the number of the latest lull that has measured one."""
         self._sample_bytes, self._sample_s = 0, 0.0
         self._was_idle = True
@@ -64,9 +65,12 @@ class PathBudget:
         self._was_idle = True
 
     def note_answer(self, delay_s: float) -> None:
-        """The first byte of a grant has come, this long after it."""
+        """The first byte of a grant has come, this long after it. Outside a lull it can only shorten.
+
+        A lull in which the rank or this worker lacked a core is so corrected by the next quick answer.
+        """
         lull, since_s = divmod(self._wall_clock() - delay_s, LULL_EVERY_S)
-        if since_s < LULL_S and (lull != self._measured_lull or delay_s < self._measured_s):
+        if delay_s < self._measured_s if lull == self._measured_lull else since_s < LULL_S:
             self._measured_s, self._measured_lull = delay_s, lull
 
     def note_bytes(self, size_bytes: int, seconds: float, longest_s: float) -> None:
