@@ -12,8 +12,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-BORROW_BYTES = 4 << 20
-"""For a smaller payload, the copy costs less than the peer's answer."""
+BORROW_BYTES = 512 << 10
+"""For a smaller payload, the copy costs less than the further system calls."""
+MAPPED_BYTES = 4 << 20
+"""A smaller buffer comes from `malloc`, unless it is to be used for many pieces."""
 TINY_BYTES = 16 << 10
 """Allocating such a buffer costs far less than the turn of a rank's loop that would ask for the next."""
 HUGE_PAGE_BYTES = 2 << 20
@@ -28,7 +30,7 @@ class Pages(mmap.mmap):
 
 
 def allocate(size_bytes: int) -> NDArray[np.uint8]:
-    if size_bytes < BORROW_BYTES:
+    if size_bytes < MAPPED_BYTES:
         return np.empty(size_bytes, np.uint8)
     return _in_huge_pages(Pages(-1, size_bytes, mmap.MAP_PRIVATE), 0, size_bytes)
 
@@ -47,24 +49,25 @@ def allocate_in_a_hurry(size_bytes: int) -> NDArray[np.uint8]:
     Huge ones are at best ten times quicker, but in a virtual machine they are often five times slower.
     The pages come as they are written, so that the writer can stop when its time is up.
     """
-    if size_bytes < BORROW_BYTES:
+    if size_bytes < MAPPED_BYTES:
         return np.empty(size_bytes, np.uint8)
     return np.ndarray(size_bytes, np.uint8, Pages(-1, size_bytes, mmap.MAP_PRIVATE))
 
 
 def allocate_some(size_bytes: int, most: int) -> list[NDArray[np.uint8]]:
-    """Allocates `most` buffers if they are tiny, or if side by side they get huge pages. Otherwise it is one.
+    """Allocates `most` buffers if they are tiny, or if side by side they may get huge pages. Else it is one.
 
     Looking up small pages takes a quarter of the time of a copy with cold caches.
     """
     if size_bytes <= TINY_BYTES:
         return [allocate(size_bytes) for _ in range(max(1, most))]
-    stride = size_bytes + -size_bytes % mmap.PAGESIZE
-    if size_bytes >= BORROW_BYTES or most * stride < HUGE_PAGE_BYTES:
+    most, stride = max(1, most), size_bytes + -size_bytes % mmap.PAGESIZE
+    if not BORROW_BYTES <= size_bytes < MAPPED_BYTES:
         return [allocate(size_bytes)]
     # The spare page lets the buffers begin at a huge page. It is never touched, and so takes no memory.
-    mapping = mmap.mmap(-1, most * stride + HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
-    start = -np.frombuffer(mapping, np.uint8).ctypes.data % HUGE_PAGE_BYTES
+    mapping = Pages(-1, most * stride + HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+    pass_to_children(whole := np.frombuffer(mapping, np.uint8), False)  # One by one would split huge pages.
+    start = -whole.ctypes.data % HUGE_PAGE_BYTES
     return [row[:size_bytes] for row in _in_huge_pages(mapping, start, most * stride).reshape(most, stride)]
 
 
