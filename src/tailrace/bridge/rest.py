@@ -25,13 +25,13 @@ from tailrace.net.stream.segments import MAX_BODY_BYTES
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.state_machine import TICK_S, Link, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Beat, TileCopy
+from tailrace.protocol.wire.messages import Beat, Proceed, TileCopy
 
 REST_TICKS = TIMEOUTS.beat + 1
 """A rest ends if no heartbeat has come for this long."""
 TIME = struct.Struct(">d")
 """A float as MessagePack has it."""
-_ANSWER = frames.head(Beat(), 0)
+_ANSWER, _PROCEED = frames.head(Beat(), 0), frames.head(Proceed(), 0)
 
 
 @dataclass(slots=True)
@@ -108,9 +108,8 @@ class Rest:
         """Each further heartbeat like this one puts off the alarm, which is a timer of the kernel."""
         primary, *others = self._queues
         period, patience_s = TIMEOUTS.bulk_beat // TIMEOUTS.beat, REST_TICKS * TICK_S
-        _sender.rest(
-            primary, tuple(others), heartbeat, _ANSWER, period, self._count, alarm, patience_s, alarm_at
-        )
+        known = heartbeat, _ANSWER, _PROCEED
+        _sender.rest(primary, tuple(others), *known, period, self._count, alarm, patience_s, alarm_at)
 
     def launch(self, step: int, time: float, shift: Shift, reservation: Reservation, orders: Orders) -> bool:
         """`put` calls it without the lock. Returns whether the step is on its way."""
@@ -130,8 +129,3 @@ class Rest:
         self._machine.ticks += (count - self._count) * TIMEOUTS.beat
         prepared, self._prepared = self._prepared, {}
         return alarm_at, {step: own.tiles for step, own in prepared.items() if _sender.withdraw(own.frames)}
-
-    def hasten(self) -> None:
-        """Ends the delays of what has been launched."""
-        for channel in (self._primary, *self._bulk):
-            channel.hasten()

@@ -22,8 +22,9 @@ from tailrace.bridge.pool_member import Applicant
 from tailrace.bridge.rest import REST_TICKS, Habit, Rest
 from tailrace.bridge.shortcut import Forms, Ready
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing import MIN_QUIET_S, StarvationDetector, pause_after
+from tailrace.bridge.timing import MIN_QUIET_S, StarvationDetector, pause_after, wait_for_word
 from tailrace.net import frames, logs, loops
+from tailrace.net.channel import Channel
 from tailrace.net.connection import REJECTED, Connection
 from tailrace.net.shell import Shell
 from tailrace.net.stream import bulk
@@ -31,7 +32,7 @@ from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.state_machine import TICK_S, DeferredTask, Ending, Link, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Beat, Directions, Route, TileCopy, Wait
+from tailrace.protocol.wire.messages import Beat, Directions, Proceed, Route, TileCopy, Wait
 
 NO_LINKS: frozenset[Link] = frozenset()
 
@@ -213,6 +214,9 @@ class RankShell(Shell[Rank]):
         if type(message) is Beat and self.machine.may_rest(link):
             self._rest_on(link, message)
             return
+        if type(message) is Proceed:
+            self._end_pause()
+            return
         if type(message) is Route:  # The ticks of the rest must not count against the dials that follow.
             self._end_rest()
             self._locator.others = message.schedulers or self._locator.others
@@ -378,6 +382,8 @@ class RankShell(Shell[Rank]):
         step_s, session = (began - last_began) / max(1, step - last_step), self.machine.session
         sizes = session.assignment.block_bytes if session else (0, 0)
         pause_s = pause_after(copy_s, step_s, *sizes, has_summaries=cut.has_summaries)
+        if cut.awaits_word and not self._holds_gil:  # Without a rest, only Python can hear the word.
+            pause_s = max(pause_s, wait_for_word(step_s))
         self._quiet_until = copied_at + pause_s
         if lent is None:
             self.machine.stall_s = copy_s
@@ -437,6 +443,8 @@ class RankShell(Shell[Rank]):
                 position - self._rested_from or self._steps_a_rest,
             )
             ready: list[Ready] = []
+            # The first rank's timestamp brings a new schedule, which would wake ranks that are still copying.
+            control_s = MIN_QUIET_S if machine.join.rank == 0 else 0.0
             is_settled = not (
                 self._starvation.has_lacked_gil or self._has_long_task or session.buffers.is_compiling
             )
@@ -444,7 +452,7 @@ class RankShell(Shell[Rank]):
                 position, max(self._steps_a_rest, session.unheard_steps)
             ):
                 if habit := self._habits.get(reservation.cut):
-                    rest.prepare(step, reservation, habit.orders, (MIN_QUIET_S, habit.pause_s))
+                    rest.prepare(step, reservation, habit.orders, (control_s, habit.pause_s))
                     if is_settled and (own := rest.ready(step, habit)):
                         own.receipt.source = self
                         ready.append(own)
@@ -462,11 +470,17 @@ class RankShell(Shell[Rank]):
             self._tick_due, launched = rest.end()
         self._rest = None
         if launched and min(launched) <= self.machine.outbox.awaited:
-            rest.hasten()
+            self._end_pause()
         try:
             self._finish_postponed(launched, rest.checkpoints)
         except Exception as error:
             self._log_failure(error)
+
+    def _end_pause(self) -> None:
+        self._quiet_until = 0.0
+        for connection in self.connections.values():
+            if isinstance(connection, Channel):
+                connection.hasten()
 
     def _miss_heartbeat(self) -> None:
         """On a busy loop the heartbeat may have come meanwhile. It then sets the alarm again."""

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from tailrace.bridge import _copy
 from tailrace.bridge.receipt import Receipt
 from tailrace.protocol.state_machine import TICK_S
-from tailrace.protocol.wire.documents import COPY_BYTES_PER_S
+from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, PUT_TIMEOUT_S
 
 LONG_STEP_S = 4.0
 """With steps this long, a starved rank should wait: otherwise it resends a piece only in its next put."""
@@ -31,6 +31,13 @@ three times as long as its like.
 """
 QUIET_SHARE = 1 / 16
 """Beyond the time of its own copy, a rank pauses for only this share of a step, or the rate would fall."""
+WORD_SHARE = 1 / 4
+"""A rank that will be told to proceed waits for that for this share of a step at most."""
+
+
+def wait_for_word(step_s: float) -> float:
+    """How long the elements wait if no `Proceed` comes, as after a fault or beside a rank that is late."""
+    return min(WORD_SHARE * step_s, PUT_TIMEOUT_S)
 
 
 def pause_after(

@@ -52,6 +52,7 @@ def rest(
     others: tuple[Queue, ...],
     heartbeat: bytes,
     answer: bytes,
+    proceed: bytes,
     period: int,
     count: int,
     alarm_fd: int,

@@ -17,11 +17,11 @@
 #define MOST_OTHERS 3
 #define MOST_ANSWERS 15 /* In one rest. So a rank that hangs with the GIL falls silent, and can be given up. */
 
-/* What the thread does in Python's place, as long as nothing but the same heartbeat comes. */
+/* What the thread does in Python's place, as long as nothing but the same heartbeat comes, or `Proceed`. */
 typedef struct {
     PyObject *terms; /* It keeps all that the pointers refer to alive. NULL unless Python is resting. */
-    const char *heartbeat, *answer;
-    Py_ssize_t heartbeat_bytes, answer_bytes;
+    const char *heartbeat, *answer, *proceed;
+    Py_ssize_t heartbeat_bytes, answer_bytes, proceed_bytes;
     Queue *others[MOST_OTHERS]; /* They get one answer in `period`. */
     int period, answers;
     long count;      /* Of the heartbeats. It starts at any number. */
@@ -177,9 +177,21 @@ static bool answer_heartbeat(Queue *queue, const char *body, Py_ssize_t size_byt
     return true;
 }
 
+static void end_delays(Queue *queue) {
+    for (Item *item = queue->unwritten; item; item = item->next) item->due_ns = 0;
+}
+
+/* Acts on a body that begins with `Proceed`. Returns whether it has nothing else. */
+static bool proceed(const Rest *rest, const char *body, Py_ssize_t size_bytes) {
+    if (!rest->terms || size_bytes < rest->proceed_bytes || memcmp(body, rest->proceed, rest->proceed_bytes)) return false;
+    for (int i = 0; i < MOST_OTHERS && rest->others[i]; i++) end_delays(rest->others[i]);
+    return size_bytes == rest->proceed_bytes && rest->mail_ns == NEVER;
+}
+
 static void take_body(Queue *queue, size_t size_bytes) {
     Channel *channel = queue->channel;
-    if (!size_bytes || answer_heartbeat(queue, channel->mail + channel->mail_bytes, size_bytes)) return;
+    const char *body = channel->mail + channel->mail_bytes;
+    if (!size_bytes || answer_heartbeat(queue, body, size_bytes) || proceed(&channel->rest, body, size_bytes)) return;
     channel->mail_bytes += size_bytes;
     if (channel->rest.mail_ns == NEVER) __atomic_store_n(&channel->rest.mail_ns, now_ns(), __ATOMIC_RELAXED);
     note_news(queue);

@@ -497,7 +497,7 @@ static PyObject *hasten(PyObject *Py_UNUSED(module), PyObject *capsule) {
     Queue *queue;
     if (!as_queue(capsule, &queue)) return NULL;
     lock();
-    for (Item *item = queue->unwritten; item; item = item->next) item->due_ns = 0;
+    end_delays(queue);
     nudge_due |= queue->active;
     unlock();
     Py_RETURN_NONE;
@@ -556,9 +556,9 @@ static PyObject *rest(PyObject *Py_UNUSED(module), PyObject *terms) {
     PyObject *others;
     Rest own = {.mail_ns = NEVER};
     double patience_s, alarm_s;
-    if (!PyArg_ParseTuple(terms, "O&O!y#y#ilidd", as_channel, &queue, &PyTuple_Type, &others, &own.heartbeat,
-                          &own.heartbeat_bytes, &own.answer, &own.answer_bytes, &own.period, &own.count,
-                          &own.alarm_fd, &patience_s, &alarm_s))
+    if (!PyArg_ParseTuple(terms, "O&O!y#y#y#ilidd", as_channel, &queue, &PyTuple_Type, &others, &own.heartbeat,
+                          &own.heartbeat_bytes, &own.answer, &own.answer_bytes, &own.proceed, &own.proceed_bytes,
+                          &own.period, &own.count, &own.alarm_fd, &patience_s, &alarm_s))
         return NULL;
     if (PyTuple_Size(others) > MOST_OTHERS || own.period < 1 || queue->channel->rest.terms)
         return PyErr_Format(PyExc_ValueError, "these are no terms for a rest");

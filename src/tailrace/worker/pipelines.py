@@ -131,7 +131,9 @@ class Pipelines:
         elif isinstance(message, m.Died) and not self._view.is_sealed:
             driver.died(message)
 
-    def from_worker(self, message: m.Routed | m.NextState | m.StepEnded | m.Saved, payload: Payload) -> None:
+    def from_worker(
+        self, message: m.Routed | m.NextState | m.StepEnded | m.Saved | m.Concluded, payload: Payload
+    ) -> None:
         """Takes a message from a peer, or from this worker. The tree passes on what is meant for others."""
         if message.pipeline in self._trees:
             self._trees[message.pipeline].receive(message, payload)
@@ -144,6 +146,8 @@ class Pipelines:
                     driver.start_from(message.watermark)
             case m.StepEnded() if message.pipeline in self.coordinators:
                 self.coordinators[message.pipeline].receive(message, payload)
+            case m.Concluded():
+                self._services.ranks.pauses.note_concluded(message)
 
     def closed(self, link: Link) -> None:
         """Replaces an executor that has ended. The pipelines of an engine go on apart."""

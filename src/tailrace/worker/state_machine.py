@@ -55,6 +55,7 @@ _FROM_OTHERS = (
     | m.Saved
     | m.StateCopies
     | m.NextState
+    | m.Concluded
     | Timestamp
     | ProgressReport
     | m.Poll
@@ -325,6 +326,7 @@ class Store(Machine):
                 self._relay.report(self._progress(afresh=False))
             self._pass_up(self._relay)
         self._has_published = self._has_committed = False
+        self._ranks.pauses.end_if_due(self.view)  # It comes last, so the readers are answered first.
 
     def _review(self) -> None:
         self._replicas.announce_more()
@@ -553,7 +555,7 @@ class Store(Machine):
             self.send(self._peers.link(worker, payload), message, payload)
             return
         match message:
-            case m.Routed() | m.NextState():
+            case m.Routed() | m.NextState() | m.Concluded():
                 self.pipelines.from_worker(message, payload)
             case m.StepEnded() | m.Saved():
                 self._stirred.add(message.pipeline)

@@ -88,6 +88,10 @@ class View:
             return replace(cursor, watermark=committed)
         return cursor
 
+    def readers_of(self, step: int) -> set[int]:
+        """The pipelines that lease the step."""
+        return {pipeline for pipeline, cursor in self.run_state.cursors.items() if step in cursor.leased}
+
     def may_be_taken_over(self, pipeline: int, step: int) -> bool:
         """Whether a replacement of the pipeline's job may yet begin at this step or before it."""
         job = self._replacements.get(pipeline)
@@ -112,6 +116,12 @@ class View:
         self._stopped = self.pipelines.keys() - self.analyses.keys()
         self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.draining]
         """The analyses that get this run's steps."""
+        self.summary_readers = {
+            pipeline.id
+            for pipeline, spec, *_ in self.fed
+            if spec.program.is_built_in and spec.reads.forms and not spec.reads_elements
+        }
+        """Those that read only summaries, and are quick since they run none of an analyst's code."""
         replacements = {job.replaces: job for job in placement.fed()}
         self._replacements = {
             pipeline.id: replacements[job.id]

@@ -48,6 +48,19 @@ def test_prepared_steps_have_their_own_values_times_and_orders(bridges, client, 
     assert fields.nbytes <= sent_bytes < 1.01 * fields.nbytes
 
 
+def test_elements_leave_once_the_alert_is_committed_whether_or_not_python_rests(bridges, client, monkeypatch):
+    monkeypatch.setattr("tailrace.bridge.shell.pause_after", lambda *_, **__: 10 * PATIENCE_S)
+    x = client.array("x", timeout=PATIENCE_S)
+    job = client.submit({"whole": 2 * x, "hot": tailrace.alert(x, above=0.5)})
+    results = job.results("whole", start=0, timeout=PATIENCE_S)
+    for step, field in enumerate(np.random.default_rng(0).random((5, 4, *SHAPE[1:]))):
+        for bridge in bridges:
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            eventually(lambda bridge=bridge, step=step: step < 2 or has_prepared(bridge, step))
+            bridge.put({"x": field[2 * bridge.rank :][:2]}, wait=False)
+        assert np.array_equal(next(results).value, 2 * field)
+
+
 def test_heartbeats_wake_no_python_and_still_move_the_ranks_clock(bridges, client):
     client.submit({"total": client.array("x", timeout=PATIENCE_S).sum(axis=1)})
     for bridge in bridges:

@@ -2,11 +2,12 @@
 
 import cProfile
 import random
+from collections import Counter
 
 import pytest
 
 from tailrace.protocol.control.jobs import MOST_STEPS
-from tailrace.protocol.wire.messages import Fetched
+from tailrace.protocol.wire.messages import Fetched, Proceed
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -49,6 +50,21 @@ def test_a_higher_priority_gets_every_step_on_links_that_carry_a_tenth_of_the_fi
     assert story.finish() == []
     story.world.run(60, lambda: bulk.ended)
     assert judge(Record(story.simulation.logs(), [story.reader.reading, bulk]), models(story)) == []
+
+
+@pytest.mark.parametrize("has_elements", [True, False])
+def test_a_rank_is_told_to_proceed_once_a_step_and_only_if_its_elements_are_due(has_elements):
+    story = start("peak", 0)[0] if has_elements else Story(analysis="peak", period_s=PERIOD_S)
+    story.world.bulk_s, counts = 0.8 * PERIOD_S, Counter()
+    story.world.run(5)
+    position = story.simulation.position
+    assert story.world.run(5, lambda: story.simulation.position > position)
+    story.world.run(PERIOD_S / 2)
+    story.world.trace = lambda _, end, item: counts.update(
+        [end.node.name] * (type(item) is tuple and type(item[0]) is Proceed)
+    )
+    story.world.run(10 * PERIOD_S)
+    assert list(counts.values()) == ([10] * SIZE if has_elements else [])
 
 
 def test_summaries_that_outrun_an_equals_elements_do_not_have_those_copied_over_slow_links():

@@ -13,9 +13,11 @@ import pytest
 from tailrace.bridge import _copy
 from tailrace.net import _sender
 from tailrace.net.stream import openssl, segments
+from tailrace.net.stream.bulk import has_own_pages, retire
 from tailrace.net.stream.parsing import Reader
 from tailrace.net.stream.tags import LinkKeys
 from tailrace.net.system import pages
+from tailrace.net.system.pool import BufferPool
 from tests.system import PATIENCE_S, eventually
 from tests.unit.net.sanitizers import run_sanitized
 
@@ -74,7 +76,7 @@ class Pair(Reader):
 
 @pytest.mark.parametrize("is_lent", [False, True])
 def test_a_body_stops_at_the_grant_and_goes_on_when_that_rises(is_lent):
-    pair, piece = Pair(), pages.allocate(pages.BORROW_BYTES).data
+    pair, piece = Pair(), pages.allocate(pages.MAPPED_BYTES).data
     piece[:] = random.Random(0).randbytes(len(piece))
     pair.grant(0)
     pair.push(b"free", piece, b"behind", is_lent=is_lent)
@@ -104,6 +106,19 @@ def test_a_body_does_not_wait_for_a_grant_that_was_damaged(offset):
     pair.until(lambda: pair.worker.asked_bytes > len(piece))
     pair.turn(0.01)
     assert pair.got == piece
+
+
+@pytest.mark.parametrize("count", [0, 1, 4])
+def test_a_ranks_buffers_of_a_mebibyte_are_lent_and_not_used_again_if_a_closed_socket_has_them(count):
+    pair, pool = Pair(), BufferPool(1 << 20, pages.touched)
+    pool.idle.extend(pages.allocate_some(pool.size_bytes, count))
+    piece = pool.take(pool.size_bytes)
+    pair.push(piece, is_lent=has_own_pages(piece))
+    retire(_sender.unconfirmed(pair.queue))
+    _sender.close(pair.queue)
+    del piece
+    eventually(lambda: _sender.release(pair.queue) or not pool.lent_bytes)
+    assert len(pool) == max(0, count - 1)
 
 
 def exchange(seed):
@@ -150,6 +165,7 @@ from tests.unit.net import test_channel
 assert sum(map(test_channel.exchange, range(int(sys.argv[2])))) > int(sys.argv[2])
 test_channel.test_a_prepared_step_leaves_with_what_it_holds_when_launched_and_only_during_a_rest()
 test_channel.test_the_thread_answers_the_same_heartbeat_until_there_is_mail()
+test_channel.test_proceed_ends_the_delay_and_is_no_mail_unless_more_comes_with_it(b"go on", b"go on")
 """
 
 
@@ -177,7 +193,7 @@ def test_mail_that_nobody_collects_is_left_in_the_socket():
 
 
 def rest(pair, others=(), alarm=-1):
-    _sender.rest(pair.queue, others, b"well?", b"well.", 3, 1, alarm, 100.0, perf_counter() + 50)
+    _sender.rest(pair.queue, others, b"well?", b"well.", b"go", 3, 1, alarm, 100.0, perf_counter() + 50)
 
 
 def test_the_thread_answers_the_same_heartbeat_until_there_is_mail():
@@ -191,6 +207,23 @@ def test_the_thread_answers_the_same_heartbeat_until_there_is_mail():
     control.until(lambda: control.mail == b"otherwell?")
     assert _sender.due(control.queue) < perf_counter()
     assert _sender.wake(control.queue)[0] == 6 and control.got == b"well." * 5
+    os.close(alarm)
+
+
+@pytest.mark.parametrize(("said", "mail"), [(b"go", b""), (b"go on", b"go on")])
+def test_proceed_ends_the_delay_and_is_no_mail_unless_more_comes_with_it(said, mail):
+    control, bulk, alarm = Pair(), Pair(), _copy.timer()
+    rest(control, (bulk.queue,), alarm)
+    _sender.push([(bulk.queue, b"", b"piece", False, 10 * PATIENCE_S)])
+    control.say(b"well?")
+    control.until(lambda: control.got == b"well.")
+    bulk.turn(0.01)
+    assert not bulk.got
+    control.say(said)
+    bulk.until(lambda: bulk.got == b"piece")
+    control.turn()
+    assert control.mail == mail
+    _sender.wake(control.queue)
     os.close(alarm)
 
 

@@ -96,6 +96,7 @@ class Ranks:
                 (priorities or {}).get(pipeline, 0),
                 spec.depth,
                 spec.index_lists,
+                ends_pause=not spec.reads_elements,
             )
             for pipeline, spec in enumerate(specs)
             if rank in spec.reads
@@ -261,6 +262,15 @@ def test_a_lent_array_is_summarised_only_for_a_higher_priority_than_its_elements
     analyses, lent = (ranks.x, tailrace.alert(ranks.x)), frozenset("x")
     assert forms(cut_for(ranks, *analyses, lent=lent)) == {(0, 1): {"plain"}}
     assert forms(cut_for(ranks, *analyses, lent=lent, priorities={1: 1}))[1,] == {"summary"}
+
+
+def test_elements_await_the_primarys_word_only_if_that_can_come_without_them(ranks):
+    x, alerts = ranks.x, [tailrace.alert(ranks.x, above=n) for n in range(20)]
+    assert cut_for(ranks, x, alerts[0]).awaits_word
+    assert not cut_for(ranks, x).awaits_word
+    assert not cut_for(ranks, x, *alerts).awaits_word
+    assert not cut_for(ranks, x, alerts[0], lent=frozenset("x")).awaits_word
+    assert not cut_for(ranks, x[:, 0] - x.max(axis=ALL, keepdims=True)[:, 0]).awaits_word
 
 
 def test_alerts_beyond_a_few_passes_are_left_to_the_workers_from_the_lowest_priority_up(ranks):

@@ -78,6 +78,9 @@ class Cut:
         """The bytes of elements and sums, with some pipelines' separate copies. Summaries do not count."""
         self.takes_slot = bool(self.bulk_bytes or self.particles)
         self.has_summaries = any(read.is_tiny for read in reads)
+        ending = [read for clause in clauses if clause.ends_pause for read in clause.reads]
+        self.awaits_word = bool(ending) and all(read.is_tiny for read in ending)
+        """Whether the primary will say when the elements should leave, and needs none of them for that."""
         self.takes_views = not (self.particles or any(read.lists for read in reads))
         """Whether `work` needs only the forms of the arrays, and none of their elements."""
         self.size_bytes = 0

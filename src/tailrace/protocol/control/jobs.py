@@ -405,6 +405,11 @@ class AnalysisSpec(Struct, frozen=True):
         return 1 + (self.concurrent > 1)
 
     @property
+    def reads_elements(self) -> bool:
+        """Whether it needs more of the ranks than their summaries."""
+        return not all(read.is_tiny for read in self.reads.forms)
+
+    @property
     def reads_particles(self) -> bool:
         """Particles may be on any rank, so all ranks are asked for them if one is."""
         return any(read.column for read in self.reads.get(0, ()))

@@ -48,6 +48,8 @@ class Clause(Struct, frozen=True, array_like=True):
     """By digest: the lists that its reads name, except those that an earlier clause has brought."""
     sum_programs: dict[str, bytes] = {}
     """Likewise for the programs of its sums."""
+    ends_pause: bool = False
+    """Whether the rank is told to proceed when this pipeline, and any like it, has committed a step."""
 
 
 class Tile(NamedTuple):

@@ -25,8 +25,7 @@ class Company(NamedTuple):
     def of(analysis: Analysis) -> "Company | None":
         if not analysis.spec.program.is_built_in:
             return None
-        reads_elements = not all(read.is_tiny for read in analysis.spec.reads.forms)
-        return Company(analysis.priority, analysis.deadline_s, reads_elements)
+        return Company(analysis.priority, analysis.deadline_s, analysis.spec.reads_elements)
 
 
 class ExecutorLink:

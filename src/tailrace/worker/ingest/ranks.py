@@ -22,6 +22,7 @@ from tailrace.protocol.wire.tiles import Clause
 from tailrace.worker.ingest.block_sizes import BlockSizes
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.excess import Excess
+from tailrace.worker.ingest.pauses import Pauses
 from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news, routine_offers
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import View
@@ -62,6 +63,7 @@ class Ranks:
             replicas,
             view,
         )
+        self.pauses = Pauses(machine)
         self._sessions: dict[int, RankSession] = {}
         self._excess = Excess(machine, replicas, view, self._have_all_offered)
         self._bulk: dict[Link, m.Attach] = {}
@@ -84,6 +86,7 @@ class Ranks:
         before = self._sessions if view.placement.run == self._view.placement.run else {}
         self._view, self._link_reports = view, {}
         self._control_links.install(view)
+        self.pauses = Pauses(self._machine)
         self._excess = Excess(self._machine, self._replicas, view, self._have_all_offered)
         self._sessions = {rank: before.get(rank, RankSession()).in_next_epoch() for rank in view.ranks}
         for item in self._replicas.items.values():
@@ -141,6 +144,8 @@ class Ranks:
             case m.ItemCopy() if session and not session.gone and _is_well_formed(attach.rank, message):
                 if attach.bulk:
                     session.delivered_at = self._machine.ticks
+                if type(message) is m.TileCopy:
+                    self.pauses.note_tile(message.key, None if attach.bulk else link)
                 self._take(session, message, payload)
                 self._send_schedule_if_due(attach.rank, session)
             case m.Detach(epoch) if not attach.bulk:
@@ -479,7 +484,7 @@ class Ranks:
                 sums = {key: spec.sum_programs[key] for key in sorted(documents.programs_of(reads) - brought)}
                 brought.update(lists, sums)
                 terms = static_step, pipeline.steps, reads, priority, pipeline.depth
-                clauses.append(Clause(pipeline.id, *terms, lists, sums))
+                clauses.append(Clause(pipeline.id, *terms, lists, sums, pipeline.id in view.summary_readers))
         if view.run and not (self._sizes and self._sizes.run == view.run.id):
             self._sizes = BlockSizes(view.run)
         sizes = self._sizes.of(rank) if self._sizes else (0, 0)

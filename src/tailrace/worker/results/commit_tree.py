@@ -2,7 +2,7 @@
 
 Up it goes the news that a step's state is safe, or that the step has failed. A worker sends either once,
 for its whole subtree. Small values for the coordinator's executor take the same way. Down the tree goes the
-news of which state the next step starts from.
+news of which state the next step starts from, and that a step's summaries have been dealt with.
 
 Every pipeline has a tree of its own, and yet they share their links. A worker's place is read as digits, and
 each hop sets one digit to the coordinator's. So among 4,096 workers, each has 45 neighbours in all trees
@@ -14,7 +14,16 @@ from collections.abc import Callable, Collection, Iterator
 
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import Key, Kind, NextState, PeerChannel, Routed, Saved, StepEnded
+from tailrace.protocol.wire.messages import (
+    Concluded,
+    Key,
+    Kind,
+    NextState,
+    PeerChannel,
+    Routed,
+    Saved,
+    StepEnded,
+)
 from tailrace.worker.cluster.peers import channel_for
 from tailrace.worker.view import Analysis, View
 
@@ -85,7 +94,7 @@ class CommitTree:
         self._steps[key.step].partitions[key.kind].add(key.partition)
         self._report_if_saved(key.step, key.kind)
 
-    def receive(self, message: Routed | Saved | StepEnded | NextState, payload: Payload) -> None:
+    def receive(self, message: Routed | Saved | StepEnded | NextState | Concluded, payload: Payload) -> None:
         """Passes on what a neighbour or this worker says, as far as it is news."""
         match message:
             case Routed(worker=worker) if worker != self._view.me:
@@ -101,6 +110,9 @@ class CommitTree:
                     self._tell(self._parent, message, payload)
             case NextState():
                 for child in sorted(self._children[Kind.STATE]):
+                    self._tell(child, message, b"")
+            case Concluded():
+                for child in children_of(self._view.me, self._root, self._count):
                     self._tell(child, message, b"")
 
     def forget_committed(self) -> None:

@@ -144,6 +144,9 @@ class Coordinator:
                 break
             record = found[0]
             self.committed = record.watermark
+            quick = self._view.summary_readers
+            if self._pipeline.id in quick and self._view.readers_of(record.start) - quick:
+                self._services.tell(self._view.me, m.Concluded(self._pipeline.id, record.start), b"")
             if record.numbers and self._steers:
                 self.setting = Setting(record.watermark.step - 1, self._steers, record.numbers)
         if self.setting and self.setting.step < cursor.watermark.step:

@@ -106,6 +106,13 @@ class NextState(Message):
     watermark: Watermark
 
 
+class Concluded(Message):
+    """Down the tree of a pipeline that reads only summaries: it has committed this step."""
+
+    pipeline: int
+    step: int
+
+
 class Committed(Message):
     """Down the relay tree, from a root that has lost the scheduler: how far each pipeline has committed."""
 
@@ -135,6 +142,7 @@ AmongPeers: TypeAlias = (
     | Saved
     | StepEnded
     | NextState
+    | Concluded
     | Committed
     | StateCopies
 )

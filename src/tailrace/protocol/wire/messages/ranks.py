@@ -156,6 +156,10 @@ class RankStatus(Message):
         return not replace(self, position=told.position, low=told.low, room=room).is_news_after(told)
 
 
+class Proceed(Message):
+    """From the primary: the readers of the rank's summaries are done, so its elements need wait no longer."""
+
+
 class Replicate(Message):
     """Asks the primary to have its standby hold these too."""
 
@@ -169,5 +173,5 @@ class Replicated(Message):
 
 
 AboutRanks: TypeAlias = (
-    Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Replicate | Replicated
+    Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Proceed | Replicate | Replicated
 )
