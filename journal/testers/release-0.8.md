@@ -20,7 +20,7 @@ The recipe had three averages, two derivatives, a lag, a window, an alert, two P
 - Both directories then resumed at step 10 on four ranks. Every value up to step 24 matched a run that never stopped, to a relative 2e-5. The last averages, sums and variances also matched NumPy.
 - The lags and windows of 0.4.0 warm up again, as they did in 0.4.0. The sketch of 0.5.0 keeps its own signs. A capture's `since` is the restart's step.
 
-These fields were small, and had no particles or redistributions. [An earlier tester](stored-data-and-legs.md) had those.
+On `4182f414`, all six opened and resumed again with the same outcome. These fields were small, and had no particles or redistributions. [An earlier tester](stored-data-and-legs.md) had those.
 
 ## Their examples and manuals
 
