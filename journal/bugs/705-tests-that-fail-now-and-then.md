@@ -72,4 +72,4 @@ Those puts began within 20 ms of each other, in two clusters on the same two cor
 
 `python -m tests.promises` kept 30 of its 31 checks, at a load of up to 286 on 32 cores. `endings --seed 245690` failed in one of its 31 runs, in which two puts took 0.210 and 0.343 s against the bound of 0.2.
 Nothing was lost or wrong. Other puts of that run took the 0.15 s of a put that waits for its verdict, and the checker measured only 0 and 25 ms of these two without a core.
-That fits [a put whose bridge's thread holds the GIL without a core](7161-the-stopwatch-misses-a-wait-for-a-core.md), but was not traced, and the check was not run again.
+That fits [a put whose bridge's thread holds the GIL without a core](7161-the-stopwatch-misses-a-wait-for-a-core.md), and a later trace showed that wait on a crowded core: [7320](7320-a-waiting-put-needs-the-gil-back.md). The failed run itself did not repeat.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 30
+## Open: 31
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -35,6 +35,7 @@ This page is generated. [The README](README.md) explains it.
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
 | [7230](7230-grants-starve-behind-anothers-queue.md) | Grants starve a worker whose path has another's queue | promise | open |
+| [7320](7320-a-waiting-put-needs-the-gil-back.md) | A put that waits needs the GIL back from a thread without a core | promise | open |
 | [7411](7411-a-sum-of-a-transposed-view-overruns-put.md) | A rank's sum of a transposed view overruns `put` | promise | open |
 
 ## Limits: 11

@@ -1,5 +1,6 @@
 """A put gets the GIL back from a background thread that other bridges keep busy."""
 
+import ctypes
 import sys
 import time
 
@@ -44,6 +45,21 @@ def test_a_put_that_waits_returns_before_the_other_bridges_run_out_of_work(bridg
     own.put({"x": np.ones(4)})
     events.append("put has returned")
     assert events[0] == "put has returned"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 7320, if that thread gets to run in time")
+def test_a_put_that_waits_is_not_held_up_by_a_thread_with_the_gil_and_no_core(bridges, monkeypatch):
+    own = bridges[0]
+
+    def lose_the_core(number):
+        sleep_with_the_gil = ctypes.PyDLL(None).usleep
+        sleep_with_the_gil(round(2e6 * own.put_timeout))
+
+    monkeypatch.setattr(own._shell, "_finish_catch_up", lose_the_core)
+    monkeypatch.setattr(own, "_catch_up_s", lambda began: own.put_timeout / 2)
+    began = time.monotonic()
+    own.put({"x": np.ones(4)})
+    assert time.monotonic() - began < 2 * own.put_timeout
 
 
 def test_a_refused_put_holds_the_background_thread_up_no_longer(bridges):
