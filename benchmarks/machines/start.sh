@@ -6,10 +6,11 @@
 #   start.sh analyst [--packed]      on a machine outside the racks
 #   start.sh ranks NUMBER            on each simulation machine, which are numbered from 0
 #
+# For sums on the ranks, run `start.sh moment-analyst` and `start.sh moment-ranks NUMBER` in place of the last two.
 # For plain sockets, run `start.sh sink` on each analysis machine, and `start.sh senders NUMBER SINK_HOST...`
 # on each simulation machine.
 #
-# LOGS is a fresh local folder, CONTACT a path on the shared file system, HOST this machine's name, and
+# LOGS is a fresh local folder, CONTACT a path on the shared file system, HOST this machine's address, and
 # START_AT the Unix time of step 0. The variables below must be the same on all machines.
 set -eu
 : "${RANKS:=4096}" "${RANKS_EACH:=256}" "${PROCESSES_EACH:=4}" "${WORKERS_EACH:=4}" "${CONGESTION:=reno}"
@@ -23,7 +24,14 @@ shape=(--size "$RANKS" --chunk-bytes "$CHUNK_BYTES" --heavy "$HEAVY" --period "$
 
 # Samples what this script has started, which is as many ranks or workers as the argument says.
 monitor() {
-    python -m benchmarks.machines.monitor "$role" $(jobs -p) --members "$1" --out "$LOGS" &
+    pids=$(jobs -p)
+    python -m benchmarks.machines.monitor "$role" $pids --members "$1" --out "$LOGS" --period 10 &
+}
+
+# Samples the whole machine more finely, for `python -m benchmarks.machines.phases`.
+timeline() {
+    python -m benchmarks.machines.timeline "$1" $pids --out "$LOGS" \
+        --host "$HOST" --ports $((PORT + 1)) "$WORKERS_EACH" &
 }
 
 case $role in
@@ -35,6 +43,7 @@ workers)
     tailrace worker "$CONTACT" --count "$WORKERS_EACH" --rack "$1" \
         --machine "$HOST" --host "$HOST" --port $((PORT + 1)) &
     monitor "$WORKERS_EACH"
+    timeline workers
     ;;
 analyst)
     python -m benchmarks.machines.analyst "$CONTACT" --out "$LOGS" \
@@ -47,6 +56,19 @@ ranks)
             --first $(($1 * RANKS_EACH + process * count)) --count $count --start-at "$START_AT" &
     done
     monitor "$RANKS_EACH"
+    timeline ranks
+    ;;
+moment-analyst)
+    python -m benchmarks.machines.moments analyst "$CONTACT" --out "$LOGS" &
+    ;;
+moment-ranks)
+    count=$((RANKS_EACH / PROCESSES_EACH))
+    for ((process = 0; process < PROCESSES_EACH; process++)); do
+        python -m benchmarks.machines.moments ranks "$CONTACT" --out "$LOGS" --size "$RANKS" --period "$PERIOD" \
+            --steps "$STEPS" --first $(($1 * RANKS_EACH + process * count)) --count $count --start-at "$START_AT" &
+    done
+    monitor "$RANKS_EACH"
+    timeline ranks
     ;;
 sink)
     python -m benchmarks.machines.replay sink --host "$HOST" --port $((PORT - 1)) &
