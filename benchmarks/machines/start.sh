@@ -2,7 +2,7 @@
 # Starts one machine's part of a run in the background. Run it from the repository's root:
 #
 #   start.sh scheduler               on a machine of the rack that will fail
-#   start.sh workers RACK            on each analysis machine
+#   start.sh workers RACK [OPTIONS]  on each analysis machine
 #   start.sh analyst [--packed]      on a machine outside the racks
 #   start.sh ranks NUMBER            on each simulation machine, which are numbered from 0
 #
@@ -41,13 +41,13 @@ scheduler)
     ;;
 workers)
     tailrace worker "$CONTACT" --count "$WORKERS_EACH" --rack "$1" \
-        --machine "$HOST" --host "$HOST" --port $((PORT + 1)) &
+        --machine "$HOST" --host "$HOST" --port $((PORT + 1)) "${@:2}" &
     monitor "$WORKERS_EACH"
     timeline workers
     ;;
 analyst)
     python -m benchmarks.machines.analyst "$CONTACT" --out "$LOGS" \
-        --only alert rate modes --alert-priority 1 "$@" &
+        --only alert rate modes --alert-priority "${ALERT_PRIORITY:-1}" "$@" &
     ;;
 ranks)
     count=$((RANKS_EACH / PROCESSES_EACH))

@@ -35,7 +35,9 @@ def peers(port: int, count: int) -> Counter[str]:
 
 
 def resent_segments() -> int:
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)
+    names, values = (
+        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line
+    )
     return int(values[names.index("RetransSegs")])
 
 
