@@ -1,4 +1,4 @@
-"""Three velocity moments of a float64 field of five axes, with 48 MiB on each rank, and an alert on the first.
+"""Three velocity moments of a float64 field, with 48 MiB on each rank, and an alert on the first.
 
 The ranks sum their own blocks, so the links carry little. `report` exits with 1 on a wrong answer.
 A block counts from 1 to 7 through its memory, and its first element is drawn for each rank and step.
