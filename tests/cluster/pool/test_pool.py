@@ -174,11 +174,11 @@ def test_the_manuals_examples_run(local, tmp_path, monkeypatch):
     (submitting, reading), names = blocks("docs/scans.md", "python"), {"tailrace": tailrace}
     exec(submitting, names)
     for drive in 10, 20:
-        simulate("scan/", f"c1_{drive}", range(3), drive, drive=drive)
+        simulate("scan/", f"c1_{drive}", range(2 + drive // 10), drive, drive=drive)
     await_end(names["pool"], "c1_10", "c1_20")
     exec(reading, names)
-    assert names["over_members"].values.tolist() == [15, 15.5, 16]
-    assert names["against_drive"].to_series().to_dict() == {10: 11, 20: 21}
+    assert names["over_members"].values.tolist() == [15, 15.5, 16, 21.5]
+    assert names["against_drive"].to_series().to_dict() == {10: 11, 20: 21.5}
 
 
 def test_a_cluster_is_not_stopped_for_a_placement_that_has_passed():
