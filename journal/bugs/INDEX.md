@@ -54,7 +54,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1208
+## Fixed: 1209
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1266,3 +1266,4 @@ This page is generated. [The README](README.md) explains it.
 | [7200](7200-late-alert-skips-accepted-steps.md) | A late alert skips accepted steps after it has begun, if the ranks are cut off | promise | fixed |
 | [7410](7410-a-running-recipe-begins-with-a-skip.md) | A recipe that ranks no longer wait for is `running`, and then begins with a skip | promise | fixed |
 | [7412](7412-the-generator-gives-up-on-an-unconfirmed-submit.md) | The generator's analysts give up on a submit that a lost scheduler had listed | promise | fixed |
+| [7450](7450-plan-passes-static-arrays-that-the-bridge-refuses.md) | `plan` passes static arrays that the bridge refuses | stops | fixed |

@@ -164,11 +164,18 @@ def test_arrays_are_described_as_ranks_would_declare_them():
         (["phi=f4:8x8"], "2x0", "not a grid"),
         (["phi=8x8"], "2", "not like"),
         (["phi=real:8x8"], "2", "'real' not understood"),
+        (["u=f4:2x20000000:static", "v=f4:2x20000000:static"], "2", "160,000,000 bytes of static .* 0.32 s"),
     ],
 )
 def test_a_wrong_description_is_named(arrays, ranks, cause):
     with pytest.raises(click.UsageError, match=cause):
         imagined_run(arrays, ranks, None, None, None)
+
+
+@pytest.mark.parametrize(("ranks", "put_timeout_s"), [("2x2", None), ("2", 0.32)])
+def test_static_arrays_fit_on_more_ranks_or_in_a_longer_put(ranks, put_timeout_s):
+    arrays = ["u=f4:2x40000000:static", "changing=f4:2x40000000"]
+    assert imagined_run(arrays, ranks, None, None, put_timeout_s).layouts["u"].static
 
 
 def test_the_arrays_of_format_4_are_read(tmp_path):

@@ -16,7 +16,11 @@ from tailrace.simd import _native
 
 
 def check_copy_time(blocks: Declaration, put_timeout_s: float) -> None:
-    size_bytes = sum(_sizes(blocks).values())
+    check_static_bytes(sum(_sizes(blocks).values()), put_timeout_s)
+
+
+def check_static_bytes(size_bytes: int, put_timeout_s: float) -> None:
+    """The first put copies all of a rank's static arrays, whatever the jobs read."""
     if (needed_s := 2 * size_bytes / COPY_BYTES_PER_S) > put_timeout_s:
         raise ValueError(
             f"copying {size_bytes:,} bytes of static arrays needs a put_timeout of {needed_s:.3g} s"

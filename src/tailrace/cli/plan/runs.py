@@ -7,9 +7,11 @@ from itertools import pairwise, product, zip_longest
 from math import prod
 from pathlib import Path
 
+import numpy as np
 from click import BadParameter, UsageError
 from msgspec.structs import replace
 
+from tailrace.bridge.arrays.statics import check_static_bytes
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.campaign import files
 from tailrace.formats.recordings import ARRAYS_FORMAT
@@ -54,7 +56,7 @@ def imagined_run(
     elif arrays:
         raise UsageError("--array needs --ranks, which says how the arrays are divided")
     name = os.environ.get(SIMULATION_VARIABLE, "")
-    return Run(
+    run = Run(
         Leg("planned"),
         layouts,
         [""] * len(buffer_bytes),
@@ -64,6 +66,21 @@ def imagined_run(
         simulation=name,
         follows=os.environ.get(FOLLOWS_VARIABLE, "").strip(),
     )
+    _check_static_arrays(run)
+    return run
+
+
+def _check_static_arrays(run: Run) -> None:
+    """Refuses a run whose bridges would not open."""
+    held_bytes = np.zeros(run.size)
+    for layout in run.layouts.values():
+        if layout.static:
+            sizes = (layout.blocks.stops - layout.blocks.starts).prod(axis=1)
+            held_bytes += np.bincount(layout.blocks.ranks, sizes, run.size) * np.dtype(layout.dtype).itemsize
+    try:
+        check_static_bytes(int(held_bytes.max()), run.put_timeout_s)
+    except ValueError as error:
+        raise UsageError(f"the bridge of rank {held_bytes.argmax()} would not open: {error}") from None
 
 
 def _lengths(text: str) -> tuple[int, ...]:
