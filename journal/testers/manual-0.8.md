@@ -60,4 +60,4 @@ An idle stand-in had 63 MiB resident, as the manual says, and 35 MiB of that was
 
 ## Length
 
-The pages had 33,718 words before, and as many after, within a few. The aim of 33,000 is missed: what is still said twice is a promise or a warning, which a reader needs in both places.
+The pages had 33,718 words before, and 33,717 after. The aim of 33,000 is missed: what is still said twice is a promise or a warning, which a reader needs in both places.
