@@ -83,6 +83,59 @@ A running member's largest cost is its recorder, whose append of one number take
 
 A launch that ends in the queue left a file for good. The planner now removes a member's launches when it leaves the plan, and a rank that was only paused writes its own again before it dials.
 
+## The two missed goals, again
+
+All of this ran on four cores of a busy Zen 5, and none of it on the quiet host. **The goal for an idle member is still missed, and that for a first step is not shown to be met.**
+
+### What an idle member wakes for
+
+These are one member's figures over 8 s, from the kernel's counts for each thread.
+
+| Process | CPU, ms a second | Wakings a second, without pulses | What for |
+|---|---|---|---|
+| The root worker | 20 | 40 | 10 ticks, 5 probes and 2 confirmations from the recorder, and heartbeats |
+| The other worker | 15 | 34 | The same without the probes, and the recorder's polls |
+| The scheduler | 13 | 29 | 10 ticks, 2 questions from the agent, heartbeats, and looks at its files |
+| The recorder | 9 | 31 | 5 looks at the root worker, and its polls and confirmations |
+| Both stand-ins | 3 | 20 | Heartbeats |
+
+Pulses wake a thread of each worker and of the scheduler 40 times a second, for 5 ms of those 60. The agent adds about 17 ms a second for all its members, and a little for each.
+The profiles are flat. A waking of an event loop costs about 0.5 ms, whatever it does, so only fewer wakings can help.
+
+| Option | Verdict |
+|---|---|
+| A recorder's probes and confirmations no longer make a store's next tick a full one | Chosen. An idle store has 2.5 full ticks a second, where the other worker had 4 and the root more. Both workers together took 33 ms a second in place of 35 and 36 with one member, but 34 in place of 35 with four. The benchmark shows no gain. |
+| The recorder looks less often while the run stands still | Not built. It might save 9 ms a second, but it would delay the save of a checkpoint and the answer to SIGTERM. |
+| Workers and the scheduler skip ticks, as a stand-in does | Not built. Only this could reach the goal, but their ticks read the pulses, so a failover would begin later. |
+
+### Where a first step's time goes
+
+A trace of one member alone showed these stretches.
+
+| Stretch | Seconds |
+|---|---|
+| The simulation's Python starts | 0.27 |
+| Rank 0 waits for a tick before it asks for a place | 0.10 |
+| The pool plans, and starts the scheduler and the workers | 0.18 |
+| The recorder starts, and submits the job | 0.11 |
+| The rank finds the cluster, and the run forms, which takes up to two of the scheduler's ticks | 0.19 |
+| The job is compiled and loaded | 0.21 |
+
+Rank 0 now asks at once, 2 ms after it has described itself. But it looks for its cluster only every 0.2 s, so a start gains either that or nothing. Eight single starts before and after showed no difference.
+Looking at every tick would double what a long queue costs the file system, so that was left.
+
+The benchmark's build was also at fault. It compiled only Tailrace's modules, and `PYTHONDONTWRITEBYTECODE` was set, so every member compiled NumPy again. The figures under "At scale" probably include that.
+`pip` compiles what it installs, and `uv sync` does so with `--compile-bytecode`. That makes the measurement fairer, and is no gain of Tailrace's.
+
+These are three rounds in turn of `benchmarks.scan --members 28 --at-once 8 --idle 4 --steps 10`. All answers were right, and no step was skipped. We do not know what slowed the third round.
+
+| | Before, without the libraries' bytecode | Before, with it | With it and both changes |
+|---|---|---|---|
+| A first step alone, s | 1.51, 1.67, 1.86 | 1.33, 1.37, 1.35 | 1.21, 1.31, 1.42 |
+| Its median beside seven others, s | 2.29, 2.77, 2.97 | 2.15, 1.68, 3.36 | 1.51, 2.06, 4.72 |
+| The simulation's own CPU, s | 0.83, 0.96, 1.04 | 0.67, 0.62, 0.77 | 0.61, 0.64, 0.61 |
+| An idle member's cores, with a quarter of the agent | 0.063, 0.065, 0.073 | 0.066, 0.069, 0.068 | 0.067, 0.065, 0.074 |
+
 ## Left out
 
 The review's collector, which feeds members' results into one more cluster, is not built. `Pool.table` joins recordings instead.

@@ -22,3 +22,6 @@ Its three ranks are walled off from the scheduler and two of three workers, whic
 
 From outside, a firewall that resets every link and refuses every dial sends just what a machine sends whose processes have died. The one worker that still hears the ranks is behind the same wall.
 A run whose ranks have died must be aborted within a minute, and this wall stands for 70 s. So any rule that passes the test breaks that promise when a worker dies with three ranks. Nothing was changed.
+
+That argument has no model, and it covers only a wall that also cuts off the file system. Otherwise the walled worker could show beside the log that it and its ranks are alive.
+Every abort would then wait for the file system and trust its caches, so that was not built.

@@ -24,6 +24,7 @@ A rank that has put steps since it redistributed puts off its close until the ne
 
 A scheduler that was dead for 15 s or paused for 60 s did not show the bug. Nor did a stall of both ranks for 15 s, or a leadership log that was full for 20 s.
 With the log full for 60 s, the run ended as aborted ("ranks 0, 1 vanished"), although both had called `close`. That was not looked into.
+A later try did not show it: with the log full or over its quota for 20, 40 or 60 s from the redistribution on, all six steps had results, and the run was not aborted.
 
 ## Cost
 

@@ -39,6 +39,8 @@ Dropping legs once caused [6740](6740-dropped-legs-make-a-second-candidate.md), 
 
 **Still open:** the log's folder gains an empty file for each leg, and a recording's manifest an entry, since its rows name their legs.
 
+We weighed keeping the log's files in subfolders, and removing the old ones whole. A scheduler that wakes from a pause could make such a folder again, just as it could a file. Ruling that out takes a new format of the log, so it was not built.
+
 ## Test
 
 `test_the_logs_folder_does_not_gain_a_file_for_each_leg` in `tests/cluster/client/test_legs.py`, as an expected failure. `test_neither_the_placement_nor_the_saved_history_grows_with_the_legs` in `tests/simulated/jobs/test_records.py` passes with and without a checkpoint.

@@ -14,7 +14,10 @@ Each of the 32 legs whose programs are kept made the placement, the progress rep
 
 See [old legs](../serving-and-proposed.md#old-legs). With 25 recorded analyses the pause is about 0.9 s on four busy cores, where it was 1.8 s.
 
-**Still open:** it rises to 1.2 s over the first 32 legs. The recorder gains about 11 kB a leg with one analysis, which was not traced. The dashboard's memory was not measured again. [A profile](../types-in-place-of-texts.md#old-legs-again) shows where the rise lies.
+**Still open:** it rises to 1.2 s over the first 32 legs. [A profile](../types-in-place-of-texts.md#old-legs-again) shows where the rise lies. Its cure takes ended programs out of the placement, which is a redesign.
+
+The recorder gains about 11 kB a leg with one analysis. We ran one under `tracemalloc`, and compared legs 81 and 121. Python's objects grew by 0.8 kB a leg in one run, and by 4 kB in another, of which we have only the total.
+In the first, the largest items were each leg's entries in the manifest and in the index of steps, which the rows need. The recorder held 33 programs, as the cluster does, so none leaks. The rest of the 11 kB was not traced, and the dashboard's memory was not measured again.
 
 ## Test
 
