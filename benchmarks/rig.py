@@ -71,6 +71,8 @@ class Analyst:
         self._inboxes: dict[str, queue.SimpleQueue] = {}
 
     def follow(self, job: Any) -> None:
+        if not job.analyses:
+            sys.exit(f"the job {job.name} has not started, perhaps because the workers lack the memory")
         for name in job.analyses:
             self._inboxes[name] = queue.SimpleQueue()
             threading.Thread(target=self._read, args=(job, name), daemon=True).start()

@@ -71,7 +71,7 @@ def parse() -> argparse.Namespace:
     )
     add("--machines", type=int, default=4)
     add("--workers-each", type=int, default=2)
-    add("--memory-gb", type=float, default=32, help="of each worker; the jobs reserve far more than they use")
+    add("--memory-gb", type=float, default=40, help="of each worker; the jobs reserve far more than they use")
     add("--ranks", type=int, default=512)
     add("--processes", type=int, default=32, help="that play the ranks")
     add("--chunk", type=int, nargs=3, default=(150, 125, 64), metavar="N", help="a rank's float32 block")

@@ -12,7 +12,6 @@ cpu_s     for each step that all jobs analysed. The goal for the workers is 8. T
 
 import argparse
 import os
-import sys
 from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -101,9 +100,7 @@ def measure(
     ]
     simulation.join(cluster.address)
     simulation.wait_for_analysis()
-    for name, job in zip(options.jobs, jobs, strict=True):
-        if not job.analyses:
-            sys.exit(f"the job {name} has not started, perhaps for lack of --memory-limit")
+    for job in jobs:
         analyst.follow(job)
     for _ in range(options.warm):
         analyst.play(Pace([options.period], wait=False))

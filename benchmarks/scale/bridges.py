@@ -9,6 +9,7 @@ ready_s    from there until every rank has its first step admitted, or without j
 answer_s   the longest that the scheduler took over a client's question meanwhile, which bounds its loop's
            longest block, but includes any wait for a core
 files      the most file descriptors that the scheduler had meanwhile
+step_s     the mean time of a step, which exceeds --period if the ranks cannot put that often
 cpu_s      the CPU seconds of each role in that part
 """
 
@@ -95,6 +96,7 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
             threading.Timer(options.period * 1.1, fault).start()  # The second step is then on its way.
             phase = analyst.play(Pace([options.period] * options.steps, wait=False))
             own |= {
+                "step_s": round(phase.played.elapsed_s / options.steps, 2),
                 "skipped": int((~phase.accepted).sum()),
                 "alert_ms": rig.milliseconds(phase.delays_s("alert")),
             }
