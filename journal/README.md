@@ -229,6 +229,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [figures-of-0.8.md](figures-of-0.8.md) | The figures of 0.8.0: beside SST, at full width, and under faults |
 | [figures-of-the-engine.md](figures-of-the-engine.md) | What did the engine, the pump and the sums gain on a quiet host, step by step? |
 | [figures-of-0.7.md](figures-of-0.7.md) | The figures of 0.7.0 |
 | [earlier-figures.md](earlier-figures.md) | Figures from before 0.7.0 |

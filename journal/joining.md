@@ -64,7 +64,7 @@ All three are mended. Their gains were not timed one by one.
 
 ## Ten jobs on 16,384 bridges
 
-Three runs of `benchmarks.scale.bridges` went through both crashes and the restart with no step skipped, at a step every 10 s. [The figures](../benchmarks/README.md#thousands-of-bridges)
+Three runs of `benchmarks.scale.bridges` went through both crashes and the restart with no step skipped, at a step every 10 s. [The figures](figures-of-0.7.md#thousands-of-bridges)
 miss two goals. The first step was admitted 11 to 16 s after the last rank's start, and not within 10. That start takes 340 to 500 CPU seconds, about half on the ranks and half on the workers,
 so one machine's cores are the limit. And the scheduler took up to 3.5 s over an answer. A profile at 2,048 ranks points at `Campaigns.serve`, which starts several jobs in one turn.
 

@@ -1,6 +1,6 @@
 # Steering, captures and peeks
 
-[The benchmarks](../benchmarks/README.md#steering-captures-and-peeks) have the present figures. Of each table below only the bold option was built, so the others have reasons and no timings.
+[The benchmarks](figures-of-0.7.md#steering-captures-and-peeks) have the present figures. Of each table below only the bold option was built, so the others have reasons and no timings.
 
 ## How does a result reach rank 0?
 
@@ -24,7 +24,7 @@ step later still, so `steering()` gives one too. Counting missed ticks to decide
 
 | Option | Why not, or what it costs |
 |---|---|
-| A window carried as state | All `before` steps are copied on every step. The mean of a [carried window](../benchmarks/README.md#lags-and-windows) of 8 whole fields takes about ten times the CPU of a capture that keeps as many. |
+| A window carried as state | All `before` steps are copied on every step. The mean of a [carried window](figures-of-0.7.md#lags-and-windows) of 8 whole fields takes about ten times the CPU of a capture that keeps as many. |
 | Lease the raw pieces, and compute `x` for all lags when the event comes | It saves one copy from executor to store, but needs tasks that run only sometimes, a graph `before` times as large, and the event sent to every worker. A scan's output cannot be computed again at all. |
 | **The executor gives the store each step of `x`, and the head lists those to keep** | One local copy and one to the standby on every step. The graph is that of one step, and any `x` works. |
 

@@ -50,7 +50,7 @@ A dict is now compiled as a recipe is. Doing so only for the lags that feed a sc
 
 ## Figures
 
-[The benchmarks](../benchmarks/README.md#redistributions) have the times. They come from a busy machine, since no quiet one was free.
+[The benchmarks](figures-of-0.7.md#redistributions) have the times. They come from a busy machine, since no quiet one was free.
 In one trace of 64 ranks and 134 MB, the new leg was open 1.9 s after the last put. The backlog and the compile then took 7.2 s, and loading with the state 3.7 s.
 So the switch itself is the smaller part. The next gain would be to load the new job while the old one catches up.
 
