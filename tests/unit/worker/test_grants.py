@@ -184,6 +184,19 @@ def test_a_link_that_slows_down_is_taken_in_hand_and_let_go_when_it_recovers():
         assert path.longest_queue_s < (CALM_S if is_calm else SHORT_QUEUE_S)
 
 
+def test_ranks_that_wait_in_a_long_queue_are_not_taken_for_paused():
+    """Further grants would keep that queue from draining."""
+    path = Path(100e6, [0] * 256, 256 * 100_000)
+    for _ in range(4):
+        path.put(100_000)
+    path.run(0.5)
+    path.bytes_per_s = 5e6
+    path.run(1.2)
+    path.longest_queue_s = 0.0
+    path.run(0.2)
+    assert path.longest_queue_s < 0.1
+
+
 def test_a_larger_job_is_granted_from_its_first_step():
     path = Path(10e6, [0] * 64, 64_000)
     assert path.grants.is_calm

@@ -11,6 +11,7 @@ import pytest
 from tailrace.net.activity import Work
 from tailrace.net.connection import Traffic
 from tailrace.net.pump import Turn
+from tailrace.net.sockets import QUEUE_S
 from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.control.step_timings import LINK
@@ -267,6 +268,18 @@ def test_a_piece_gets_its_share_of_the_rate_as_soon_as_its_turn_comes():
     assert worker.sockets[AT_ONCE].limit_bytes_per_s == 0
     worker.intake.end(0)
     assert worker.sockets[AT_ONCE].limit_bytes_per_s == BEST_BYTES_PER_S / AT_ONCE
+
+
+def test_the_window_of_a_link_that_obeys_grants_holds_the_whole_budget():
+    worker = Worker(link=25e6)
+    for rank, socket in worker.sockets.items():
+        socket.asks = worker.intake.grants.ask
+        worker.intake.begin(rank, Key(Kind.PIECE, 0, rank), PIECE_BYTES)
+    for _ in range(20):
+        worker.now += 0.1
+        worker.intake.tick(25e6)
+    least_window_bytes = min(socket.limit_bytes_per_s for socket in worker.sockets.values()) * QUEUE_S
+    assert round(least_window_bytes) >= worker.intake.grants.budget.full_bytes
 
 
 def test_a_state_that_is_on_its_way_is_limited_by_the_capacity_of_the_link_once_that_is_known():

@@ -167,10 +167,8 @@ class Grants:
 
     def _hand_out(self, senders: list[Sender], outstanding_bytes: int, shares: int, now: float) -> None:
         budget_bytes = self.budget.size_bytes
-        free_bytes, share_bytes = (
-            budget_bytes - outstanding_bytes,
-            max(LEAST_GRANT_BYTES, budget_bytes // shares),
-        )
+        free_bytes = budget_bytes - outstanding_bytes
+        share_bytes = max(LEAST_GRANT_BYTES, budget_bytes // shares)
         for sender in senders:
             own = self._requests[sender]
             start = max(own.granted_bytes, own.taken_bytes)
