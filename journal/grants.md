@@ -17,6 +17,8 @@ A study's prototype had ranks offer each tile by `Have`, and the worker ask for 
 
 ## The rule
 
+The size of the budget, the windows and the test for a paused rank [have since changed](budget.md). The first paragraph here, and the figures, are of the first rule.
+
 A worker keeps a budget of what it has lately received in 20 ms and two round trips. Every 5 ms, while any link waits, it hands out what has come back, by priority and then by step.
 The rate is measured over half a budget, and at most doubles or halves. Time in which the pump had bytes to read does not count, so a busy worker does not take its link for slow.
 A grant that has not been used for a tick stops counting, so a paused rank holds nobody up.

@@ -1,6 +1,6 @@
 # 7230: Grants starve a worker whose path has another's queue
 
-State: open. Harm: promise. Found by the lead, a model, on separate machines.
+State: fixed. Harm: promise. Found by the lead, a model, on separate machines.
 
 ## How it showed
 
@@ -11,12 +11,22 @@ That probably also explains [a flood that was ended too early](../grants-on-real
 
 ## Cause
 
-A budget is the measured rate times 20 ms and two least round trips. If others' traffic makes the real round trip longer than that, each budget yields a lower rate than the one before, down to the floor.
-Some workers stood at 3 MB/s. Meanwhile busy neighbours had budgets of gigabytes, since time in which their pump works does not count.
+A budget was the measured rate times 20 ms and two least round trips. If others' traffic makes the real round trip longer than that, each budget yields a lower rate than the one before, down to the floor.
+Some workers stood at 3 MB/s. Meanwhile busy neighbours had budgets of gigabytes, since time in which their pump works did not count.
+TCP's windows followed the same rule, and starved such a path by themselves.
+
+## Fix
+
+A budget follows [the round trip that the worker measures](../budget.md), and a granted link's window holds all of it.
 
 ## Test
 
-`test_a_path_whose_round_trip_has_grown_is_still_kept_full` in `tests/unit/worker/test_grants.py` is an expected failure.
+`test_a_path_whose_round_trip_has_grown_is_still_kept_full` in `tests/unit/worker/test_grants.py` has replaced the expected failure. It allows 4 s to notice the change, where that had 1.5 s for a whole step, and then demands 90% of the link with up to 100 ms.
+`test_path_budget.py` has several workers on one hop.
+
+## Cost
+
+A full link queues 40 to 90 ms in place of 20 to 60, so the bound in `test_grants.py` rose from 40 ms to 70. An alert beside a flood is 0.05 to 0.2 s later, and more on a very slow link or if the workers' clocks disagree.
 
 ## What did not work
 

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 31
+## Open: 30
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -34,7 +34,6 @@ This page is generated. [The README](README.md) explains it.
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops | partly fixed |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise | partly fixed |
 | [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise | open |
-| [7230](7230-grants-starve-behind-anothers-queue.md) | Grants starve a worker whose path has another's queue | promise | open |
 | [7320](7320-a-waiting-put-needs-the-gil-back.md) | A put that waits needs the GIL back from a thread without a core | promise | open |
 | [7411](7411-a-sum-of-a-transposed-view-overruns-put.md) | A rank's sum of a transposed view overruns `put` | promise | open |
 
@@ -54,7 +53,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1209
+## Fixed: 1210
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1264,6 +1263,7 @@ This page is generated. [The README](README.md) explains it.
 | [7181](7181-the-status-keeps-an-old-refusal.md) | `tailrace status` says that a job is refused, long after a corrected one has taken its place | promise | fixed |
 | [7182](7182-missed-rows-of-a-leg-name-a-restart.md) | The missed rows of an old leg are put down to a restart that never happened | promise | fixed |
 | [7200](7200-late-alert-skips-accepted-steps.md) | A late alert skips accepted steps after it has begun, if the ranks are cut off | promise | fixed |
+| [7230](7230-grants-starve-behind-anothers-queue.md) | Grants starve a worker whose path has another's queue | promise | fixed |
 | [7410](7410-a-running-recipe-begins-with-a-skip.md) | A recipe that ranks no longer wait for is `running`, and then begins with a skip | promise | fixed |
 | [7412](7412-the-generator-gives-up-on-an-unconfirmed-submit.md) | The generator's analysts give up on a submit that a lost scheduler had listed | promise | fixed |
 | [7450](7450-plan-passes-static-arrays-that-the-bridge-refuses.md) | `plan` passes static arrays that the bridge refuses | stops | fixed |
