@@ -14,7 +14,7 @@
 
 `worker/ingest/budget.py` has it. A budget is 1.25 round trips of the rate, and a part of the queue.
 
-- **The round trip is measured,** from a grant to its first byte. It counts as at least 20 ms, and as at most 100 ms more than TCP's least.
+- **The round trip is measured,** from a grant to its first byte. It counts as at least 20 ms, and as at most 100 ms more than TCP's least. A worker below 5 MB/s may add the time of 512 kB, up to half a second.
 - **Only a lull can lengthen it.** A worker cannot tell a longer path from the queue of other workers. So for 0.2 s of every 2 s on the wall clock, all cut their budgets to 0.7 round trips, and that queue drains. Any quicker answer until the next lull shortens it.
 - **The part of the queue is 64 kB times the rate in MB/s to the power of 0.8.** That is 64 ms at 1 MB/s, 26 at 100 and 16 at 1,000. Of two workers that wait in one queue, the slower then grows and the faster shrinks, at any scale.
 - The rate is by the plain clock, over a whole budget. The pump's time is left out only to decide whether a link is calm.
@@ -71,10 +71,17 @@ Each cell is one run of 12 to 20 s: the link's MB/s, and the alert's median dela
 An uncapped link with 256 ranks of 1.2 MB was calm from the end of its first step, as before. `tests.promises.congested` kept every promise that it judges.
 [Separate machines](grants-on-real-links.md) have their own entry.
 
+## Another program's deep queue
+
+The tester of links, a model, put one greedy stream into a hop of 12.5 MB/s that queues 300 ms. With the limit of 100 ms, two workers that needed 4 MB/s fell behind without end, where 0.7.0 stayed 2.2 s behind.
+So the limit became the longer of 100 ms and the time of 512 kB, which is what the least windows of four ranks allowed in 0.7.0. The case then stayed 2.5 s behind, in one run. The figures above are from before this change.
+
+It costs very slow links. In the model, eight workers on 8 MB/s queue 94 ms as before, but 249 ms for 139 with stalls, and 334 for 197 with clocks that disagree. On 2 MB/s they queue 592 ms for 336.
+
 ## What is left
 
 - **An alert is later than under the old rule where the workers' own links are the full ones.** It crosses their queues about four times, and they now hold 50 to 65 ms in place of 15. We had aimed at 0.1 s more, and got 0.17 s, or 0.43 s where a short queue dropped packets.
-- A sudden 100 ms costs two or three seconds of bytes, until the next lull has measured it and the rate has grown back. By the rule, a path that is over about 130 ms slower than when its links opened is still starved.
+- A sudden 100 ms costs two or three seconds of bytes, until the next lull has measured it and the rate has grown back. By the rule, a path that is over about 130 ms slower than when its links opened still gets only about 0.8 MB in each round trip. That is less than in 0.7.0 for a worker with over six ranks.
 - **Workers whose clocks disagree by over about 0.1 s take each other's queue for the path.** With eight workers and random offsets, no bytes were lost, but the queue was 132 ms for 61. The alert took 0.66 s for 0.28, and 0.89 s at worst.
 - In the model, one worker whose ranks all stall together for 60 ms at a time gets 81% of the bytes, and one with ranks on a slow and a fast machine 84%.
 - Copies between workers still have windows that follow TCP's least round trip.

@@ -47,6 +47,12 @@ def test_workers_fill_a_hop_and_do_not_take_each_others_queue_for_a_longer_path(
     assert longest_queue_s < SHORT_QUEUE_S
 
 
+def test_slow_workers_are_not_crowded_out_by_another_programs_deep_queue():
+    hop = Hop(WORKERS * 2e6, 0.3)
+    hop.run(20)
+    assert hop.run(10)[0] > 0.9
+
+
 def test_a_starved_worker_soon_has_as_much_as_the_others():
     hop = Hop(800e6)
     hop.run(3)

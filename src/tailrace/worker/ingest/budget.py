@@ -23,8 +23,11 @@ QUEUE_EXPONENT = 0.8
 LULL_EVERY_S, LULL_S = 2.0, 0.2
 LULL_SHARE = 0.7
 """A lull's budget holds this much of a round trip. So one that was taken too long is soon corrected."""
-LONGEST_ADDED_S = 0.1
-"""The most that a lull may add to TCP's round trip. It bounds the queue if the workers' clocks disagree."""
+LONGEST_ADDED_S, MOST_ADDED_BYTES = 0.1, 512 << 10
+"""The most that a lull may add to TCP's round trip. It bounds the queue if the workers' clocks disagree.
+
+A slow worker may add the time of those bytes, or another program's deep queue would crowd it out.
+"""
 
 
 class PathBudget:
@@ -44,7 +47,8 @@ class PathBudget:
     def round_trip_s(self) -> float:
         """It halves for each lull in which the worker was idle."""
         missed = max(0.0, self._wall_clock() // LULL_EVERY_S - self._measured_lull - 1)
-        measured_s = min(self._measured_s, self.least_round_trip_s + LONGEST_ADDED_S)
+        added_s = max(LONGEST_ADDED_S, MOST_ADDED_BYTES / max(self.bytes_per_s, SLOW_BYTES_PER_S))
+        measured_s = min(self._measured_s, self.least_round_trip_s + added_s)
         return max(QUEUE_S, self.least_round_trip_s, measured_s * float(0.5**missed))
 
     @property
