@@ -62,4 +62,4 @@ They serve only under a sum or a variance, since `r == r.max()` must stay true s
 - On the target, the kernels are 70% of the engine, and mostly wait for memory: the time average moves 24 bytes for each element of 4. Nothing here changes that.
 - An extreme of `hypot`, and any `sin` or `arctan2`, costs what NumPy's function does.
 - A large constant that several passes read stays in C order.
-- `time_statistics` of a large field spends most of its first steps copying its state.
+- `time_statistics` of a large field spent most of its first steps copying its state, which [it no longer does](time-statistics.md#cost).

@@ -43,7 +43,18 @@ These are CPU ms for a step, through `evaluate` on one busy core, for 96 steps o
 | `spectrum(length=16)` | 48 to 68 | 49 to 64 |
 | `lag(1, exact=True)` | 0.7 to 1.0 | |
 
-So `time_statistics` of a large field is slow in its first hundreds of steps, since each batch's end copies all 32 arrays. Later steps were not timed. Keeping the arrays apart would mend that.
+So `time_statistics` of a large field was slow in its first hundreds of steps, since each batch's end copied all 32 arrays, and sent them to the standby. Later steps were not timed.
+
+Large means now lie in segments of their own (`844b832c`), so a batch's end adds one. The spread is computed a tile at a time. A saved state still has the plain array, and no bit of a result has changed, also across a worker's death.
+These are CPU ms a step for the same field, on a busy Xeon, with old and new in turns or side by side.
+
+| | Before | After |
+|---|---|---|
+| `evaluate`, 160 steps, under `cProfile` | 69, 67, 67 | 32, 31, 34 |
+| Two workers, 140 steps, with their second copies and ticks | 116, 108 | 74, 70 |
+
+Computing the variance by tiles gained nothing (6.1 against 6.6), nor did carrying the mean and the variance as blobs (74 against 73). The spread still reads all batches at each end, which is 80 ms.
+Each segment costs some Python on every step, so means of up to 1 MiB stay in one. That cost was not timed.
 
 ## The spectrum and the exact lag
 
