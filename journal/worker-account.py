@@ -35,10 +35,14 @@ def sampled(play, cores, steps):
 
 
 def report(path, steps):
-    listed = subprocess.run(["perf", "script", "-i", path, "-F", "comm,ip,dso"], capture_output=True, text=True)
+    listed = subprocess.run(
+        ["perf", "script", "-i", path, "-F", "comm,ip,dso"], capture_output=True, text=True
+    )
     counts = Counter()
     for line in listed.stdout.splitlines():
-        work = next((work for name, work in WORK.items() if name in line), "loops" if "perf-" in line else "other")
+        work = next(
+            (work for name, work in WORK.items() if name in line), "loops" if "perf-" in line else "other"
+        )
         counts[line.split()[0], work] += 1
     for (thread, work), count in sorted(counts.items()):
         if thread != "swapper" and count > steps:

@@ -36,7 +36,17 @@ head, decode = frames.head, frames.decode
 frames.head = lambda message, *rest: head(note(">", message), *rest)
 frames.decode = lambda encoded: note("<", decode(encoded))
 """
-HOPS = {"TileCopySummary", "TileCopy", "Arrived", "Value", "Routed", "Outcome", "ResultCopy", "Records", "Proceed"}
+HOPS = {
+    "TileCopySummary",
+    "TileCopy",
+    "Arrived",
+    "Value",
+    "Routed",
+    "Outcome",
+    "ResultCopy",
+    "Records",
+    "Proceed",
+}
 
 if __name__ == "__main__":
     sys.path.insert(0, ".")
@@ -57,7 +67,10 @@ if __name__ == "__main__":
                 delay_ms = 1e3 * (float(at) - puts[step])
                 if what[1:] in HOPS and step >= 0 and delay_ms < 2 * figures["results_ms"]["median"]:
                     by_hop[path.name.split("-")[0], what][step].append(delay_ms)
-    lines = [(*np.median([(min(own), max(own)) for own in steps.values()], axis=0), *hop) for hop, steps in by_hop.items()]
+    lines = [
+        (*np.median([(min(own), max(own)) for own in steps.values()], axis=0), *hop)
+        for hop, steps in by_hop.items()
+    ]
     for first_ms, last_ms, role, what in sorted(lines, key=lambda line: line[1]):
         print(f"{first_ms:.1f} {last_ms:.1f} {role} {what}")
     print("alert", figures["alert_ms"]["median"], "last result", figures["results_ms"]["median"])
