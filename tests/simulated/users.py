@@ -147,6 +147,7 @@ def job_spec(size, names):
     peak = x.max(axis=1)
     analyses |= {
         "peak": peak,
+        "rare-peak": x[1::3].max(axis=1),
         "climb": peak - peak.lag(1),
         "peaks": tailrace.scan(_accumulate, np.int64(0), peak),
     }

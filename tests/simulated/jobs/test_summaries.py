@@ -67,6 +67,17 @@ def test_a_rank_is_told_to_proceed_once_a_step_and_only_if_its_elements_are_due(
     assert list(counts.values()) == ([10] * SIZE if has_elements else [])
 
 
+def test_a_rank_is_told_to_proceed_by_an_alert_that_reads_only_every_third_step():
+    story, told = start("rare-peak", 0)[0], Counter()
+    story.world.bulk_s = 0.8 * PERIOD_S
+    story.world.run(5)
+    story.world.trace = lambda _, end, item: told.update(
+        [end.node.name] * (type(item) is tuple and type(item[0]) is Proceed)
+    )
+    story.world.run(12 * PERIOD_S)
+    assert list(told.values()) == [4] * SIZE
+
+
 def test_summaries_that_outrun_an_equals_elements_do_not_have_those_copied_over_slow_links():
     story, _ = start("peak", 0)
     story.world.bulk_s = 30

@@ -144,11 +144,11 @@ class Coordinator:
                 break
             record = found[0]
             self.committed = record.watermark
-            quick = self._view.summary_readers
-            if self._pipeline.id in quick and self._view.readers_of(record.start) - quick:
-                self._services.tell(self._view.me, m.Concluded(self._pipeline.id, record.start), b"")
+            quick, step = self._view.summary_readers, record.watermark.step - 1
+            if self._pipeline.id in quick and self._view.readers_of(step) - quick:
+                self._services.tell(self._view.me, m.Concluded(self._pipeline.id, step), b"")
             if record.numbers and self._steers:
-                self.setting = Setting(record.watermark.step - 1, self._steers, record.numbers)
+                self.setting = Setting(step, self._steers, record.numbers)
         if self.setting and self.setting.step < cursor.watermark.step:
             self.setting = None
 
