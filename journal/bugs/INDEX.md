@@ -53,7 +53,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1211
+## Fixed: 1212
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1268,3 +1268,4 @@ This page is generated. [The README](README.md) explains it.
 | [7412](7412-the-generator-gives-up-on-an-unconfirmed-submit.md) | The generator's analysts give up on a submit that a lost scheduler had listed | promise | fixed |
 | [7450](7450-plan-passes-static-arrays-that-the-bridge-refuses.md) | `plan` passes static arrays that the bridge refuses | stops | fixed |
 | [7500](7500-a-thinned-alert-delays-elements.md) | An alert that reads every n-th step delays the other analyses | speed | fixed |
+| [7501](7501-lower-summaries-delay-a-higher-job.md) | A slow lower job that reads only summaries delays a higher job | promise | fixed |

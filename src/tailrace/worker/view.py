@@ -116,12 +116,14 @@ class View:
         self._stopped = self.pipelines.keys() - self.analyses.keys()
         self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.draining]
         """The analyses that get this run's steps."""
+        waiting = {analysis.priority for analysis in self.fed if analysis.spec.reads_elements}
         self.summary_readers = {
-            pipeline.id
-            for pipeline, spec, *_ in self.fed
-            if spec.program.is_built_in and spec.reads.forms and not spec.reads_elements
+            analysis.pipeline.id
+            for analysis in self.fed
+            if (spec := analysis.spec).program.is_built_in and spec.reads.forms and not spec.reads_elements
+            if analysis.priority >= max(waiting, default=analysis.priority)
         }
-        """Those that read only summaries, and are quick since they run none of an analyst's code."""
+        """Those that elements wait for: they read only summaries, run no analyst's code, and are no lower."""
         replacements = {job.replaces: job for job in placement.fed()}
         self._replacements = {
             pipeline.id: replacements[job.id]

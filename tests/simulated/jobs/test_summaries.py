@@ -78,6 +78,14 @@ def test_a_rank_is_told_to_proceed_by_an_alert_that_reads_only_every_third_step(
     assert list(told.values()) == [4] * SIZE
 
 
+@pytest.mark.parametrize("bulk_priority", [-1, 0, 1])
+def test_elements_wait_for_no_summaries_of_a_lower_priority(bulk_priority):
+    story, _ = start("peak", bulk_priority)
+    for node in story.simulation.nodes:
+        cut = node.machine.session.buffers.contract.largest
+        assert cut.bulk_bytes and cut.has_summaries and cut.awaits_word == (bulk_priority <= 0)
+
+
 def test_summaries_that_outrun_an_equals_elements_do_not_have_those_copied_over_slow_links():
     story, _ = start("peak", 0)
     story.world.bulk_s = 30
