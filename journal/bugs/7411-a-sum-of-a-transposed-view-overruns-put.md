@@ -19,6 +19,9 @@ Neither was built.
 - Feeding the kernel from the copy's band keeps the bits. But a kernel is bound to whole arrays, and would have to take one band after another.
 - Walking such a view in its own order is fast. Its sum's last bits would then depend on whether another job reads the elements, as in 0.7.0.
 
+A second look found no small fix either. A variance reads its first values twice, so it cannot follow a band. Copying the whole view to scratch memory first keeps the bits and the bound,
+but takes a block's memory beyond `buffer_bytes`. Sending the elements would break the scheduler's plan of memory. Each option trades one promise for another.
+
 A simulation can put the array in its own order, and leave the transpose to the analysis.
 
 ## Test
