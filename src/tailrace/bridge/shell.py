@@ -443,8 +443,6 @@ class RankShell(Shell[Rank]):
                 position - self._rested_from or self._steps_a_rest,
             )
             ready: list[Ready] = []
-            # The first rank's timestamp brings a new schedule, which would wake ranks that are still copying.
-            control_s = MIN_QUIET_S if machine.join.rank == 0 else 0.0
             is_settled = not (
                 self._starvation.has_lacked_gil or self._has_long_task or session.buffers.is_compiling
             )
@@ -452,7 +450,7 @@ class RankShell(Shell[Rank]):
                 position, max(self._steps_a_rest, session.unheard_steps)
             ):
                 if habit := self._habits.get(reservation.cut):
-                    rest.prepare(step, reservation, habit.orders, (control_s, habit.pause_s))
+                    rest.prepare(step, reservation, habit.orders, (MIN_QUIET_S, habit.pause_s))
                     if is_settled and (own := rest.ready(step, habit)):
                         own.receipt.source = self
                         ready.append(own)
