@@ -20,6 +20,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [rank-costs.md](rank-costs.md) | What does a rank pay, once `put` no longer waits? |
 | [quiet-rank.md](quiet-rank.md) | How does a rank get through a step with one waking of Python? |
 | [put-in-c.md](put-in-c.md) | How does a put run without Python, and why had three stalls risen? |
+| [word-to-proceed.md](word-to-proceed.md) | When should a rank's elements leave, and what is the floor of its sending? |
 | [standing-votes.md](standing-votes.md) | How does a rank vote for steps that it has not been offered? |
 | [put-without-a-lock.md](put-without-a-lock.md) | A `put` without a lock |
 | [copy-and-survey.md](copy-and-survey.md) | Can an alert's survey share the copy's loop? |

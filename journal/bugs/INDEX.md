@@ -53,7 +53,7 @@ This page is generated. [The README](README.md) explains it.
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
 
-## Fixed: 1212
+## Fixed: 1213
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -1264,6 +1264,7 @@ This page is generated. [The README](README.md) explains it.
 | [7182](7182-missed-rows-of-a-leg-name-a-restart.md) | The missed rows of an old leg are put down to a restart that never happened | promise | fixed |
 | [7200](7200-late-alert-skips-accepted-steps.md) | A late alert skips accepted steps after it has begun, if the ranks are cut off | promise | fixed |
 | [7230](7230-grants-starve-behind-anothers-queue.md) | Grants starve a worker whose path has another's queue | promise | fixed |
+| [7340](7340-a-declined-offer-leaves-its-tile-off-the-books.md) | A declined offer leaves its tile off the books | promise | fixed |
 | [7410](7410-a-running-recipe-begins-with-a-skip.md) | A recipe that ranks no longer wait for is `running`, and then begins with a skip | promise | fixed |
 | [7412](7412-the-generator-gives-up-on-an-unconfirmed-submit.md) | The generator's analysts give up on a submit that a lost scheduler had listed | promise | fixed |
 | [7450](7450-plan-passes-static-arrays-that-the-bridge-refuses.md) | `plan` passes static arrays that the bridge refuses | stops | fixed |

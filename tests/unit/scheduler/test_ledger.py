@@ -200,6 +200,24 @@ class Model:
             self.check()
 
 
+def test_a_step_costs_the_tile_that_it_shares_with_a_later_job_whose_offer_was_declined():
+    def reading_up_to(stop):
+        return reading(reads={n: [Read("x", ((n, n + 1, 1), (0, stop, 1)))] for n in range(RANKS)})
+
+    model = Model(0)
+    model.admit([reading_up_to(PIECE_BYTES // 2)], 0)
+    (first,) = model.claims
+    model.cursors[first] = Cursor(0, Watermark(0), [0])
+    model.admit([reading_up_to(PIECE_BYTES * 3 // 4)], 0)
+    _, later = model.claims
+    run_state = model.run_state
+    model.ledger.settle(replace(run_state, schedule=replace(run_state.schedule, declined={0: [later]})))
+    clauses = list(model.claims.values())
+    (shared,) = cut(clauses, 0)
+    assert shared.readers == (first, later)
+    assert model.ledger.backlog(run_state)[0][0] >= PIECE_BYTES * 3 // 4
+
+
 def cut(claims, rank):
     clauses = [
         tiles.Clause(

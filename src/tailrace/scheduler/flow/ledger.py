@@ -133,9 +133,13 @@ class Ledger:
         return as_pieces(np.max([demand.pinned_by(pipelines) for demand in demands], axis=0))
 
     def _is_cut_again(self, step: int, run_state: RunState) -> bool:
-        """Whether the ranks have cut the step for a later pipeline too. Those tiles outlast its lease."""
-        later = self._plan.demand.pipelines - self._cut_for[step].pipelines if self._plan else ()
-        return any(step in run_state.cursors[n].leased for n in later if n in run_state.cursors)
+        """Whether ranks have cut the step for a later pipeline too. Those tiles outlast its lease.
+
+        A rank that has voted yes has done so even if the offer is declined.
+        """
+        later = self._plan.demand.pipelines - self._cut_for[step].pipelines if self._plan else set()
+        is_leased = any(step in run_state.cursors[n].leased for n in later if n in run_state.cursors)
+        return is_leased or not later.isdisjoint(run_state.schedule.declined.get(step, ()))
 
     def _demand_of(self, step: int, pipelines: Collection[int]) -> Tiling:
         """The demand that prices a step for these pipelines. One that they joined later is cut again."""
