@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tailrace.client.poller import Poller
 from tailrace.protocol.timeouts import PULSES_PER_TICK, STOPPED_PULSES
 from tailrace.protocol.wire.messages import Difference, Fetch
+from tailrace.scheduler.state_machine import Running
 from tailrace.worker.cluster.pulses import WATCHERS, Pulses, ring_from
 from tests.simulated.programs import Programs
 from tests.simulated.story import Story
@@ -305,4 +306,25 @@ def test_calm_workers_go_on_without_a_machine_that_stays_seconds_late(workers, m
     computed = [result for result in story.results if result.step >= first and result.status == "ok"]
     assert len(computed) > 0.9 * (story.simulation.position - first)
     assert story.scheduler.membership.evictions == len(on_machine(story, late))
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize(
+    "calm_s",
+    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7461"))],
+)
+def test_calm_workers_go_on_without_a_machine_that_is_late_once_it_has_returned(calm_s):
+    story = settled_story(workers=4, machines=2)
+    late, scheduler = on_machine(story, "machine1"), story.scheduler
+    for node in late:
+        node.paused = True
+    story.world.run(10)
+    for node in late:
+        story.world.resume(node)
+    story.world.run(20, lambda: len(scheduler.placement.members) == 4 and type(scheduler.phase) is Running)
+    story.world.run(calm_s)
+    first = story.simulation.position
+    keep_busy(story, late, 16, 16)
+    computed = [result for result in story.results if result.step >= first and result.status == "ok"]
+    assert len(computed) > 0.9 * (story.simulation.position - first)
     assert story.finish() == []

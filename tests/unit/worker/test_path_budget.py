@@ -98,3 +98,10 @@ def test_a_lull_in_which_the_rank_was_stalled_is_corrected_by_the_next_answer():
     hop.answer(0.03)
     hop.answer(0.06)
     assert hop.budgets[0].round_trip_s == 0.03
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7460")
+def test_faster_workers_are_not_crowded_out_by_another_programs_deep_queue():
+    hop = Hop(WORKERS * 5e6, 0.3)
+    hop.run(20)
+    assert hop.run(10)[0] > 0.9
