@@ -21,7 +21,7 @@ A budget follows [the round trip that the worker measures](../budget.md), and a 
 
 ## Test
 
-`test_a_path_whose_round_trip_has_grown_is_still_kept_full` in `tests/unit/worker/test_grants.py` has replaced the expected failure. It allows 4 s to notice the change, where that had 1.5 s for a whole step, and then demands 90% of the link with up to 100 ms.
+`test_a_path_whose_round_trip_has_grown_is_still_kept_full` in `tests/unit/worker/test_grants.py` allows 4 s to notice the change, and then demands 90% of the link with up to 100 ms. The test before it is the former expected failure, which allows 1.5 s for the first step.
 `test_path_budget.py` has several workers on one hop.
 
 ## Cost

@@ -228,6 +228,24 @@ def test_busy_workers_keep_their_work_and_their_ranks_however_late_their_heartbe
     assert story.finish() == []
 
 
+NEEDLESS_MOVE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7531")
+
+
+@pytest.mark.parametrize(
+    ("busy", "turn_s"),
+    [(1, 0.3), *(pytest.param(*case, marks=NEEDLESS_MOVE) for case in [(0, 0.3), (0, 1.9), (1, 1.9)])],
+)
+def test_a_worker_that_alone_is_busy_keeps_its_work_while_it_keeps_up(busy, turn_s):
+    story = settled_story(workers=3, machines=3)
+    epoch, workers = story.scheduler.placement.epoch, story.cluster.workers
+    keep_busy(story, [workers[busy]], turn_s, 20)
+    assert stays_in_its_epoch(story, 5) and story.scheduler.placement.epoch == epoch
+    workers[0].paused = True
+    assert goes_on_without(story, workers[:1], 0.5)
+    story.world.resume(workers[0])
+    assert story.finish() == []
+
+
 def test_one_long_turn_among_calm_workers_moves_no_work():
     story = settled_story(workers=3, machines=3)
     epoch = story.scheduler.placement.epoch
@@ -266,10 +284,11 @@ def test_a_new_scheduler_waits_for_the_busy_worker_that_has_its_documents():
     assert story.cluster.scheduler.machine.membership.evictions == 0
 
 
-def test_a_worker_that_pauses_while_it_is_busy_loses_its_work_as_soon():
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_worker_that_pauses_while_it_is_busy_loses_its_work_as_soon(is_alone):
     story = settled_story()
     busy = story.primary(0)
-    keep_busy(story, [busy], 1, 5, half_busy=others_than(story, [busy]))
+    keep_busy(story, [busy], 1, 5, half_busy=() if is_alone else others_than(story, [busy]))
     assert story.scheduler.membership.evictions == 0
     busy.paused = True
     assert goes_on_without(story, [busy], 0.6)
@@ -283,16 +302,26 @@ def test_a_cut_between_busy_workers_is_found():
     assert len(story.scheduler.placement.benched) == 1
 
 
-def test_ranks_that_are_cut_off_from_a_busy_primary_get_another():
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_ranks_that_are_cut_off_from_a_busy_primary_get_another(is_alone):
     story = settled_story(workers=3, machines=3)
     busy = story.primary(0)
     story.world.cuts |= both_ways([busy], story.simulation.nodes)
     epoch = story.scheduler.placement.epoch
     for _ in range(20):
-        keep_busy(story, [busy], 1.9, 2, half_busy=others_than(story, [busy]))
+        keep_busy(story, [busy], 1.9, 2, half_busy=() if is_alone else others_than(story, [busy]))
         if story.scheduler.placement.epoch > epoch:
             break
     assert story.primary(0) is not busy
+
+
+def test_calm_workers_go_on_without_one_that_stays_late_for_a_minute():
+    story = settled_story(workers=3, machines=3)
+    keep_busy(story, [late := story.cluster.workers[0]], 8, 40)
+    first = story.simulation.position
+    keep_busy(story, [late], 8, 16)
+    computed = [result for result in story.results if result.step >= first and result.status == "ok"]
+    assert len(computed) > (story.simulation.position - first) / 2
 
 
 @pytest.mark.parametrize("turn_s", [1.9, 8, 16])

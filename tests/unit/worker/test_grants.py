@@ -6,6 +6,7 @@ from math import inf
 import pytest
 
 from tailrace.net.pump import Turn
+from tailrace.net.sockets import QUEUE_S
 from tailrace.net.stream.segments import UNLIMITED
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.worker.ingest.grants import CALM_S, POLL_S, Grants
@@ -112,7 +113,7 @@ def test_all_ranks_together_queue_only_a_moment_of_a_slow_link_and_keep_it_full(
     path = Path(10e6, [0] * ranks, ranks * piece_bytes, round_trip_s)
     began_at = path.put(piece_bytes)
     path.run(1.3)
-    assert path.longest_queue_s < SHORT_QUEUE_S + 2 * round_trip_s
+    assert path.longest_queue_s < max(SHORT_QUEUE_S, 2 * QUEUE_S + 2 * round_trip_s)
     assert path.last_finished_at() - began_at < 1.15 * ranks * piece_bytes / path.bytes_per_s
 
 
@@ -128,12 +129,30 @@ def test_a_higher_priority_has_the_link_to_itself_in_the_middle_of_a_lower_ones_
     assert path.last_finished_at(low) < 2.6
 
 
-def test_an_earlier_step_goes_first():
-    path = Path(10e6, [0] * 4 * AT_ONCE, 8_000_000)
-    late, early = path.ranks[: 2 * AT_ONCE], path.ranks[2 * AT_ONCE :]
+@pytest.mark.parametrize(
+    "ranks",
+    [
+        2 * AT_ONCE,
+        pytest.param(4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7530")),
+    ],
+)
+def test_an_earlier_step_goes_first(ranks):
+    path = Path(10e6, [0] * 2 * ranks, 8_000_000)
+    late, early = path.ranks[:ranks], path.ranks[ranks:]
     path.put(500_000, early)
     path.put(500_000, late)
     path.run(0.7)
+    assert path.last_finished_at(early) < min(rank.finished_at[0] for rank in late)
+
+
+def test_an_earlier_step_goes_first_although_it_asks_last():
+    path = Path(10e6, [0] * 2 * AT_ONCE, 8_000_000)
+    late, early = path.ranks[:AT_ONCE], path.ranks[AT_ONCE:]
+    path.steps = 1
+    path.put(500_000, late)
+    path.steps = 0
+    path.put(500_000, early)
+    path.run(0.5)
     assert path.last_finished_at(early) < min(rank.finished_at[0] for rank in late)
 
 
@@ -213,6 +232,15 @@ def test_a_closed_link_gives_its_grant_back():
     path.run(0.1)
     path.grants.keep([])
     assert not path.grants.is_busy
+
+
+def test_the_first_step_is_quick_on_a_path_whose_round_trip_has_grown():
+    path = Path(10e6, [0] * 12, 9_600_000, 0.001)
+    for rank in path.ranks:
+        rank.round_trip_s = 0.06
+    began_at = path.put(800_000)
+    path.run(2)
+    assert path.last_finished_at() - began_at < 1.5
 
 
 @pytest.mark.parametrize("round_trip_s", [0.03, 0.06, 0.1])

@@ -1,0 +1,20 @@
+# 7530: A later step's piece overtakes the last piece of an earlier step
+
+State: open. Harm: slow. Found by the reviewer of changed tests, a model. It came with the fix of [7230](7230-grants-starve-a-worker-whose-path-has-anothers-queue.md).
+
+## How it showed
+
+In the model of `test_grants.py`, four ranks send 500 kB of one step and four others 500 kB of the next, through 10 MB/s. The earlier step was whole after 300 ms, just before the first later piece at 304 ms.
+Now it is whole after 323 ms, and a later piece after 288 ms. Five ranks a step show the same, and three, six, seven or eight do not. In those models the earlier step is at most 27 ms later than before.
+
+## Cause
+
+This comes from reading. A budget is divided among three bodies, so the last piece of a step shares the link with two of the next. The larger budget lets those start earlier.
+
+## Fix
+
+There is none. Dividing the budget only among the bodies of the earliest step might do, and was not tried.
+
+## Test
+
+The case with four ranks of `test_an_earlier_step_goes_first`, in `tests/unit/worker/test_grants.py`, is expected to fail.

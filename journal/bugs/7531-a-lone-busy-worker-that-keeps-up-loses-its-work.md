@@ -1,0 +1,30 @@
+# 7531: A worker that alone is busy loses its work although it keeps up
+
+State: open. Harm: slow. Found by the reviewer of changed tests, a model. It came with the fix of [7160](7160-one-late-worker-holds-up-calm-ones.md).
+
+## How it showed
+
+In the simulator, one of three workers gets one tick after each long turn, for 20 s. Each cell is one run, and the judge found nothing wrong in any. For the middle column, `Lateness.sift` passed every excuse on.
+
+| The worker, and its turns | Every excuse counts: steps computed, new epochs | Now |
+|---|---|---|
+| The first, 0.3 s | 99 of 100, 0 | 99 of 100, 2 |
+| The second, 0.3 s | 100 of 100, 0 | 100 of 100, 0 |
+| The first, 1.9 s | 99 of 100, 0 | 100 of 100, 6 |
+| The second, 1.9 s | 99 of 100, 0 | 99 of 100, 6 |
+| The first, 9 s | 27 of 91, 0 | 90 of 91, 2 |
+| The second, 9 s | 50 of 91, 0 | 91 of 91, 2 |
+
+With turns of 9 s the move is right. With the shorter ones it saves no steps, and costs a repair and a worker.
+
+## Cause
+
+`protocol/lateness.py` asks whether a worker is much later than the others, and not whether anybody waits for it. Its silences then count as they did in 0.7.0.
+
+## Fix
+
+There is none. The test of 7160 demands the eviction with turns of 1.9 s, so a fix has to settle that case first.
+
+## Test
+
+Three cases of `test_a_worker_that_alone_is_busy_keeps_its_work_while_it_keeps_up`, in `tests/simulated/recovery/test_pulses.py`, are expected to fail.
