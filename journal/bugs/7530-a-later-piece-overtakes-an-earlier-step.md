@@ -5,7 +5,7 @@ State: open. Harm: slow. Found by the reviewer of changed tests, a model. It cam
 ## How it showed
 
 In the model of `test_grants.py`, four ranks send 500 kB of one step and four others 500 kB of the next, through 10 MB/s. The earlier step was whole after 300 ms, just before the first later piece at 304 ms.
-Now it is whole after 323 ms, and a later piece after 288 ms. Five ranks a step show the same, and three, six, seven or eight do not. In those models the earlier step is at most 27 ms later than before.
+Now it is whole after 323 ms, and a later piece after 288 ms. Five ranks a step show the same, and three, six, seven or eight do not. In those models the earlier step is at most 31 ms later than before, with pieces of 400 to 600 kB.
 
 ## Cause
 
