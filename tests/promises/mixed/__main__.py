@@ -33,21 +33,21 @@ def say(*words) -> None:
 
 
 class Campaign:
+    TIMEOUT_S = 60
+    """How long the analysts wait for a scheduler."""
+
     def __init__(self, site: UnattendedSite, record: Record, options: argparse.Namespace) -> None:
         self._site, self._record, self._options = site, record, options
         self._chance, self._deck = random.Random(options.seed), []
         site.chance.seed(options.seed)
-        self._client = site.enter_context(tailrace.Client(site.address))
+        self._client = site.enter_context(tailrace.Client(site.address, timeout=self.TIMEOUT_S))
         self._analyst = Analyst(self._client, record)
         self._commands = [[*site.on("ranks"), *command] for command in programs(options.directory)]
 
     def play(self) -> None:
         options, kept = self._options, self._options.directory / "kept"
         self._await_whole_cluster()
-        self._client.submit(recipes.safety, name="safety", priority=options.priorities[0])
-        recipe = (light if options.light else recipes).__file__
-        submit = ["submit", self._site.address, recipe, "--name", "main", "--until", "cancelled"]
-        self._site.enter_context(Python(BIN / "tailrace", *submit, "--keep", kept))
+        self._submit(kept)
         eventually(lambda: len(self._client.jobs()) == 2, "the recorder's job")
         first_step = 0
         for _ in range(options.runs):
@@ -63,15 +63,21 @@ class Campaign:
         )
         self._record.readings += recorded(kept)
 
-    def _play_run(self, first_step: int) -> int:
-        """Returns the step at which the next run begins."""
-        size = self._chance.randint(*self._options.ranks)
+    def _submit(self, kept: Path) -> None:
+        self._client.submit(recipes.safety, name="safety", priority=self._options.priorities[0])
+        recipe = (light if self._options.light else recipes).__file__
+        submit = ["submit", self._site.address, recipe, "--name", "main", "--until", "cancelled"]
+        self._site.enter_context(Python(BIN / "tailrace", *submit, "--keep", kept))
+
+    def _simulation(self, size: int, first_step: int) -> Simulation:
         languages = self._chance.sample(self._commands, 3)
         commands = [languages[rank % 3] for rank in range(size)]
-        say(f"{size} ranks start at step {first_step}")
-        with Simulation(
-            self._site.address, commands, first_step, self._record, self._chance.random()
-        ) as ranks:
+        return Simulation(self._site.address, commands, first_step, self._record, self._chance.random())
+
+    def _play_run(self, first_step: int) -> int:
+        """Returns the step at which the next run begins."""
+        with self._simulation(self._chance.randint(*self._options.ranks), first_step) as ranks:
+            say(f"{ranks.run.size} ranks start at step {first_step}")
             run = ranks.run
             ranks.declare()
             ranks.wait_for_analysis()
@@ -168,8 +174,7 @@ def parser() -> argparse.ArgumentParser:
     return parser
 
 
-def main() -> None:
-    options = parser().parse_args()
+def main(options: argparse.Namespace, campaign: type[Campaign]) -> None:
     options.directory.mkdir(parents=True)
     record = Record(options.repeats)
     with ExitStack() as stack:
@@ -178,7 +183,7 @@ def main() -> None:
         limits = {"mbit_s": options.mbit, "memory_limit_bytes": options.memory_limit}
         site = stack.enter_context(UnattendedSite(options.directory, options.machines, network, **limits))
         try:
-            Campaign(site, record, options).play()
+            campaign(site, record, options).play()
         except Exception:
             record.troubles.append(traceback.format_exc())
         # The readers fail once the cluster is taken down, and that is no part of the record.
@@ -188,4 +193,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(parser().parse_args(), Campaign)

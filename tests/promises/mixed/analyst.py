@@ -3,6 +3,8 @@
 import threading
 import time
 from collections.abc import Callable, Iterable
+from contextlib import contextmanager
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -28,7 +30,17 @@ class Analyst:
         """Reads a recipe's results, through all runs."""
         job = self._client.job(name)
         for analysis in job.analyses:
-            self._read(Reading(name, analysis, priority), job.results(analysis))
+            reduce = attrgetter("fired") if analysis == "corner" else np.asarray
+            self._read(Reading(name, analysis, priority), job.results(analysis), reduce)
+
+    @contextmanager
+    def passing_dict(self, priority: int):
+        """While it lasts, a dict reads all elements of the field, and the particles."""
+        job = self._client.submit(recipes.visitor(self._client.arrays(timeout=PATIENCE_S)), priority=priority)
+        for analysis in job.analyses:
+            self._read(Reading("dict", analysis, priority, is_cancelled=True), job.results(analysis))
+        yield
+        job.cancel()
 
     def visit(self, stream_priority: int) -> None:
         """Adds a dict and a stream with two readers to the present run."""
@@ -61,7 +73,7 @@ class Analyst:
         """Whether each recipe's analyses have got as far as `step`, with one of any `statuses`."""
         return all(
             any(
-                got.run == run.id
+                got.run in run.ids
                 and got.step > step - models.STRIDES.get(reading.analysis, 1)
                 and (not statuses or got.status in statuses)
                 for got in reading.results[-100:]

@@ -1,14 +1,16 @@
 """Holds a record to the promises. `python -m tests.promises.mixed.judge DIRECTORY` judges one again."""
 
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from tests.promises.mixed import models
+from tests.promises.mixed import data, models
 from tests.promises.mixed.record import Got, Reading, Record, Run
 
 USED = ("ok", "warmup")
@@ -17,6 +19,9 @@ PACEMAKER = ("main", "travelled")
 """It reads the whole field on every step."""
 LATECOMERS = ("dict", "stream")
 """These serve a single run, and may begin after its first step."""
+ROW_SUM_SHARE = 8 / (4 * data.PATTERN)
+"""The bytes of a row's sum, as a share of those of one pattern."""
+FIRED = ("fired", "corner")
 
 
 def _of_ranks(run: Run) -> Iterator[str]:
@@ -26,7 +31,7 @@ def _of_ranks(run: Run) -> Iterator[str]:
         for rank, put_s in step.put_s.items():
             if put_s - max(0, step.queued_s.get(rank, 0)) > PUT_TIMEOUT_S:
                 yield f"bounded: rank {rank} took {put_s:.3f} s to put step {number}"
-        if run.is_closed and len(step.verdicts) < run.size:
+        if run.is_closed and len(step.verdicts) < run.size and number not in run.at_risk:
             yield f"saved: step {number} stayed pending"
 
 
@@ -34,7 +39,9 @@ def _of_statuses(reading: Reading, run: Run, results: list[Got], is_highest: boo
     steps = [got.step for got in results]
     if steps != sorted({*steps}):
         yield "ordered: a step came twice, or out of order"
-    due = {step for step in run.steps if step % models.STRIDES.get(reading.analysis, 1) == 0}
+    due = {step for step in run.steps if step % models.STRIDES.get(reading.analysis, 1) == 0} - run.at_risk
+    if reading.is_cancelled:
+        due = {step for step in due if steps and step < steps[-1]}
     if reading.source in LATECOMERS:
         due = {step for step in due if steps and step > steps[0]}
     if absent := sorted(step for step in due - {*steps} if run.is_accepted(step)):
@@ -43,35 +50,53 @@ def _of_statuses(reading: Reading, run: Run, results: list[Got], is_highest: boo
         if got.status in USED:
             if got.step not in run.steps or False in run.steps[got.step].verdicts.values():
                 yield f"bounded: step {got.step} was used, but skipped or never put"
+        elif got.step in run.at_risk and got.status != "failed":
+            continue
         elif got.step in run.steps and run.is_accepted(got.step) and (is_highest or got.status != "skipped"):
             yield f"saved: step {got.step} was accepted, but is {got.status}: {got.reason}"
 
 
-def _of_values(reading: Reading, results: list[Got], history: list, repeats: int) -> Iterator[str]:
-    """The `history` has the steps that the state covers, and ends with those of these `results`."""
-    expected = [*models.values(reading.analysis, history, repeats)][len(history) - len(results) :]
-    wrong = [
-        got
-        for got, value in zip(results, expected, strict=True)
-        if (got.value is None) != (value is None)
-        or (value is not None and not np.allclose(got.value, value, rtol=0, atol=1e-12 * np.max(abs(value))))
-    ]
+def _lacking(got: Got) -> frozenset[int]:
+    gaps = re.findall(r"steps? (?:from )?(\d+)(?: to (\d+))?", got.reason.partition("the value lacks")[2])
+    return frozenset(step for first, last in gaps for step in range(int(first), int(last or first) + 1))
+
+
+def _is_right(got: Got, value) -> bool:
+    if got.value is None or value is None:
+        return got.value is value
+    tolerance = 1e-12 * np.max(abs(np.nan_to_num(value)))
+    return np.allclose(got.value, value, rtol=0, atol=tolerance, equal_nan=True)
+
+
+def _of_values(reading: Reading, results: list[Got], history: list, record: Record) -> Iterator[str]:
+    """The `history` has the steps that were used, and ends with those of these `results`.
+
+    A value may lack those that it names, if a cluster's end had put them at risk.
+    """
+    at_risk, expected = {step for run in record.runs for step in run.at_risk}, {}
+    for gaps in {_lacking(got) for got in results}:
+        covered = [(step, put) for step, put in history if step not in gaps & at_risk]
+        expected[gaps] = [
+            *zip(covered, models.values(reading.analysis, covered, record.repeats), strict=True)
+        ]
+    values = {(gaps, step): value for gaps in expected for (step, _), value in expected[gaps]}
+    wrong = [got for got in results if not _is_right(got, values.get((_lacking(got), got.step)))]
     if wrong:
         yield f"whole: {len(wrong)} values are wrong, first that of step {wrong[0].step} ({wrong[0].reason})"
 
 
 def _of_reading(reading: Reading, record: Record) -> Iterator[str]:
     is_highest = reading.priority == max(other.priority for other in record.readings)
-    if not any(got.status == "ok" for got in reading.results):
+    if not reading.is_cancelled and not any(got.status == "ok" for got in reading.results):
         yield f"unattended: {reading.source} {reading.analysis} never had a value"
     history = []
     for number, run in enumerate(record.runs):
-        results = [got for got in reading.results if got.run == run.id]
+        results = [got for got in reading.results if got.run in run.ids]
         used = [got for got in results if got.status in USED and got.step in run.steps]
         history = [(step, put) for step, put in history if step < run.first_step]
         history += [(got.step, run.steps[got.step]) for got in used]
         statuses = _of_statuses(reading, run, results, is_highest)
-        for violation in (*statuses, *_of_values(reading, used, history, record.repeats)):
+        for violation in (*statuses, *_of_values(reading, used, history, record)):
             yield f"{violation} [{reading.source} {reading.analysis}, run {number}]"
 
 
@@ -88,19 +113,46 @@ def _of_equals(record: Record) -> Iterator[str]:
             yield f"bounded: {name} skipped step {got.step}, which an equal used: {got.reason}"
 
 
+def _of_events(record: Record) -> Iterator[str]:
+    """Each run is told of once, as is each change of the alert `corner` from quiet to fired."""
+    corner = next(reading for reading in record.readings if reading.analysis == "corner")
+    for number, run in enumerate(record.runs):
+        events = [event for event in record.events if event["run"].partition("+")[0] in run.ids]
+        seen = [got for got in corner.results if got.run in run.ids and got.status == "ok"]
+        rises = {got.step for before, got in pairwise(seen) if got.value > before.value}
+        firsts = {got.step for before, got in pairwise([None, *seen]) if not before or got.run != before.run}
+        rises |= {got.step for got in seen[:1] if got.value[0]}
+        may_rise = rises | {got.step for got in seen if got.value[0] and got.step in firsts}
+        fired = [event for event in events if (event["event"], event.get("analysis")) == FIRED]
+        told, merged = (
+            [event["step"] for event in fired],
+            sum(max(0, event["repeats"] - 1) for event in fired),
+        )
+        untold = rises - run.at_risk - {*told}
+        if len({*told}) < len(told) or len(untold) > merged or not {*told} <= may_rise | run.at_risk:
+            yield f"notified: the alert rose at {sorted(rises)}, but was told at {told} [run {number}]"
+        counts = Counter(event["event"] for event in events)
+        if (counts["closed"], counts["aborted"]) != (run.is_closed, not run.is_closed):
+            yield f"notified: the run's end was told as {dict(counts)} [run {number}]"
+        if counts["cluster-lost"] < len(run.earlier_ids):
+            yield f"notified: a cluster was replaced, and nobody was told [run {number}]"
+
+
 def violations(record: Record) -> list[str]:
     found = [f"unattended: {trouble}" for trouble in record.troubles]
     found += [violation for run in record.runs for violation in _of_ranks(run)]
     found += [violation for reading in record.readings for violation in _of_reading(reading, record)]
-    return [*found, *_of_equals(record)]
+    return [*found, *_of_equals(record), *(_of_events(record) if record.events is not None else ())]
 
 
 def alert_delays_s(record: Record) -> np.ndarray:
     """For each step that was put, the time until the analyst had its alert, which may be infinite."""
-    alerts = [got for reading in record.readings if reading.analysis == "alert" for got in reading.results]
+    alerts = [
+        got for reading in record.readings if reading.analysis in models.ALERTS for got in reading.results
+    ]
     came_at = {(got.run, got.step): got.at for got in alerts if got.status == "ok"}
-    puts = [(run.id, number, step.put_at) for run in record.runs for number, step in run.steps.items()]
-    return np.array([came_at.get((run, number), np.inf) - put_at for run, number, put_at in puts])
+    puts = [(run.ids, number, step.put_at) for run in record.runs for number, step in run.steps.items()]
+    return np.array([min(came_at.get((run, n), np.inf) for run in ids) - put_at for ids, n, put_at in puts])
 
 
 def steps_per_s(record: Record) -> float:
@@ -120,6 +172,11 @@ def figures(record: Record) -> Iterator[str]:
     puts_s = np.array([put_s for step in steps for put_s in step.put_s.values()])
     slow = sum(puts_s > PUT_TIMEOUT_S)
     yield f"{slow} of {len(puts_s)} puts over their bound by the clock, at most {puts_s.max(initial=0):.3f} s"
+    shares = np.array([share for step in steps for share in step.sent_share.values()])
+    summed = sum((shares >= ROW_SUM_SHARE / record.repeats) & (shares < 1))
+    yield f"Python ranks sent sums on {summed} of {len(shares)} puts, and all elements on {sum(shares >= 1)}"
+    if record.events is not None:
+        yield f"told: {dict(Counter(event['event'] for event in record.events))}"
     statuses = defaultdict(Counter)
     for reading in record.readings:
         statuses[reading.source].update(got.status for got in reading.results)

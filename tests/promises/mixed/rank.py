@@ -51,6 +51,9 @@ def main(address: str, rank: int, size: int, step: int, columns: int) -> None:
             began = time.monotonic()
             receipt = bridge.put({"phi": phi, "e": particles}, time=step, checkpoint=bool(is_checkpoint))
             print("put", receipt.step, time.monotonic() - began)
+            print("sent", receipt.step, receipt.nbytes / sum(block.nbytes for block in phi))
+            if rank == 0:
+                print("id", receipt.step, bridge.id)
             for array in (*phi, *particles.values()):
                 array[...] = -1
             pending.append(receipt)

@@ -15,6 +15,10 @@ class Step(Struct):
     put_s: dict[int, float] = field(default_factory=dict)
     queued_s: dict[int, float] = field(default_factory=dict)
     """How long each rank's threads waited for a core while it computed and put the step."""
+    sent_share: dict[int, float] = field(default_factory=dict)
+    """What each Python rank sent, as a share of its blocks' bytes."""
+    bridge_id: str = ""
+    """What rank 0 would store in a checkpoint here, if it is a Python rank."""
 
 
 class Run(Struct):
@@ -23,6 +27,14 @@ class Run(Struct):
     id: str = ""
     is_closed: bool = False
     steps: dict[int, Step] = field(default_factory=dict)
+    earlier_ids: list[str] = field(default_factory=list)
+    """Those that it had on clusters that have been replaced."""
+    at_risk: set[int] = field(default_factory=set)
+    """The steps that a whole cluster's sudden end may cost: those from its last save until the next one."""
+
+    @property
+    def ids(self) -> list[str]:
+        return [*self.earlier_ids, self.id]
 
     def is_accepted(self, step: int) -> bool:
         return sum(self.steps[step].verdicts.values()) == self.size
@@ -43,6 +55,7 @@ class Reading(Struct):
     analysis: str
     priority: int
     results: list[Got] = field(default_factory=list)
+    is_cancelled: bool = False
 
 
 class Record(Struct):
@@ -53,3 +66,5 @@ class Record(Struct):
     faults: list[tuple[str, float, float]] = field(default_factory=list)
     troubles: list[str] = field(default_factory=list)
     """Exceptions that users got, and waits that ran out."""
+    events: list[dict] | None = None
+    """What `--notify` told of the job `safety`, if it was asked to."""

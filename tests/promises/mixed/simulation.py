@@ -44,13 +44,15 @@ def _spans(total: int, weights: Sequence[float]) -> list[tuple[int, int]]:
 
 
 class Simulation(ExitStack):
-    def __init__(self, address: str, commands: Sequence[list], first_step: int, record: Record, seed: float):
-        """It has a rank for each of the `commands`."""
+    def __init__(
+        self, address: str, commands: Sequence[list], first_step: int, record: Record, seed: float, **stated
+    ):
+        """It has a rank for each of the `commands`. What is `stated` goes into their environment."""
         super().__init__()
         self.run, self.next_step = Run(len(commands), first_step), first_step
         self._record, self._chance, self._leg = record, random.Random(seed), -1
         parents = [run.id for run in record.runs if run.first_step < first_step]
-        environment = ENVIRONMENT | {"TAILRACE_FOLLOWS": parents[-1] if len(parents) > 1 else ""}
+        environment = ENVIRONMENT | {"TAILRACE_FOLLOWS": parents[-1] if len(parents) > 1 else ""} | stated
         record.runs.append(self.run)
         self.ranks = []
         for rank, command in enumerate(commands):
@@ -92,12 +94,20 @@ class Simulation(ExitStack):
         for number, rank in enumerate(self.ranks):
             while (words := rank.stdout.readline().split()) != ["done"]:
                 assert words, f"rank {number} ended with {rank.wait()}"
-                self._note(number, words[0], int(words[1]), float(words[2]))
+                self._note(number, words[0], int(words[1]), words[2])
 
-    def _note(self, rank: int, subject: str, step: int, value: float) -> None:
+    def _note(self, rank: int, subject: str, step: int, word: str) -> None:
+        if subject == "id":
+            self.run.steps[step].bridge_id = word
+            return
+        value = float(word)
         if subject == "put":
             self.run.steps[step].put_s[rank] = value
+        elif subject == "sent":
+            self.run.steps[step].sent_share[rank] = value
         elif subject == "verdict":
             self.run.steps[step].verdicts[rank] = bool(value)
-        elif (subject, value) not in (("ready", 1), ("undelivered", 0)):
+        elif subject == "undelivered" and value <= len(self.run.at_risk):
+            return  # The judge sees which steps have stayed pending.
+        elif (subject, value) != ("ready", 1):
             self._record.troubles.append(f"before step {step}, rank {rank} was told: {subject} {value:.0f}")

@@ -66,3 +66,37 @@ def test_a_slow_put_is_excused_only_by_its_wait_for_a_core(record):
     assert broken(record) == {"bounded"}
     step.queued_s[0] = 0.15
     assert not broken(record)
+
+
+@pytest.mark.parametrize(
+    ("reason", "at_risk", "found"),
+    [
+        ("the value lacks step 1", {1}, set()),
+        ("the value lacks step 1", set(), {"whole"}),
+        ("", {1}, {"whole"}),
+    ],
+)
+def test_a_value_may_lack_only_the_steps_at_risk_that_it_names(record, reason, at_risk, found):
+    record.runs[0].at_risk = at_risk
+    record.readings[0].results[-1].value, record.readings[0].results[-1].reason = row_sums(10, 13), reason
+    assert broken(record) == found
+
+
+@pytest.mark.parametrize(
+    ("fired", "ending", "found"),
+    [
+        ([1], "closed", set()),
+        ([], "closed", {"notified"}),
+        ([1, 1], "closed", {"notified"}),
+        ([1, 2], "closed", {"notified"}),
+        ([1], "aborted", {"notified"}),
+    ],
+)
+def test_a_notification_that_is_missing_doubled_or_false_is_caught(fired, ending, found):
+    salts = [0, 900, 901]
+    steps = {n: Step(salt, 0, False, 0, 0.0, {0: True}) for n, salt in enumerate(salts)}
+    results = [Got("run", n, "ok", "", [float(salt > 0)], 0.0) for n, salt in enumerate(salts)]
+    record = Record(1, [Run(1, 0, "run", True, steps)], [Reading("safety", "corner", 0, results)])
+    record.events = [{"event": "fired", "analysis": "corner", "step": n, "repeats": 0} for n in fired]
+    record.events = [event | {"run": "run"} for event in (*record.events, {"event": ending})]
+    assert broken(record) == found

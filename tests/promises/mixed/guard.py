@@ -1,0 +1,14 @@
+"""Alerts on so little of the field that the ranks can still make the sums of `moments.py` beside them."""
+
+import tailrace
+
+LEVEL = 800
+"""The corner passes it on about a fifth of the steps."""
+
+
+def analyses(arrays):
+    phi = arrays["phi"]
+    return {
+        "edge": tailrace.alert(phi[:, :, :61], above=1000)["count"],
+        "corner": tailrace.alert(phi[:, :1, :1], above=LEVEL),
+    }
