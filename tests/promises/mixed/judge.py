@@ -69,7 +69,7 @@ def _is_right(got: Got, value) -> bool:
 
 
 def _of_values(reading: Reading, results: list[Got], history: list, record: Record) -> Iterator[str]:
-    """The `history` has the steps that were used, and ends with those of these `results`.
+    """The `history` has the steps that were used, with those of these `results`.
 
     A value may lack those that it names, if a cluster's end had put them at risk.
     """
@@ -85,6 +85,18 @@ def _of_values(reading: Reading, results: list[Got], history: list, record: Reco
         yield f"whole: {len(wrong)} values are wrong, first that of step {wrong[0].step} ({wrong[0].reason})"
 
 
+def _unseen(reading: Reading, run: Run, record: Record) -> set[int]:
+    """A cluster's end may keep a result from one of a job's readers, though a saved state has the step."""
+    both = ("main", "recording")
+    return run.at_risk & {
+        got.step
+        for other in record.readings
+        if other.analysis == reading.analysis and other.source in both and reading.source in both
+        for got in other.results
+        if got.run in run.ids and got.status in USED
+    }
+
+
 def _of_reading(reading: Reading, record: Record) -> Iterator[str]:
     is_highest = reading.priority == max(other.priority for other in record.readings)
     if not reading.is_cancelled and not any(got.status == "ok" for got in reading.results):
@@ -94,7 +106,8 @@ def _of_reading(reading: Reading, record: Record) -> Iterator[str]:
         results = [got for got in reading.results if got.run in run.ids]
         used = [got for got in results if got.status in USED and got.step in run.steps]
         history = [(step, put) for step, put in history if step < run.first_step]
-        history += [(got.step, run.steps[got.step]) for got in used]
+        steps = [got.step for got in used] + [*_unseen(reading, run, record) - {got.step for got in used}]
+        history += [(step, run.steps[step]) for step in sorted(steps)]
         statuses = _of_statuses(reading, run, results, is_highest)
         for violation in (*statuses, *_of_values(reading, used, history, record)):
             yield f"{violation} [{reading.source} {reading.analysis}, run {number}]"

@@ -1,7 +1,8 @@
 """Records a pool's members amid faults, and judges each: python -m tests.promises.mixed.scan DIRECTORY.
 
-Each member is a mixed simulation that redistributes, is killed, and restarts from a checkpoint. The pool keeps
-the results of `moments.py`, while one machine at a time fails. It needs root. A broken promise exits with 1.
+Each member is a mixed simulation that redistributes, is killed, and restarts from a checkpoint. The pool
+keeps the results of `moments.py`, while one machine at a time fails.
+It needs root. A broken promise exits with 1.
 """
 
 import argparse
