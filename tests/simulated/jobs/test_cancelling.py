@@ -130,7 +130,7 @@ def test_a_cancel_during_a_failover_keeps_the_results_that_the_scheduler_had_yet
     world.kill(world.nodes[placement.members[coordinators[1]].address])
     story.scheduler.seal()
     canceller = story.cluster.cancel(100)
-    monkeypatch.setattr(Pipelines, "commit", lambda *_: None)
+    monkeypatch.setattr(Pipelines, "commit", lambda *_: False)
     world.resume(story.cluster.scheduler)
     assert world.run(20, lambda: canceller.done and story.reader.done)
     (late,) = story.cluster.read(100, ("total",), "late")
