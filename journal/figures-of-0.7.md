@@ -388,3 +388,56 @@ which is one Halden worker's share, on three workers. No step was skipped, and t
 | All workers' CPU a step, receiving included | Delay: median, worst | Traffic between workers, in fields | Largest worker |
 |---|---|---|---|
 | 0.84 s | 0.34 s, 0.39 s | 0.05 | 0.9 GB |
+
+### Separate machines
+
+These runs used AMD EPYC virtual machines whose links are tunnels through a shared network. Plain sockets carried 46 to 386 MB/s between two of them, and speeds vary from run to run.
+**That cannot carry Halden's 4,096 ranks of 48 MB every 5 s**, so its count and its rate ran apart. All settings are defaults, and the contact file lay on MooseFS, served from outside the racks.
+
+One job has a derivative's sum and a PCA of the whole field, and another has an alert of a higher priority. Delays count from the step's last `put`.
+The checker judged every result: all were right, and it found no broken promise. [`machines/start.sh`](../benchmarks/machines/start.sh) starts each machine's part, and `python -m benchmarks.machines.figures` reads the logs.
+
+#### The scheduler's rack loses power
+
+4,096 ranks on 16 machines put a step every second, for 80 steps. One rank in eight has ten times the others' bytes. There are 64 workers on 16 machines in four racks, and each of these machines has four cores.
+A rack with the scheduler and 16 workers is cut off and loses its power, so that it closes no connection. Its workers start again 26 s later. Each run lost another rack, at commit c4a90831.
+
+| | Near peak load, three runs | A tenth of that |
+|---|---|---|
+| A small piece (kB), and a step (MB) | 100, 870 | 10, 87 |
+| The worst `put`, of 327,680 (ms) | 34, 50, 32 | 19 |
+| Steps that any analysis skipped, and evictions of living workers | 0 | 0 |
+| A stand-in leads after (s) | 1.7, 2.0, 2.1 | 1.7 |
+| The alert before the fault: median (s) | 0.63, 0.37, 0.33 | 0.07 |
+| **Alerts later than a second, at the loss** | **6, 3, 4** | **2** |
+| The latest of those (s) | 6.7, 3.6, 4.2 | 2.5 |
+| Alerts later than a second, at the return | 1, 3, 2 | 1 |
+| The latest of those (s) | 1.7, 2.6, 2.2 | 1.4 |
+
+So the ranks keep their bound of 200 ms, and the alert loses no step but misses its second for a few. "Near peak" is 94% of the 930 MB/s that the same ranks and workers got through under a flood; no rate in between was tried.
+Each core plays 64 ranks in one process. They put in turn, so a step's first `put` comes about 0.1 s before its last.
+
+**Many ranks on a flooded, slow link delay the alert, even with no fault.** That flood offered 2.6 GB a second for 40 steps, and a second one had the same bytes on fewer ranks:
+
+| Ranks on a machine | Analysed (MB/s) | Alert: median, worst (s) | Steps that the alert skipped |
+|---|---|---|---|
+| 256 | 930 | **4.3, 12.5** | **2** |
+| 16 | 1,560 | 0.07, 0.51 | 0 |
+
+#### Plain sockets, and `packed`
+
+This is 1/64 of Halden: 64 ranks of 48 MB on four machines of four cores, and four workers on four of six cores, at commit 9f7a0ecd. In each round, plain sockets first sent the same pieces as fast as they could, with the same congestion control.
+Tailrace was then offered a step every second for 45 s, without and with [`packed`](../docs/language.md#sending-fewer-bits-packed). Rates are MB/s of the float32 field, from the first `put` to the last result.
+
+| | Three rounds | Links capped at 400 Mbit/s, with 12 MB for 30 s |
+|---|---|---|
+| Plain sockets: whole steps, which wait for the slowest link | 438, 429, 454 | 199 |
+| Plain sockets: the sum of the links' own rates | 862, 857, 729 | 200 |
+| Tailrace | 295, 380, 340 | 183 |
+| As a share of the sockets' whole steps | 67%, 89%, 75% | 92% |
+| With `packed` | 643, 821, 723 | 324 |
+| Its gain | 2.2, 2.2, 2.1 times | 1.8 times |
+| Median `put`: plain, packed (ms) | 4.5 to 5.4, 4.9 to 5.8 | 1.4, 2.0 |
+
+The alert got every step of those runs, within 0.74 s. `packed` sends 1.94 times fewer bytes, so do not count on more than that.
+At Halden's own rate, which is 614 MB/s here, one run analysed 13 of 16 steps, and one with `packed` all 16.

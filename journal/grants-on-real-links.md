@@ -75,3 +75,35 @@ None was taken. Priorities come before skips, and the larger bases make alerts l
 I had expected a base alone to give the bytes back for nothing.
 
 What is untried: limiting nothing while no higher priority or summary shares the path, and measuring a path's own round trip under load, as with the pulses.
+
+## After the repair
+
+[The budget now follows a measured round trip](budget.md). The lead ran the flood again on 16 machines of four cores, for about 50 core-hours, with the scheduler and the analyst on the first machine of ranks.
+These links were quicker than before, so the flood was doubled to 2.6 GB/s. A sound worker machine took 300 MB/s, and each run's rate was set by the one whose host took the most cores away.
+
+| In the flood, in the order of time within each row | The lower job, MB/s | The alert's median, s | Late alerts of 30 |
+|---|---|---|---|
+| 0.7.0 | 1,131, 1,185, 1,185, 1,336, 1,211, 331 | 0.77, 0.75, 0.72, 0.82, 0.74, 3.0 | 10, 12, 10, 12, 10, 25 |
+| Before the repair, `8e2ccdb5` | 1,185, 1,332, 797 | 0.12, 0.12, 0.17 | 0, 0, 0 |
+| `ea836e9d` | 1,322, 990, 785 | 0.40, 0.35, 0.29 | 2, 0, 0 |
+| `afaa1164` | 1,107 | 0.24 | 1 |
+| That with a queue's exponent of 0.5 | 871, 808 | 0.22, 0.23 | 0, 0 |
+| With 0.7, and at most 40 ms added by a lull | 503, 1,382 | 0.31, 0.28 | 0, 0 |
+| `86b05743`, whose budget is the release's | 618, 1,067, 820, 1,325 | 0.26, 0.32, 0.17, 0.35 | 0, 1, 0, 1 |
+
+| At 1.3 GB/s | 0.7.0 | Before the repair | After it |
+|---|---|---|---|
+| The lower job, MB/s | 1,288 | 1,282 | 1,193 |
+| With 30 ms added at one machine of ranks, and 20 ms at one of workers | 803 | 43, on the earlier machines | 998, 881 |
+| The alert's median with those delays, s, and late alerts | 0.63, 0 | | 0.36, 1 and 0.38, 0 |
+
+**The collapse is gone, and the repair has a price.** On sound links the old rule had the same bytes, and alerts in less than half the time. None of its 120 alerts was late there, against 5 of 270 with the repair.
+We kept the repair, because a twentieth of the bytes on a link with a longer round trip is the worse fault. The two variants moved the alert too little to tell, and were not taken.
+0.7.0's median rate in the flood is still about a sixth higher, within a spread of four to one.
+
+[The benchmarks](../benchmarks/README.md#floods-and-a-rack-that-loses-power) have the rack's loss, with one run of each version. Half of that rack's workers returned after 20 s, and no alert was late then.
+
+Two things in these records looked like bugs and were the scripts' own.
+
+- In three runs the script started late, so the lower job was submitted after the first puts, and the checker called *Saved* broken for the steps before it. One of them is the first of `ea836e9d` above. One was the rehearsal of the full size, and the third is left out.
+- In five runs, up to 23 workers were evicted in the first second. The script had killed only the earlier run's supervisors, whose workers were still leaving and probably joined the new scheduler. With all processes ended between runs, three starts had no eviction.

@@ -18,7 +18,7 @@ folder at once. Stand-ins, the log beside the contact file, racks, joining throu
 
 The ranks keep their bound, and the alert does not keep its second. In twelve losses of the scheduler's rack every answer was right, the worst `put` took 71 ms, no living worker was evicted, and the alert skipped no step.
 But between one and six alerts came late each time. A silence must last 1.5 s before anything moves, so with a step every second one late alert is the least that this design allows.
-[The benchmarks](../benchmarks/README.md#separate-machines) have the measured runs. The planned 33 machines proved enough for 4,096 ranks on 64 workers, so those runs have Halden's count. All of it took 72 core-hours.
+[The figures of 0.7.0](figures-of-0.7.md#separate-machines) have the measured runs. The planned 33 machines proved enough for 4,096 ranks on 64 workers, so those runs have Halden's count. All of it took 72 core-hours.
 
 ## The shared folder
 

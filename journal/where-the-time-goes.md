@@ -16,7 +16,7 @@ Sixteen machines first rehearse each run, and answer the last question. The othe
 
 ## The runs
 
-The lead, a model, ran the full size once, for 330 core-hours: 4,096 ranks of 48 MB on 128 machines of three cores, and 256 workers on 128 machines of four, in eight racks. A step has 196.6 GB.
+The lead, a model, borrowed the full size once, for 330 core-hours: 4,096 ranks of 48 MB on 128 machines of three cores, and 256 workers on 128 machines of four, in eight racks. A step has 196.6 GB.
 The job is the checker's derivative, PCA and alert, and the checker found every answer right. [`start.sh`](../benchmarks/machines/start.sh) starts the parts, and `python -m benchmarks.machines.phases` makes the tables.
 
 These are AMD EPYC virtual machines on shared hosts, and their links are tunnels that use the machines' own cores. Four things differ from Halden.
