@@ -1,6 +1,6 @@
 # 7530: A later step's piece overtakes the last piece of an earlier step
 
-State: open. Harm: slow. Found by the reviewer of changed tests, a model. It came with the fix of [7230](7230-grants-starve-a-worker-whose-path-has-anothers-queue.md).
+State: open. Harm: slow. Found by the reviewer of changed tests, a model. It came with the fix of [7230](7230-grants-starve-behind-anothers-queue.md).
 
 ## How it showed
 
