@@ -337,8 +337,8 @@ def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_
             check("pod", [9], [last.value])
 
 
-@pytest.mark.parametrize("is_edited", [False, True])
-def test_a_submit_resumes_while_the_restored_recipe_of_its_name_is_starting(is_edited, tmp_path, monkeypatch):
+@pytest.mark.parametrize("submit", ["the same", "an edit that is ready first", "an edit that is ready later"])
+def test_a_submit_resumes_while_the_restored_recipe_of_its_name_is_starting(submit, tmp_path, monkeypatch):
     (gate := tmp_path / "gate").touch()
     with tailrace.LocalCluster(workers=1) as cluster, Simulation(cluster.address, (2, 1)) as simulation:
         with tailrace.Client(cluster.address) as client:
@@ -351,14 +351,25 @@ def test_a_submit_resumes_while_the_restored_recipe_of_its_name_is_starting(is_e
         cluster.restart_scheduler()
         cluster.add_worker()
         eventually(gate.with_suffix(".waiting").exists)
-        # A submit calls this once the scheduler has taken it, so the gate opens only then.
-        wait_for_start = RecipeJob.wait_for_start
-        monkeypatch.setattr(RecipeJob, "wait_for_start", lambda job: gate.touch() or wait_for_start(job))
+        is_edited, is_later = submit != "the same", submit.endswith("later")
+        own_gate, wait_for_start = tmp_path / "edit" if is_edited else gate, RecipeJob.wait_for_start
+
+        def open_gates(job):
+            """A submit calls this once the scheduler has taken it."""
+            if is_later:
+                gate.touch()
+                eventually(lambda: any(listed.state == "running" for listed in client.status().jobs))
+            own_gate.touch()
+            wait_for_start(job)
+
+        monkeypatch.setattr(RecipeJob, "wait_for_start", open_gates)
         with tailrace.Client(cluster.address) as client:
-            job = client.submit(recipe_behind(gate, 3.0 + is_edited), "edge", resume=tmp_path / "states")
+            job = client.submit(recipe_behind(own_gate, 3.0 + is_edited), "edge", resume=tmp_path / "states")
             job.latest()
+            gate.touch()
             assert (job.id != first.id) == is_edited
-            assert notes(client, "edge")["pod"] == "goes on from its state after step 6"
+            origin = "the job that it replaces" if is_later else "its state after step 6"
+            assert notes(client, "edge")["pod"] == f"goes on from {origin}"
             simulation.put_until(10)
             for name in STATEFUL:
                 last = next(result for result in job.results(name, timeout=20) if result.step == 9)
