@@ -1,10 +1,10 @@
 # The figures of 0.8.0
 
-A helper, a model, ran these on two 32-core AMD EPYC virtual machines that ran nothing else, with AVX2 and 512 kB of L2 for each core. No run is left out, and no answer was wrong.
+Two helpers, both models, ran these on several 32-core AMD EPYC virtual machines that ran nothing else. The first two had AVX2 and 512 kB of L2 for each core. No run is left out, and no answer of Tailrace's was wrong.
 "Waited" is the seconds that all cores together waited for their host during a run. Times are in ms, unless a row says otherwise.
-[The runs in turn with 0.7.0](figures-of-the-engine.md) have their own entry.
+[Earlier runs in turn with 0.7.0](figures-of-the-engine.md) have their own entry.
 
-The first machine ran `8e2ccdb5`, after one write to 90 GiB of its memory. It gave all figures but those of the last section.
+The first machine ran `8e2ccdb5`, after one write to 90 GiB of its memory. It gave the next three sections. [The final figures](#the-final-figures) come last.
 
 ## Beside SST and the first version
 
@@ -94,3 +94,97 @@ Each run had nine faults. These are the latest alerts in seconds, while a fault 
 | The scheduler's machine is paused | 0.68, 0.25 | 0.31, 0.11 | 0.31, 0.19 |
 
 In all, 1,619 of 1,620 alerts came within a second. The miss, and every stall over the bound of 200 ms, fell in the run whose host withheld a tenth of the cores' time.
+
+## The final figures
+
+Each of these parts had a fresh machine. All libraries' bytecode was compiled, except beside SST. The source was frozen at `fbf1cfde`.
+
+### In turn with 0.7.0
+
+0.7.0 is `ba52b9fb`. 16 GiB of the machine's memory were written to first. Each run was S, L and the target, with [the published options](../docs/performance.md#method), and the columns are in the order of the runs.
+A cell with two times has the median and the worst. S and L skipped no step, and the target's alert skipped none.
+
+| | 0.7.0 | `fbf1cfde` | 0.7.0 | `fbf1cfde` | 0.7.0 | `fbf1cfde` |
+|---|---|---|---|---|---|---|
+| Waited | 2.5 | 1.4 | 3.8 | 1.2 | 0.8 | 1.4 |
+| S: the first step's stall | 8.4 | 7.7 | 8.8 | 7.2 | 9.3 | 9.8 |
+| S: stall | 0.63, 4.7 | 0.45, 0.84 | 0.74, 2.9 | 0.53, 2.3 | 0.57, 1.3 | 0.49, 1.1 |
+| S: bare copy | 0.66 | 0.70 | 0.71 | 0.64 | 0.58 | 0.62 |
+| S: background CPU | 2.14 | 0.41 | 2.28 | 0.44 | 2.17 | 0.42 |
+| S: alert | 7.6, 20 | 7.3, 11 | 8.2, 12 | 9.0, 11 | 8.2, 28 | 6.9, 11 |
+| S: last result | 36, 44 | 29, 33 | 39, 45 | 32, 37 | 36, 46 | 29, 33 |
+| S: GB/s a core | 0.35 | 0.49 | 0.33 | 0.47 | 0.34 | 0.49 |
+| L: stall | 38, 42 | 32, 38 | 34, 39 | **36**, 41 | 35, 40 | **39**, 42 |
+| L: bare copy | 60 | 51 | 54 | 58 | 53 | 62 |
+| L: background CPU | 21 | 14 | 20 | 15 | 20 | 15 |
+| L: alert | 7.3, 10 | 6.3, 6.5 | 6.9, 8.9 | 6.6, 8.4 | 7.1, 7.2 | 6.2, 6.8 |
+| L: last result | 396, 445 | 319, 343 | 400, 469 | 310, 349 | 378, 437 | 287, 307 |
+| L: GB/s a core | 1.11 | 1.33 | 1.14 | 1.37 | 1.20 | 1.44 |
+| Target: the lower jobs' steps of 20 | 17 | 20 | 17 | 20 | 19 | 20 |
+| Target: stall | 77, 118 | 34, 46 | 73, 129 | 34, 48 | 75, 119 | 38, 51 |
+| Target: alert | 200, 752 | 9.9, 29 | 225, 406 | 9.4, 20 | 227, 364 | 9.2, 34 |
+| Target: last result | 2,955, 3,671 | 725, 1,078 | 2,615, 3,366 | 701, 1,024 | 2,257, 2,792 | 720, 1,027 |
+| Target: the workers' CPU seconds | 18.2 (a first run) | 10.4 | 16.9 | 10.2 | 15.4 | 10.4 |
+| Of those, the stores' | 10.2 | 5.8 | 9.0 | 5.6 | 8.2 | 5.7 |
+| Target: the ranks' CPU seconds | 4.7 | 3.7 | 4.6 | 3.7 | 4.3 | 3.7 |
+| Target: the workers' memory in GB | 54 | 45 | 53 | 45 | 53 | 45 |
+
+L's stall was higher than 0.7.0's in two of three pairs. In all six runs it was 62 to 66% of that run's bare copy, so the likely cause is how fast the memory was just then.
+The machine's first run of the target was 0.7.0's, so `fbf1cfde` had none. [First runs elsewhere](where-a-workers-time-goes.md) took 11.4 and 11.7 CPU seconds.
+
+[At `c34fb2cc`](figures-of-the-engine.md) the target's alert took 49, its stall 65, its last result 532 and its workers 9.7 CPU seconds. So the first two are now better, and the other two worse.
+Since then a rank sends its elements only once its alerts have committed the step. But 0.7.0 also took 16% more CPU time on this machine than on that one, and these runs cannot tell the two causes apart.
+
+### In turn with SST and the first version
+
+The options are [those above](#beside-sst-and-the-first-version). Each cell has the three runs in order. The cores waited for at most 1.3 s in a run.
+
+| | Stall | Worst stall | Alert | Last result | GB/s a core | Background CPU |
+|---|---|---|---|---|---|---|
+| S, `fbf1cfde` | 0.48, 0.49, 0.46 | 0.86, 1.1, 0.85 | 7.2, 7.4, 7.4 | 32, 29, 32 | 0.42, 0.41, 0.42 | 0.50, 0.50, 0.51 |
+| S, SST | failed, 1.1, failed | 2.7 | | 19 | | |
+| S, first version | 15, 15, 14 | 18, 19, 17 | 6.3, 4.6, 5.0 | 13, 12, 13 | 0.40, 0.41, 0.41 | |
+| L, `fbf1cfde` | 31, 31, 30 | 33, 39, 38 | 6.6, 6.5, 6.2 | 279, 365, 286 | 1.39, 1.31, 1.39 | 14, 14, 14 |
+| L, SST | 108, 103, 112 | 116, 108, 115 | | 948, 834, 1,026 | | |
+| L, first version | 70, 65, 64 | 180, 180, 180 | 255, 248, 243 | 434, 435, 411 | 1.00, 1.02, 1.05 | |
+
+In the two failed runs, SST's driver reported that no step was published. Its logs were not kept, so the fault may be the driver's as well as SST's.
+
+### A scan
+
+This is one run of `benchmarks.scan --members 256 --steps 10` at `9a50803b`, with 64 members at a time, after the first run of the next part. The cores waited for 4 s. All 2,560 results were right, and no step was skipped.
+[The earlier run](pool.md) had 1,000 members of 30 steps and probably no bytecode for its libraries, so the difference is not all Tailrace's gain.
+
+| | Now | Earlier | Goal |
+|---|---|---|---|
+| Seconds from launch to the first `accepted`, alone | 1.14 | 1.57 | 2 |
+| The same beside others: median, 99th percentile | **3.3, 6.0** | 2.5, 5.2 | Missed |
+| The same when 64 start at once | 5.9 | 8.1 | Missed |
+| An idle member's cores | **0.062** | 0.079 | 0.05 |
+| An idle member's MB | 124 | 123 | 150 |
+| A member's CPU seconds in the pool, and in its simulation | 2.0, 1.6 | 4.2, 2.15 | |
+
+The scan took 50 s, and its table 6.9 s. Shorter members start more often, which may be why the first step beside others is slower. The pool's own memory grew from 208 to 250 MB.
+
+### Faults with all ten jobs
+
+The command is [that above](#faults-under-load), with the default of 40 GB a worker. `9a50803b` differs from the frozen source by 24 lines in three files.
+
+| | `9a50803b`, 11 minutes, seed 812 |
+|---|---|
+| Waited | 117 |
+| Faults | 11 |
+| The share of the cores that was busy | 0.51 |
+| Alerts within a second | 660 of 660 |
+| The alert: median, 99th percentile, worst | 9.8, 353, 605 |
+| Steps that the alert skipped, and that the lower jobs did | 0, 31 |
+| Stall: median, 99th percentile, worst | 30, 47, 58 |
+| Answers checked | 6,650 |
+| The latest alert in seconds, before the first fault | 0.02 |
+| While a worker is killed, and after | 0.37, 0.50 |
+| A worker is paused | 0.03, 0.03 |
+| A machine is killed | 0.06, 0.24 |
+| A machine is paused | 0.60, 0.31 |
+| The scheduler is killed | 0.03, 0.05 |
+| The scheduler is paused | 0.02, 0.06 |
+| The scheduler's machine is paused | 0.47, 0.42 |
