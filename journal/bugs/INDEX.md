@@ -43,7 +43,7 @@ This page is generated. [The README](README.md) explains it.
 | [7530](7530-a-later-piece-overtakes-an-earlier-step.md) | A later step's piece overtakes the last piece of an earlier step | slow | open |
 | [7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md) | A worker that alone is busy loses its work although it keeps up | slow | open |
 
-## Limits: 11
+## Limits: 12
 
 | Number | Bug | Harm | State |
 |---|---|---|---|
@@ -58,6 +58,7 @@ This page is generated. [The README](README.md) explains it.
 | [5501](5501-later-file-loses-its-valid-range.md) | Missing values are data in a crop of several files, or in a group | wrong | a limit that the manual states |
 | [5624](5624-transposed-file-loses-its-valid-range.md) | Missing values are data once a file that was opened with Dask is transposed | wrong | a limit that the manual states |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong | no fix possible |
+| [7540](7540-paused-workers-are-given-up-for-a-new-cluster.md) | Paused workers' states are given up for a new cluster | loss | a limit |
 
 ## Fixed: 1213
 
