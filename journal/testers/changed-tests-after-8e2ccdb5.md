@@ -39,3 +39,12 @@ The new expected failures of 7320 and 7411 compare times and are not strict, so 
 
 Reading found no wrong answer or loss. Renamings outside the worker, the scheduler, the bridge, the network and the analyses were read without their context, and a few hunks of `jobs/registry.py` were not read.
 A submitted job's `latest()` has lost the `timeout` that it had in 0.7.0. Neither that release's manual nor its examples call the method.
+
+## From ea56b25a to cb0e0705
+
+The tester of [the promises](promises-0.8.md), a model, read the lead's two changes, and ran their four cases once on cb0e0705. They passed. It did not run the old forms.
+
+| Test | Verdict |
+|---|---|
+| A cancel during a failover keeps the results | As strict. `Pipelines.commit` now returns whether it has news, and the caller joins that with an or, which None cannot take. The stub still commits nothing, and the assertions are unchanged. |
+| A submit resumes while the restored recipe of its name is starting | Stricter. The edit and the restored recipe shared one gate, so either could be ready first. Each order is now forced, with its own exact note. In both, every state's value must still equal that of an unbroken run. |
