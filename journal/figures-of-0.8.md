@@ -97,7 +97,7 @@ In all, 1,619 of 1,620 alerts came within a second. The miss, and every stall ov
 
 ## The final figures
 
-Each of these parts had a fresh machine. All libraries' bytecode was compiled, except beside SST. The source was frozen at `fbf1cfde`.
+These took four fresh machines. All libraries' bytecode was compiled, except beside SST. The source was frozen at `fbf1cfde`.
 
 ### In turn with 0.7.0
 
@@ -152,7 +152,7 @@ In the two failed runs, SST's driver reported that no step was published. Its lo
 
 ### A scan
 
-This is one run of `benchmarks.scan --members 256 --steps 10` at `9a50803b`, with 64 members at a time, after the first run of the next part. The cores waited for 4 s. All 2,560 results were right, and no step was skipped.
+This is one run of `benchmarks.scan --members 256 --steps 10` at `9a50803b`, with 64 members at a time, after the run of 11 minutes below. The cores waited for 4 s. All 2,560 results were right, and no step was skipped.
 [The earlier run](pool.md) had 1,000 members of 30 steps and probably no bytecode for its libraries, so the difference is not all Tailrace's gain.
 
 | | Now | Earlier | Goal |
@@ -188,3 +188,29 @@ The command is [that above](#faults-under-load), with the default of 40 GB a wor
 | The scheduler is killed | 0.03, 0.05 |
 | The scheduler is paused | 0.02, 0.06 |
 | The scheduler's machine is paused | 0.47, 0.42 |
+
+Two more runs are of `fbf1cfde`, on one machine. The first had `--minutes 10 --every 600 --faults worker-killed`, which kills one worker after 150 s and starts it again 10 s later. The second had random faults for the four minutes that were left.
+
+| | One crash, seed 811 | Random faults, seed 813 |
+|---|---|---|
+| Waited | 117 | 3 |
+| Faults | 1 | 4 |
+| The share of the cores that was busy | 0.55 | 0.51 |
+| Alerts within a second | 600 of 600 | 240 of 240 |
+| The alert: median, 99th percentile, worst | 13, 47, 829 | 12, 224, 397 |
+| Steps that the alert skipped, and that the lower jobs did | 0, **14** | 0, 10 |
+| Stall: median, 99th percentile, worst | 30, 46, 55 | 28, 56, 100 |
+| Answers checked | 6,050 | 2,450 |
+| The latest alert in seconds, before the first fault | 0.04 | 0.02 |
+| While a worker is killed, and after | 0.09, 0.83 | |
+| A machine is killed | | 0.03, 0.26 |
+| A machine is paused | | 0.40, 0.10 |
+| The scheduler is paused | | 0.02, 0.16 |
+| The scheduler's machine is paused | | 0.27, 0.07 |
+
+The benchmark does not say when the 14 steps were skipped, so they may be due to the crash, the worker's return or the busy host.
+With the runs of nine jobs, 3,119 of 3,120 alerts came within a second in 52 minutes. 42 of those minutes had random faults, and no run cut a link.
+
+### With `buffer`
+
+One run of L with `--buffer` followed on that machine. The stall was 0.24, and at worst 0.25. Filling the buffer took 49, the alert 216 and the last result 307. A rank's background threads took 13.
