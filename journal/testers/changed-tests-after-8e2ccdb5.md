@@ -48,3 +48,11 @@ The tester of [the promises](promises-0.8.md), a model, read the lead's two chan
 |---|---|
 | A cancel during a failover keeps the results | As strict. `Pipelines.commit` now returns whether it has news, and the caller joins that with an or, which None cannot take. The stub still commits nothing, and the assertions are unchanged. |
 | A submit resumes while the restored recipe of its name is starting | Stricter. The edit and the restored recipe shared one gate, so either could be ready first. Each order is now forced, with its own exact note. In both, every state's value must still equal that of an unbroken run. |
+
+## The judge of the combined check
+
+A further reviewer, a model, read the changes up to `4ea7817f`. No check that existed at `5fd7e69a` is looser, and the campaign test now forces both of its orders.
+
+The new `mixed.combined` excuses three things. Two follow the guarantees, though the first covers all steps since the last save, which is more than it needs.
+**The third is too wide, and was not narrowed.** On a new cluster it excuses all steps between the alert's first and the lower job's first, without a bound, for both jobs, and also after SIGTERM.
+So it could hide a lost step there, though no wrong value. The tester had seen a gap of one step. The manual did not say that a lower recipe can begin later than a higher one, and now does.

@@ -81,3 +81,9 @@ That includes those that need other Pythons. No control was run.
 ## A wrong guess
 
 Three of the generator's tests failed after our change to its judge, and we blamed the load. The same seed on the unchanged source showed the real cause: our new field made a put's text grow exponentially.
+
+## On the released source
+
+The lead repeated the stored data of all six old commits on `cb0e0705`, and they opened and resumed with right values.
+Of the 414 old cases, with the mended copies, 400 pass. The other 14 are those above: 115, 116, 130, 131, 213, 219, 510, 512, 515, 521, 4208, 4414, 4521 and 4531. Of those, 510 is the regression [7411](../bugs/7411-a-sum-of-a-transposed-view-overruns-put.md).
+The checkout was deleted by mistake near the end of that run, so the last 48 cases had no verdict, and were run again in a new one.
