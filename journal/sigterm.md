@@ -25,8 +25,18 @@ The recorder must know whether the workers have had the signal too, while the sc
 A tester then found three gaps, and the rule now has these parts too. A recorder saves while all workers retire, even without a signal of its own ([6401](bugs/6401-recorder-outside-the-allocation-saves-nothing.md)).
 A capture that can get no further step is saved as it is ([6402](bugs/6402-growing-capture-is-lost-at-the-time-limit.md)). Checkpoints after the goals have settled cause no save ([6400](bugs/6400-sigterm-never-ends-a-busy-recorder.md)).
 
+## The recorder no longer guesses
+
+The first rule let the recorder leave if the root worker had not had the signal. A signal that came two seconds early looked just like one to the recorder alone, and 19 accepted steps were lost ([8002](bugs/8002-early-signal-to-the-recorder.md)).
+Now it saves continuously from its signal on, and leaves only while no run is open or all workers retire. The root's flag is no longer read.
+
+| Option that lost | Why |
+|---|---|
+| Wait some seconds for the workers' signal. | Any margin is too short for some site. |
+| Stay even while no run is open. | An idle recorder could then never be ended by SIGTERM. And idle workers leave at once, so it would have nobody to learn the end from. |
+
 ## What remains
 
-- If the recorder's signal comes so much earlier than the root worker's that it has saved the states of that moment, it exits. One second was enough for that. That looks just like a signal to the recorder alone.
+- A run that begins after a signalled recorder has left has no recorder, as after Ctrl-C.
 - A kill that comes before the open steps are done loses those from the state. The next run names the gap.
 - Retiring all workers before a new one has joined used to skip nothing. No loss comes before no skips.

@@ -44,6 +44,10 @@ logger = logging.getLogger("tailrace")
 
 LONGEST_RETRY_S = 60.0
 """A save that failed is tried again after a pause, which doubles up to this long."""
+STAYS = (
+    "After SIGTERM, the recorder saves every step until the run ends or all workers retire. "
+    "Ctrl-C (SIGINT) ends it at once."
+)
 STALLED_POLLS = 50
 """After so many polls without a result, an analysis no longer holds up the same analysis of a later job.
 
@@ -196,12 +200,16 @@ class Keeper:
                 self._confirmer.follow(self._campaign, recipes, self._newly_written())
                 is_ending, error = self._outcome()
                 occasion = self._occasion() if is_ending else self._occasion_until_settled()
+                if is_ending or self._termination.is_urgent:
+                    self._saver.hurry()
                 self._saver.advance(occasion, partial(self._save, occasion))
                 self._announce()
             if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                 return error
             if self._has_met_last_goals(occasion):
                 raise KeyboardInterrupt
+            if self._termination.is_held_by_run:
+                self._say(STAYS, logging.INFO)
             time.sleep(POLL_S)
 
     def _occasion_until_settled(self) -> _Occasion:
@@ -217,9 +225,7 @@ class Keeper:
         """Whether it has had SIGTERM, and the last results, states and captures are on disk."""
         goals = self._termination
         is_recorded = all(
-            follower.is_done
-            or follower.is_stalled
-            or follower.reading.next_step > goals.last_results.get(follower.pipeline.id, -1)
+            follower.is_done or follower.reading.next_step > goals.last_results.get(follower.pipeline.id, -1)
             for follower in self._followers
         )
         if not (goals.is_settled and is_recorded and self._is_noted()):
@@ -584,6 +590,11 @@ class _Saver:
         if occasion != self._saved and time.monotonic() >= self._retry_at:
             self._begun, self.task = occasion, _Background(save)
 
+    def hurry(self) -> None:
+        """Cuts the pause after a failed save down to the shortest."""
+        self._pause_s = storage.RETRY_S
+        self._retry_at = min(self._retry_at, time.monotonic() + storage.RETRY_S)
+
     def has_saved(self, occasion: _Occasion) -> bool:
         if self.task is None:
             return self._saved == occasion
@@ -597,10 +608,6 @@ class _Saver:
         if error and (isinstance(error, saving.DiskError) or storage.is_passing_fault(error)):
             error = self._give_up_at = None
         self._give_up_at = self._give_up_at or time.monotonic() + LONGEST_RETRY_S
-        self._pause_s, self._retry_at = (
-            storage.RETRY_S,
-            min(self._retry_at, time.monotonic() + storage.RETRY_S),
-        )
         if self.task is None and error and time.monotonic() >= self._give_up_at:
             raise error
         return False

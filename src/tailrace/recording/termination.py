@@ -1,10 +1,10 @@
 """What a recorder does about SIGTERM, which is a batch system's warning that a kill will follow.
 
-While all workers retire, the cluster offers no further step. The recorder then saves whenever a state has
-moved on, since nobody knows when the kill will come. It does so even if it has had no signal itself.
+Nobody knows when the kill will come, so from the signal on the recorder saves whenever a state has moved.
+It does the same while all workers retire, even if it has had no signal itself.
 
-A recorder that has had the signal ends once it has written what is committed. If the workers have had it
-too, it also waits for the steps that are still open.
+A recorder that has had the signal leaves once no further step can be accepted, and all accepted ones are on
+disk. No further step can be accepted while no run is open, or while all workers retire.
 """
 
 import signal
@@ -17,8 +17,12 @@ from tailrace.protocol.control.placement import Pipeline
 
 class Termination:
     def __init__(self) -> None:
+        self.is_urgent = False
+        """Whether a kill may come at any moment."""
+        self.is_held_by_run = False
+        """Whether the signal has come, but the cluster may still accept steps."""
         self.is_settled = False
-        """Whether the signal has come, and the three goals below are all that is left to write."""
+        """Whether the recorder may leave once it has written the three goals below."""
         self.last_results: dict[int, int] = {}
         """By pipeline: the step of the last result that is to be recorded."""
         self.last_captures: dict[int, int] = {}
@@ -27,7 +31,7 @@ class Termination:
         """The pipelines and versions of the states that are to be saved."""
         self.drained: set[int] = set()
         """The pipelines that will get no further step before the kill. It is empty until the signal."""
-        self._is_requested = self._was_requested_before_look = self._was_root_leaving = False
+        self._is_requested = self._was_requested_before_look = False
 
     @contextmanager
     def on_sigterm(self) -> Iterator[None]:
@@ -47,27 +51,21 @@ class Termination:
         self._was_requested_before_look = self._is_requested
 
     def follow(self, pipelines: Iterable[Pipeline], progress: RunProgress) -> None:
-        """The root worker knows of its own signal at once, and the run state only once a scheduler does.
-
-        Settled goals move again only if the workers' signal comes late, since skipped steps never end.
-        """
-        is_requested, is_retiring = self._was_requested_before_look, progress.is_retiring
-        has_news = progress.is_root_leaving != self._was_root_leaving
-        if not (is_requested or is_retiring) or (self.is_settled and not has_news):
+        """Moves the goals. Settled ones stand, since the rows of skipped steps never end."""
+        is_requested = self._was_requested_before_look
+        self.is_held_by_run = is_requested and progress.may_offer_steps
+        is_closing = is_requested and not progress.may_offer_steps
+        headways = [(pipeline, progress.of(pipeline)) for pipeline in pipelines]
+        self.drained = {own.id for own, headway in headways if is_closing and not headway.has_open_steps}
+        was_settled, self.is_settled = self.is_settled, is_closing and len(self.drained) == len(headways)
+        self.is_urgent = is_requested or progress.is_retiring
+        if not self.is_urgent:
             return
-        self._was_root_leaving = progress.is_root_leaving
-        states, drained, has_open_steps = set(), set(), False
-        for pipeline in pipelines:
-            first, end, watermark, *_ = headway = progress.of(pipeline)
+        self.states = frozenset((own.id, way.watermark.state_version) for own, way in headways if own.past)
+        if was_settled and self.is_settled:
+            return
+        for pipeline, (first, end, watermark, *_) in headways:
             if first is not None and (committed := pipeline.steps.between(first, min(watermark.step, end))):
                 self.last_results[pipeline.id] = committed[-1]
             if watermark.capture_index and watermark.capture_index.events and not pipeline.readers:
                 self.last_captures[pipeline.id] = watermark.capture_index.events[-1].step
-            if pipeline.past:
-                states.add((pipeline.id, watermark.state_version))
-            if is_requested and is_retiring and not headway.has_open_steps:
-                drained.add(pipeline.id)
-            has_open_steps |= headway.has_open_steps
-        self.states, self.drained = frozenset(states), drained
-        is_over = not progress.is_root_leaving or (is_retiring and not has_open_steps)
-        self.is_settled = is_requested and is_over

@@ -66,41 +66,53 @@ def test_every_accepted_step_is_saved_when_the_whole_allocation_is_told_to_end(c
         assert_kept(tmp_path / "kept", accepted)
 
 
-def test_a_recorder_that_alone_is_told_to_end_saves_and_the_job_goes_on(cluster, recorder, tmp_path):
-    with bridge_at(cluster.address, 0) as bridge, tailrace.Client(cluster.address) as client:
+@pytest.mark.parametrize("ending", ["the workers retire", "the run is closed", "Ctrl-C"])
+def test_a_recorder_that_is_told_first_saves_every_step_until_no_more_can_come(
+    cluster, recorder, tmp_path, ending
+):
+    with bridge_at(cluster.address, 0) as bridge:
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        recorder.process.terminate()
         for step in range(5):
             assert bridge.wait_for_analysis(PATIENCE_S)
             put(bridge, step)
-        eventually(lambda: len(tailrace.open_results(tmp_path / "kept").get("sum", {}).get("step", ())) == 5)
-        recorder.process.terminate()
-        assert recorder.wait() == 128 + signal.SIGINT
-        assert_kept(tmp_path / "kept", list(range(5)))
-        assert bridge.wait_for_analysis(PATIENCE_S)
-        put(bridge, 5)
-        assert next(client.job("edge").results("sum", start=5, timeout=PATIENCE_S)).value == 15
+            eventually(lambda step=step: step in saved_steps(tmp_path), "the step's state")
+        recorder.line("After SIGTERM")
+        accepted = list(range(5))
+        if ending == "the workers retire":
+            accepted += retire_and_use_up_the_offers(cluster, bridge, first=5)
+        elif ending == "the run is closed":
+            bridge.close()
+        else:
+            eventually(lambda: len(tailrace.open_results(tmp_path / "kept")["sum"].step) == 5)
+            eventually(lambda: list(tmp_path.glob("kept/captures/event/*.zarr")))
+            recorder.process.send_signal(signal.SIGINT)
+        assert recorder.wait() in (0, 128 + signal.SIGINT)
+        assert_kept(tmp_path / "kept", accepted)
 
 
-def retire_and_use_up_the_offers(cluster, bridge):
+def saved_steps(folder):
+    return [state.state_version for state in files.read_history(folder / "kept/states").snapshots]
+
+
+def retire_and_use_up_the_offers(cluster, bridge, first=0):
     """Puts steps before and after the workers' signal. Returns those that were accepted."""
     receipts = []
     for _ in range(5):
         assert bridge.wait_for_analysis(PATIENCE_S)
-        receipts.append(put(bridge, len(receipts)))
+        receipts.append(put(bridge, first + len(receipts)))
     for worker in cluster.workers:
         os.kill(worker.pids[0], signal.SIGTERM)
     while receipts[-1].wait(PATIENCE_S) == "accepted":
         bridge.wait_for_analysis(0.2)
-        receipts.append(put(bridge, len(receipts)))
+        receipts.append(put(bridge, first + len(receipts)))
     return [receipt.step for receipt in receipts if receipt.wait(PATIENCE_S) == "accepted"]
 
 
 def test_a_recorder_outside_the_allocation_saves_while_all_workers_retire(cluster, recorder, tmp_path):
-    def saved_steps():
-        return [state.state_version for state in files.read_history(tmp_path / "kept/states").snapshots]
-
     with bridge_at(cluster.address, 0) as bridge:
         accepted = retire_and_use_up_the_offers(cluster, bridge)
-        eventually(lambda: accepted[-1] in saved_steps(), "the last state")
+        eventually(lambda: accepted[-1] in saved_steps(tmp_path), "the last state")
         assert recorder.process.poll() is None
 
 
@@ -119,8 +131,11 @@ def test_a_recorder_ends_although_checkpoints_come_faster_than_it_saves_them(clu
     with bridge_at(cluster.address, 0) as bridge:
         deadline, steps = time.monotonic() + PATIENCE_S, 0
         while recorder.process.poll() is None:
-            assert time.monotonic() < deadline and bridge.wait_for_analysis(PATIENCE_S)
+            assert time.monotonic() < deadline
+            bridge.wait_for_analysis(PATIENCE_S if steps < 5 else 0.01)
             bridge.put({"u": np.full(2, float(steps))}, checkpoint=True).wait(PATIENCE_S)
             if (steps := steps + 1) == 5:
                 recorder.process.terminate()
+                for worker in cluster.workers:
+                    os.kill(worker.pids[0], signal.SIGTERM)
     assert recorder.wait() == 128 + signal.SIGINT

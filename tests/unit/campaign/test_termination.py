@@ -11,27 +11,38 @@ from tailrace.recording.termination import Termination
 PIPELINE = SimpleNamespace(id=1, steps=Steps(), past=None, readers=0)
 
 
-def test_the_goals_take_up_a_late_signal_to_the_workers_and_then_chase_no_skipped_steps():
+def progress_at(step, may_offer_steps, has_open_steps, is_retiring=False):
+    headway = Headway(0, FOREVER, Watermark(step), False, has_open_steps)
+    return SimpleNamespace(may_offer_steps=may_offer_steps, is_retiring=is_retiring, of=lambda _: headway)
+
+
+def test_the_goals_move_while_a_step_can_be_accepted_and_then_chase_no_skipped_steps():
     termination = Termination()
 
-    def goal_at(step, is_leaving, has_open_steps):
-        headway = Headway(0, FOREVER, Watermark(step), False, has_open_steps)
-        progress = SimpleNamespace(is_root_leaving=is_leaving, is_retiring=is_leaving, of=lambda _: headway)
+    def goal_at(step, is_retiring, has_open_steps):
         termination.begin_look()
-        termination.follow([PIPELINE], progress)
+        termination.follow([PIPELINE], progress_at(step, not is_retiring, has_open_steps, is_retiring))
         return termination.is_settled, termination.last_results[PIPELINE.id]
 
     with termination.on_sigterm():
         signal.raise_signal(signal.SIGTERM)
-    assert goal_at(5, False, True) == goal_at(6, False, True) == (True, 4)
+    assert goal_at(5, False, False) == (False, 4)
     assert goal_at(7, True, True) == (False, 6)
     assert goal_at(9, True, False) == goal_at(20, True, False) == (True, 8)
+    assert goal_at(30, False, False) == (False, 29), "a new worker has joined"
 
 
 def test_a_look_that_began_before_the_signal_sets_no_goals():
-    termination, before_the_run = Termination(), SimpleNamespace(is_root_leaving=False, is_retiring=False)
+    termination = Termination()
     termination.begin_look()
     with termination.on_sigterm():
         signal.raise_signal(signal.SIGTERM)
-    termination.follow([], before_the_run)
+    termination.follow([], progress_at(0, may_offer_steps=False, has_open_steps=False))
     assert not termination.is_settled
+
+
+def test_saves_are_urgent_while_all_workers_retire_even_without_a_signal():
+    termination = Termination()
+    for is_retiring in (False, True, False):
+        termination.follow([PIPELINE], progress_at(5, not is_retiring, False, is_retiring))
+        assert termination.is_urgent == is_retiring and not termination.is_settled

@@ -39,8 +39,6 @@ class RunProgress:
         """The present run or leg."""
         self.checkpoint: int | None = None
         """The run's latest checkpoint that every followed state has passed."""
-        self.is_root_leaving = False
-        """Whether the root worker has been told to retire."""
         self._run_state = RunState()
         self._awaited: set[int] = set()
         """The run's later checkpoints."""
@@ -51,7 +49,6 @@ class RunProgress:
         """Takes the root's answer to a probe, if it gave one. `programs` are those of the followed jobs."""
         if placement.run != self.run:
             self.run, self._run_state, self.checkpoint, self._awaited = placement.run, RunState(), None, set()
-        self.is_root_leaving = root.is_leaving if root else self.is_root_leaving
         if root and root.run_state and root.version == placement.version:
             self._run_state = root.run_state
             present = (program for program in programs if program.run.is_same_run(self.run))
@@ -68,6 +65,11 @@ class RunProgress:
     def is_retiring(self) -> bool:
         """Whether the cluster offers no further step, since all its workers are leaving."""
         return self._run_state.is_retiring
+
+    @property
+    def may_offer_steps(self) -> bool:
+        """Whether a run is open, and the cluster has a worker that stays."""
+        return bool(self.run) and self._run_state.is_open and not self.is_retiring
 
     def has_ended(self, run: Leg) -> bool:
         """It answers for the whole run that a leg belongs to."""
