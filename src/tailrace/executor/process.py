@@ -87,7 +87,8 @@ class MemoryLimit:
         self._base_bytes: int = psutil.Process().memory_info().data + TASK_STACK_BYTES + UNTOUCHED_BYTES
         self._site_bytes, self._hard_bytes = resource.getrlimit(resource.RLIMIT_DATA)
         self._mapped_bytes = 0
-        self._has_sufficed = False
+        self.has_sufficed = False
+        """Whether the process has got through a step, which may have left it fuller than a new one."""
         self.peaks = Peaks()
 
     def calls_for_a_new_process(self) -> bool:
@@ -96,10 +97,10 @@ class MemoryLimit:
         A process that is far from full, and has yet to get through a step, is no worse than a new one.
         """
         if not failures.shortage.is_set():
-            self._has_sufficed = True
+            self.has_sufficed = True
             return False
         failures.shortage.clear()
-        if self._has_sufficed:
+        if self.has_sufficed:
             return True
         with suppress(OSError):  # It may have no file left to find that out with.
             taken_bytes: int = psutil.Process().memory_info().data - self._base_bytes
@@ -385,8 +386,8 @@ class _TaskLoop:
             self._outputs += [*self._seats.announce(pipeline.seat), *outputs]
 
     def _send(self) -> None:
-        """An engine that has run out of something ends before any step fails, which alone might not."""
-        if self._is_engine and failures.shortage.is_set():
+        """A step fails for a shortage only in a new process of its own. Any other ends, and it runs again."""
+        if failures.shortage.is_set() and (self._is_engine or self._limit.has_sufficed):
             self._make_way()
         if self._outputs:
             outputs, self._outputs = self._outputs, []

@@ -111,6 +111,22 @@ def test_a_process_that_a_leak_has_filled_is_replaced(cluster, leak):
     assert [result.status for result in results_of(cluster, leaks_once)] == ["ok", "failed", "ok"]
 
 
+@pytest.mark.parametrize(
+    "leak",
+    [lambda: np.empty(150 << 20, np.uint8), lambda: [open(os.devnull) for _ in range(100)]],  # noqa: SIM115
+    ids=["memory", "files"],
+)
+def test_no_step_fails_for_what_earlier_steps_have_left_in_the_process(cluster, leak):
+    def leaks(step):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
+        vars(builtins).setdefault("kept", []).append(leak())
+        return os.getpid()
+
+    results = results_of(cluster, leaks, steps=8)
+    assert [result.status for result in results] == ["ok"] * 8
+    assert len(set(values(results))) > 1, "no process has run out"
+
+
 def test_the_memory_of_children_counts(cluster):
     def spreads(step):
         for _ in range(5 * (step == 1)):
