@@ -249,7 +249,7 @@ class _StoreShell(Shell[Store]):
     @property
     def _unmeasured_bytes(self) -> int:
         """What a stand-in takes, and the pages that executors have copied."""
-        stand_in_bytes = memory.STAND_IN_BYTES * self.machine.stand_in.is_able
+        stand_in_bytes = memory.STAND_IN_BYTES * self.machine.stand_in.is_running
         return stand_in_bytes + len(self._executors) * memory.EXECUTOR_COPIED_BYTES
 
     @property

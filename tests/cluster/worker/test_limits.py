@@ -2,6 +2,7 @@
 
 import os
 import resource
+import signal
 import subprocess
 import sys
 
@@ -10,7 +11,9 @@ import pytest
 
 import tailrace
 from tailrace.net.activity import Activity
+from tailrace.protocol.control.memory import BASE_BYTES, STAND_IN_BYTES
 from tailrace.worker.execution import descendants
+from tests.cluster.commands import stand_ins
 from tests.cluster.worker.test_ordinary_process import results_of
 
 MAPS_A_FILE = """import mmap, sys
@@ -76,3 +79,18 @@ def test_a_process_that_has_leaked_nothing_is_kept():
     with tailrace.LocalCluster(workers=1, memory_limit="500MB") as cluster:
         reasons = {result.reason for result in results_of(cluster, too_large)}
     assert len(reasons) == 1 and "in process" in reasons.pop()
+
+
+def test_a_stand_in_that_cannot_lead_yet_counts_for_its_workers_memory():
+    """Otherwise spare buffers take its room, and the worker passes its limit at the next peak."""
+    with (
+        tailrace.LocalCluster(workers=1, memory_limit="500MB") as cluster,
+        tailrace.Client(cluster.address) as client,
+    ):
+        (pid,) = stand_ins(cluster)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            (worker,) = client.status().workers
+        finally:
+            os.kill(pid, signal.SIGCONT)
+    assert worker.memory_bytes >= BASE_BYTES + STAND_IN_BYTES

@@ -39,10 +39,15 @@ class StandInLink:
         return "" if is_silent or self._has_ended else self.leading.leader
 
     @property
+    def is_running(self) -> bool:
+        """Whether the stand-in has a process, which takes memory whether or not it could lead."""
+        return self._link is not None
+
+    @property
     def is_able(self) -> bool:
         """Whether a stand-in runs, and has lately said that it can write the leadership log."""
         is_recent = self._machine.ticks - self._able_at < TIMEOUTS.failover
-        return self._link is not None and self._link == self._able_link and is_recent
+        return self.is_running and self._link == self._able_link and is_recent
 
     def hear_beat(self, link: Link, beat: CouldLead) -> None:
         if link == self._link and beat.epoch >= self._logged_epoch:
