@@ -68,7 +68,8 @@ def spectrum(
     used, uneven, time_step = (tally[:, number] for number in range(3))
     cycles = (np.fft.rfftfreq if is_real else np.fft.fftfreq)(length)
     # A real series has no negative frequencies of its own, so those that have a mirror image count twice.
-    weights = np.where(is_real & (cycles > 0) & (cycles < 0.5), 2, 1) / (_hann(length) ** 2).sum()
+    bins = np.arange(len(cycles))
+    weights = np.where(is_real & (bins > 0) & (2 * bins < length), 2, 1) / (_hann(length) ** 2).sum()
     along_frequency = (slice(None), *[None] * (labelled.ndim - 1))
     scale = time_step / np.where(used > 0, used, np.nan)
     power = sums[0] if y is None else sums[0] * sums[1]

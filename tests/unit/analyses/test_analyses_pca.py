@@ -84,6 +84,48 @@ def test_types_and_physical_units(axes, convert):
     assert_batch(sim.values(incremental_pca(sim["phi"], 3, axes))[-1], phi, axes, 1e-5)
 
 
+def faded_variances(rows, samples_a_step, forget):
+    weights = np.repeat(forget ** np.arange(len(rows) // samples_a_step)[::-1], samples_a_step)
+    centred = (rows - np.average(rows, 0, weights)) * np.sqrt(weights)[:, None]
+    return np.linalg.svd(centred, compute_uv=False) ** 2 / (weights.sum() - weights @ weights / weights.sum())
+
+
+@pytest.mark.parametrize("forget", [1, 0.5])
+@pytest.mark.parametrize("amplitude", [1, 1e19, 1e-100])
+@pytest.mark.parametrize("drift", [0, 0.3])
+def test_a_mode_whose_tails_underflow_has_the_batchs_variances(drift, amplitude, forget):
+    step, radius, angle = np.ogrid[:8, :256, :48]
+    x, phase = (radius - 30 - drift * step) / 5, angle * np.pi / 8 - 0.3 * step
+    phi = amplitude * np.exp(0.05 * step - x**2) * (np.cos(phase) + 0.3 * x * np.sin(phase))
+    sim = Simulation({"phi": phi}, (1, 2))
+    for count, value in enumerate(sim.values(incremental_pca(sim["phi"], 8, 1, forget=forget)), 1):
+        right = faded_variances(as_rows(phi[:count], (1,)), 48, forget)[:8]
+        np.testing.assert_allclose(value.explained_variance, right, 0, 1e-12 * right[0])
+        assert value.explained_variance_ratio.sum() <= 1 + 1e-12
+
+
+@pytest.mark.parametrize("imaginary", [0, 1j])
+def test_many_small_features_keep_their_directions_beside_a_huge_one_and_a_tail(imaginary):
+    rng = np.random.default_rng(0)
+    small = (rng.normal(size=(200, 40)) + imaginary * rng.normal(size=(200, 40))) @ rng.normal(size=(40, 40))
+    huge, tail = rng.normal(size=(200, 1)), small[:, :1] * np.exp(-(np.linspace(6, 27, 60) ** 2))
+    sim = Simulation({"phi": np.hstack([small, 1e19 * huge, tail]).reshape(2, 100, -1)}, (2, 1))
+    value = sim.values(incremental_pca(sim["phi"], 6, 2))[-1]
+    explained = np.linalg.qr(np.hstack([huge, np.ones_like(huge)])).Q
+    _, singular, modes = np.linalg.svd(small - explained @ (explained.T @ small), full_matrices=False)
+    np.testing.assert_allclose(value.explained_variance[1:], singular[:5] ** 2 / 199, 1e-10)
+    np.testing.assert_allclose(abs(np.vecdot(value.components[1:, :40], modes[:5])), 1, 1e-10)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_a_field_that_fades_by_more_than_its_digits_within_a_batch_is_followed(dtype):
+    phi = (1e30 * np.exp(-3.0 * np.arange(30))[:, None, None] * field(30, modes=3)).astype(dtype)
+    sim = Simulation({"phi": phi})
+    value = sim.values(incremental_pca(sim["phi"], 2, forget=0.01))[-1]
+    right = faded_variances(as_rows(phi, None), 1, 0.01)
+    np.testing.assert_allclose(value.explained_variance, right[:2], 1e-6)
+
+
 def test_the_weak_directions_of_a_maxwellian_are_right():
     density, flow, temperature = 1 + 0.1 * np.random.default_rng(2).normal(size=(3, 4, 60, 1))
     phi = (1e19 * density * np.exp(-((np.linspace(-3, 5, 64) - flow) ** 2) / (2 * temperature))).astype("f4")

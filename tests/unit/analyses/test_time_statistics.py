@@ -128,6 +128,15 @@ def test_a_spectrum_is_scipys(dtype, length, hop):
     assert cross["segments"] == 1 + (45 - length) // (hop or length - length // 2)
 
 
+@pytest.mark.parametrize("length", [98, 99, 196])
+def test_the_last_frequency_of_an_even_length_has_no_mirror_image(length):
+    """`rfftfreq` gives a little less than 0.5 for these even lengths."""
+    x = np.random.default_rng(3).normal(size=(length, 1))
+    sim = Simulation({"x": x}, (1,))
+    (value,) = sim.values(tailrace.spectrum(sim["x"], length=length))
+    np.testing.assert_allclose(value["density"], scipy.signal.welch(x, nperseg=length, axis=0)[1], 1e-9)
+
+
 def test_a_spectrum_leaves_out_transients_gaps_and_uneven_times():
     x, times = np.random.default_rng(4).normal(size=(41, 1)), np.arange(41.0)
     x[:3], times[30:] = np.nan, times[30:] + 0.5

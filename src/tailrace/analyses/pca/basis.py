@@ -10,7 +10,7 @@ Every array is indexed by the field's own features, so it can be cut into other 
 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice, pairwise, starmap
+from itertools import compress, islice, pairwise, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -107,7 +107,8 @@ class _StateRows:
         fields = [mean, *(sample for snapshot in snapshots for sample in snapshot)]
         self.fields = [row for row, is_used in zip(fields, used[self.height :], strict=True) if is_used]
         """Those of the frozen mean and the samples that have a column."""
-        self._origin = (self.fields or [mean])[-1]
+        # The newest sample comes first. An older one would take the digits of a field that has faded since.
+        self._origin = next(compress(fields[1:], used[self.height + 1 :]), mean)
         self.basis = _aligned(unit, *(rows if uses_basis else rows[:0] for rows in (leading, spare)))
         self.fields = [*_aligned(*self.fields)]
 

@@ -7,6 +7,8 @@ from numpy.typing import NDArray
 
 Eigenpairs: TypeAlias = tuple[NDArray[np.float64], NDArray[Any]]
 """Eigenvalues, largest first, and eigenvectors as rows."""
+LAYER = 1e-5
+"""Beside a singular value, one of this share or less moves only by this share squared."""
 
 
 def decompose(scatter: NDArray[Any], samples: int) -> Eigenpairs:
@@ -23,18 +25,58 @@ def has_unequal_scales(scatter: NDArray[Any]) -> bool:
 def decompose_scaled(scatter: NDArray[Any], samples: int) -> Eigenpairs:
     """As `decompose`, but it judges noise by each feature's own scale, as features in different units need.
 
-    The correlations have no scale, so their noise is known. What is left of them gives a square root of the
-    scatter matrix. Its small singular values keep their digits if the largest features come first.
+    The small singular values of a square root keep their digits if the largest features come first.
     """
-    scales = np.sqrt(scatter.diagonal().real.clip(0))
-    order = np.argsort(-scales)[: np.count_nonzero(scales)]
-    used = scales[order]
-    strengths, directions = decompose(scatter[np.ix_(order, order)] / used / used[:, None], samples)
-    root = (np.sqrt(strengths)[:, None] * directions * used)[strengths > 0]
-    columns, singular, _ = np.linalg.svd(np.linalg.qr(root).R.conj().T, full_matrices=False)
+    root = _square_root(scatter, samples - 1)
+    order = np.argsort(-np.linalg.norm(root, axis=0))
+    singular, columns = _singular_by_layers(root[:, order].conj().T)
     values, rows = np.zeros(len(scatter)), np.zeros_like(scatter)
     values[: len(singular)], rows[: len(singular), order] = singular**2, columns.conj().T
     return values, rows
+
+
+def _singular_by_layers(matrix: NDArray[Any]) -> Eigenpairs:
+    """The singular values, and the left vectors as columns, of a matrix whose rows and columns fall in size.
+
+    LAPACK gives none below the rounding of the largest. So those come from what the larger columns leave.
+    """
+    basis, triangle = np.linalg.qr(matrix)
+    singular, columns, first, known = np.zeros(len(triangle)), np.zeros_like(basis), 0, 0
+    while known < len(triangle):
+        turn, layer, _ = np.linalg.svd(triangle[first:, first:])
+        singular[known:], columns[:, known:] = (
+            layer[known - first :],
+            basis[:, first:] @ turn[:, known - first :],
+        )
+        known = first + int((layer >= LAYER**2 * layer[0]).sum())
+        first += int((layer >= LAYER * layer[0]).sum())
+    # This takes the larger directions out of the smaller ones.
+    return singular, np.linalg.qr(columns).Q
+
+
+def _square_root(scatter: NDArray[Any], most_rows: int) -> NDArray[Any]:
+    """Cholesky's factor. Each row takes the feature with the most scatter that earlier rows do not explain.
+
+    No entry of a row exceeds that feature's own. So a small feature cannot disturb a larger one, even if
+    its sums have underflowed and contradict each other, as in the tail of a Gaussian.
+    """
+    double = np.finfo(np.float64)
+    unexplained = scatter.diagonal().real.copy()
+    noise = len(scatter) * double.eps * unexplained.clip(0) + double.tiny
+    root = np.zeros((min(most_rows, len(scatter)), len(scatter)), scatter.dtype)
+    for number, row in enumerate(root):
+        pivot = np.where(unexplained > noise, unexplained, 0).argmax()
+        if not (largest := unexplained[pivot]) > noise[pivot]:
+            return root[:number]
+        shared = scatter[pivot] - root[:number, pivot].conj() @ root[:number]
+        # The rounding of a far larger feature would outweigh the whole row.
+        shared[(noise > largest) & (abs(shared) <= np.sqrt(noise) * np.sqrt(noise[pivot]))] = 0
+        shares = shared / np.maximum(abs(shared), largest)
+        row[:] = shares * np.sqrt(largest)
+        unexplained -= abs(row) ** 2
+        unexplained[pivot] = 0
+        noise += abs(shares) ** 2 * noise[pivot]
+    return root
 
 
 def without_noise(values: NDArray[np.float64], rows: NDArray[Any], samples: int) -> Eigenpairs:
