@@ -4,7 +4,7 @@ import re
 import shutil
 import signal
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from itertools import pairwise
 
 import numpy as np
@@ -153,7 +153,10 @@ def check_rows(directory):
 
 
 def has_recipes(path):
-    return any(contact.log_folder(path).glob("recipes-*"))
+    """A file without recipes has only its first line."""
+    with suppress(FileNotFoundError):
+        return any(own.read_bytes().partition(b"\n")[2] for own in contact.log_folder(path).glob("recipes-*"))
+    return has_recipes(path)
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """A recipe on its way to the workers. `tailrace submit` only passes it on, so this does not import Dask."""
 
+import hashlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
@@ -7,6 +8,7 @@ from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor import bytecode
 from tailrace.executor.copies.installed.named_files import Headers, NamedFiles
+from tailrace.protocol import pythons
 from tailrace.protocol.state.snapshots import Named
 
 if TYPE_CHECKING:
@@ -49,11 +51,20 @@ class Submitted:
     recorded: Mapping[str, Named] | None = None
     """If it is recorded: the definition in the latest row of each analysis."""
 
+    def digest(self) -> str:
+        """Tells whether two submits are of the same code. The same text may be another on another Python."""
+        origin = f"{pythons.VERSION} {self.text} {self.present.inputs}"
+        return hashlib.sha256(origin.encode() + self.present.pickled).hexdigest()[:32]
+
     def __call__(self, arrays: Mapping[str, "VirtualArray"]) -> Mapping[str, "Analysis"]:
         """So it serves wherever a recipe does."""
         analyses: Mapping[str, Analysis] = OpenRecipe(self.present.pickled).run(arrays)
         return analyses
 
 
+def of(recipe: Recipe) -> Submitted:
+    return recipe if isinstance(recipe, Submitted) else Submitted(RecipeCopy.of(recipe))
+
+
 def pack(recipe: Recipe) -> bytes:
-    return bytecode.dumps(recipe if isinstance(recipe, Submitted) else Submitted(RecipeCopy.of(recipe)))
+    return bytecode.dumps(of(recipe))

@@ -103,7 +103,8 @@ def _remarks(status: Status) -> Iterator[tuple[str, str]]:
         yield f"Degraded: {status.degradation}. Add a worker.", "yellow"
     for job in status.jobs:
         if job.reason:
-            yield f"Job {job.name} is refused: {job.reason}", "red"
+            state, colour = ("waiting", "yellow") if job.state == "waiting" else ("refused", "red")
+            yield f"Job {job.name} is {state}: {job.reason}", colour
         for analysis in job.analyses:
             if analysis.resumed and job.state in ("starting", "running"):
                 yield f"{analysis.name} of job {job.name} {analysis.resumed}", ""

@@ -110,6 +110,11 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
                 if is_idle and job.name == wanted.name and (was_restored or _is_noted(campaign)):
                     wanted = wanted._replace(replace=True)
         active = next((job for job in earlier if job.present_listing().is_active), None)
+        if active and active.name != wanted.name and active.present_listing().is_dormant:
+            if files.leads_to(active.present_listing().saved, states):
+                active.cancel()
+            earlier.remove(active)
+            active = None
         if active and active.name != wanted.name:
             raise ValueError(
                 f"{keep.directory} records the running job {active.name!r}: pass that as --name, "
@@ -117,10 +122,12 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
             )
         over: list[Leg] = []
         marks = wanted.file.marks if wanted.file else ()
-        if active and _goes_on_with(active, wanted, before, digest):
+        # A job from the cluster before gives way to the command. If they are the same, the scheduler says so.
+        is_restored = active is not None and _is_restored(client, active.name)
+        if active and not is_restored and _goes_on_with(active, wanted, before, digest):
             job, over = active, _ended_runs(client, active)
             marks = before.recipe_marks if active.id == before.job_id else marks
-        elif active and was_killed and not (wanted.replace or _is_restored(client, active.name)):
+        elif active and was_killed and not (wanted.replace or is_restored):
             # The file may have been edited for the next batch job, and this one's results must not be lost.
             logger.warning(
                 "The command is not the one that submitted job %r, whose recorder was killed. "
@@ -131,13 +138,16 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
             marks = before.recipe_marks
         else:
             recorder.note(job=wanted.name)
+            ended = _ended_runs(client, active) if active and is_restored else []
             try:
                 job = submit(client, _for_recording(wanted, recorder), states)
             except JobRefused:  # The recipe stays for the next run, and this one has to be noted too.
                 refused = _jobs_of_recording(client, recorder.manifest, states)[-1:]
-                if not refused or refused[0].id in [other.id for other in earlier]:
+                known = [other.id for other in earlier if not (is_restored and other is active)]
+                if not (refused and refused[0].present_listing().refusal) or refused[0].id in known:
                     raise
                 job = refused[0]
+            over = ended if active and job.id == active.id else []
         earlier = [other for other in earlier if other.id != job.id]
         recorder.note(
             job=wanted.name,
@@ -194,7 +204,8 @@ def _has_lost_recorder(directory: Path) -> bool:
 def _is_in_use(client: Client, directory: Path) -> bool:
     states = (directory.expanduser() / STATES).resolve()
     recipes = listings.recipes(loops.call(client.directory.present_placement()))
-    return any(recipe.is_active and files.leads_to(recipe.saved, states) for recipe in recipes)
+    awake = (recipe for recipe in recipes if recipe.is_active and not recipe.is_dormant)
+    return any(files.leads_to(recipe.saved, states) for recipe in awake)
 
 
 def note_run(client: Client, directory: Path, timeout_s: float) -> None:
@@ -274,8 +285,6 @@ def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest
             digest,
             wanted.priority,
         ) and not has_new_inputs
-    if job.present_listing().restored_in:
-        return False
     logger.warning(
         "Job %r was submitted by another command, and goes on as it is. To submit %s, pass --replace.",
         job.name,

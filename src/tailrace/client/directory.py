@@ -114,12 +114,15 @@ class Directory:
         # Once the workers have stopped, a silent one cannot be told from the others.
         probes = (self.probe(worker.address) for worker in workers)
         answers = await asyncio.gather(*probes, return_exceptions=True)
-        if (await self.ask(m.Stop(if_version=if_version), m.Reply))[0].refusal:
+        reply, _ = await self.ask(m.Stop(if_version=if_version), m.Reply, patience_s=self.timeout_s)
+        if reply.refusal and if_version:
             return False
         await asyncio.gather(*(self._stop_worker(worker.address) for worker in workers))
         for worker, answer in zip(workers, answers, strict=True):
             if not isinstance(answer, m.WorkerStats):
                 logger.warning("Worker %s is silent, and may not have stopped.", worker.name)
+        if reply.refusal:
+            raise ClusterError(reply.refusal)
         return True
 
     async def _stop_worker(self, address: str) -> None:

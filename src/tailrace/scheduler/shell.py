@@ -131,8 +131,10 @@ class SchedulerShell(_LogShell[Scheduler]):
         super().__init__(machine, paths.path_of(own.path), own.token)
         loops.raise_file_limit()
         self._own, self._recipes, self._ended = own, recipes, ended
-        self._kept_revision: int | None = 0
-        """That of the jobs whose recipes are on disk, or None once those of a stopped cluster are gone."""
+        self._stoppers: dict[Link, Stop] = {}
+        """The requests to stop the cluster. They are answered once no recipe can come back."""
+        self._stop_trouble: str | None = None
+        """Set once the stop is on disk, or cannot be put there. It then says why not."""
         self._traffic = Traffic()
         self._gateway = Gateway(
             lambda: [worker.member.address for worker in machine.membership.workers.values()]
@@ -163,6 +165,9 @@ class SchedulerShell(_LogShell[Scheduler]):
         while not (self._ended.is_set() or machine.is_deposed or machine.is_stopping):
             await self._next_flush()
         if machine.is_stopping:
+            # A stand-in ends with its worker, so the workers go only once the stop is on disk.
+            while self._stop_trouble is None and not self._ended.is_set():
+                await self._next_flush()
             await self._stop_cluster()
         loops.background().call_soon_threadsafe(heartbeats.stop)
         server.close()
@@ -192,20 +197,40 @@ class SchedulerShell(_LogShell[Scheduler]):
 
     async def _keep_recipes(self) -> None:
         """It also looks now and then while nothing changes, since the folder may have been removed."""
-        machine, kept_at, trouble = self.machine, 0.0, ""
-        while self._timer:
-            await self._next_flush()
-            revision = None if machine.is_stopping else machine.registry.table.revision
-            is_due = revision != self._kept_revision or time.monotonic() - kept_at >= WATCH_S
-            if is_due and (machine.epochs or machine.is_stopping) and not machine.is_deposed:
+        machine, kept_revision, kept_at, trouble = self.machine, 0, 0.0, ""
+        while self._timer and not machine.is_stopping:
+            revision = machine.registry.table.revision
+            is_due = revision != kept_revision or time.monotonic() - kept_at >= WATCH_S
+            if is_due and machine.epochs and not machine.is_deposed:
                 try:
                     await loops.in_daemon_thread(partial(self._recipes.keep, machine.recipes_to_keep()))
-                    self._kept_revision, kept_at, trouble = revision, time.monotonic(), ""
+                    kept_revision, kept_at, trouble = revision, time.monotonic(), ""
                 except OSError as error:
                     if trouble != (trouble := str(error.strerror)):
                         logger.warning("the recipes cannot be kept for a later cluster: %s", trouble)
                     await asyncio.sleep(WATCH_S)
                 await asyncio.sleep(TICK_S)
+            await self._next_flush()
+        if machine.is_stopping:
+            await self._record_stop()
+
+    async def _record_stop(self) -> None:
+        trouble = ""
+        try:
+            await loops.in_daemon_thread(self._recipes.keep_none)
+        except OSError as error:
+            trouble = (
+                f"the cluster has stopped, but its recipes cannot be removed ({error.strerror}). "
+                "Remove the contact file, or the next cluster will have them"
+            )
+            logger.warning("%s", trouble)
+        self._stop_trouble = trouble
+        self._answer_stoppers()
+
+    def _answer_stoppers(self) -> None:
+        while self._stoppers and self._stop_trouble is not None:
+            link, request = self._stoppers.popitem()
+            self.machine.send(link, Reply(self._stop_trouble if request.if_version is None else ""))
 
     def run_deferred(self, task: DeferredTask) -> None:
         """Slow work runs in a thread, so that the workers are still answered."""
@@ -224,8 +249,8 @@ class SchedulerShell(_LogShell[Scheduler]):
         if isinstance(message, Stop) and message.if_version not in (None, self.machine.placement.version):
             self.machine.send(link, Reply("a run, a job or a worker has come or gone since"))
         elif isinstance(message, Stop):
-            self.machine.send(link, Reply())
-            self.machine.is_stopping = True
+            self._stoppers[link], self.machine.is_stopping = message, True
+            self._answer_stoppers()
             jobs = {job.id: job.name for job in self.machine.placement.jobs}
             for client in self._clients - {link}:
                 self.machine.send(client, Stop(jobs))
@@ -241,9 +266,7 @@ class SchedulerShell(_LogShell[Scheduler]):
                 self.machine.send(link, Stop())
             self.flush()
             await asyncio.sleep(TICK_S)
-            if not (
-                self.machine.membership.workers or self.machine.log.pending or self._kept_revision is not None
-            ):
+            if not (self.machine.membership.workers or self.machine.log.pending):
                 break
         self._ended.set()
 
@@ -252,6 +275,7 @@ class SchedulerShell(_LogShell[Scheduler]):
             self.trouble = reason
             logger.warning("a new worker cannot be called back: %s", reason)
         self._clients.discard(link)
+        self._stoppers.pop(link, None)
         self._audit.lost(link)
         super().lost(link, reason, ending)
 

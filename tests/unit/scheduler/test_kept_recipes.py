@@ -1,9 +1,12 @@
 """The file in which a scheduler keeps its recipes for the next cluster."""
 
+import errno
+from dataclasses import replace
 from unittest import mock
 
 import pytest
 
+from tailrace.campaign import submitted
 from tailrace.net import contact
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, Span
 from tailrace.scheduler.leadership.entries import Entry, Leader
@@ -26,6 +29,22 @@ def test_a_scheduler_that_wakes_does_not_overwrite_its_successors_recipes(files)
     new.keep(kept("second"))
     old.keep(kept("late"))
     assert files(11).read() == kept("second")
+
+
+@pytest.mark.parametrize("ending", ["stopped", "cancelled"])
+def test_a_scheduler_that_wakes_does_not_bring_back_what_its_successor_has_ended(files, ending):
+    old, new = files(9), files(10)
+    old.keep(kept("first"))
+    new.keep_none() if ending == "stopped" else new.keep(KeptRecipes())
+    old.keep(kept("first"))
+    assert files(11).read() == KeptRecipes()
+
+
+def test_a_stop_on_a_full_disk_removes_the_recipes(files):
+    (own := files(1)).keep(kept("first"))
+    with mock.patch("os.mkdir", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+        own.keep_none()
+    assert files(2).read() == KeptRecipes()
 
 
 def test_a_removed_file_is_written_again_and_only_its_owner_can_read_it(files, tmp_path):
@@ -69,3 +88,11 @@ def test_a_file_that_another_user_may_have_written_is_left_out_with_a_warning(fi
     with mock.patch("os.getuid", return_value=path.stat().st_uid + isinstance(mode, str)):
         assert files(2).read() == KeptRecipes()
     assert "submit them again: another user may have written them" in caplog.text
+
+
+def test_the_same_recipe_is_another_one_on_another_python():
+    recipe = submitted.of(lambda arrays: {"all": arrays["u"]})
+    own = recipe.digest()
+    assert replace(recipe, recorded={}).digest() == own
+    with mock.patch("tailrace.protocol.pythons.VERSION", "3.99"):
+        assert recipe.digest() != own

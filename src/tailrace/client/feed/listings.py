@@ -43,7 +43,7 @@ class Listing:
         self.spans, self.may_grow, self.is_dict = version.spans, version.may_grow, version.is_dict
         self.saved, self.adopt, self.line = version.saved, version.adopt, version.line
         self.recorder, self.recorded = version.recorder, version.recorded
-        self.restored_in = version.restored_in
+        self.restored_in, self.is_dormant = version.restored_in, version.is_dormant
         """All the attributes above are as in `JobVersion`."""
         self.is_one_program = version.is_one_program
         """Whether it is a dict whose ranks have not redistributed. Its readers need no scheduler."""

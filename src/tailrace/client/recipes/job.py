@@ -39,7 +39,8 @@ def propose(
 ) -> "RecipeJob":
     from tailrace.campaign import submitted  # Reading results needs no copies of code.
 
-    pickled = submitted.pack(recipe)
+    copied = submitted.of(recipe)
+    pickled, request = submitted.pack(copied), replace(request, digest=copied.digest())
     if resume is not None:
         path = Path(resume).expanduser().resolve()
         files.check_guarded(path, directory.timeout_s)
@@ -85,7 +86,7 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
     for recipe in (recipe for recipe in recipes if recipe.is_active and recipe.name == request.name):
         if any(program.state_holders for program in recipe.programs.values()):
             return  # Only the scheduler knows the states of a running job.
-        if recipe.saved and not request.resume:
+        if recipe.saved and not (request.resume or recipe.is_dormant):
             saved = files.await_history(paths.path_of(recipe.saved), directory.timeout_s)
         held = recipe.history
         saved = History([*held.segments, *saved.segments], [*held.snapshots, *saved.snapshots])

@@ -16,6 +16,7 @@ from tailrace.client.feed.listings import Listing
 from tailrace.client.status.diagnosis import Measurements, steps_behind
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.failure_groups import failure_groups, with_both_copies, worst_loss
+from tailrace.protocol.control.job_records import DORMANT
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import (
@@ -295,6 +296,8 @@ def _submitted(listing: Listing, run_state: RunState, measured: Measurements) ->
         is_refusal_news = status.reason and listing.is_replaced and not listing.has_successor
         stands = status.state in ("running", "finished") or is_refusal_news
         return status if stands else replace(status, state="cancelled", reason="")
+    if listing.is_dormant:
+        return replace(status, reason=DORMANT)
     if listing.awaits_present_run and not run_state.has_ended:
         return replace(status, state="starting", reason="")
     return replace(status, state="waiting") if status.state in ("finished", "cancelled") else status

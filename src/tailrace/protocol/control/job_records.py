@@ -22,6 +22,9 @@ from tailrace.protocol.state.snapshots import History, Snapshot, surviving, surv
 VersionEnding: TypeAlias = Literal["replaced", "cancelled", "finished"]
 
 NO_PROGRAM = "late offer: these blocks came and went before the job was ready for them"
+DORMANT = (
+    "it comes from the cluster before, and serves a new start of the simulation once it is submitted again"
+)
 
 
 class Span(Struct, frozen=True, array_like=True):
@@ -150,6 +153,16 @@ class JobVersion(Struct, frozen=True):
     """The ids of the states in its history that are in that directory too, or that it has thinned out."""
     restored_in: int = 0
     """The first epoch of the present cluster, if it was submitted to an earlier one."""
+    digest: str = ""
+    """As in `Propose`."""
+    launch: str = ""
+    """The `Bridge.id` of the latest run that has come to it."""
+    is_dormant: bool = False
+    """It has come back from an earlier cluster with a directory, and serves no run for now.
+
+    The next batch job may name another directory, file or option. So only the ranks of its `launch` wake it,
+    or its recorder, or a submit that repeats it.
+    """
 
     @property
     def document(self) -> str:
@@ -251,8 +264,9 @@ class JobRecord(Struct, frozen=True):
                 line=recipe.line,
                 is_kept=recipe.is_kept,
                 recorded=[other.id for other in recipes if other.id in recipe.recorded],
-                recorder=recipe.recorder,
                 resumed_run=max(recipe.resumed_run, recipe.saved_run),
+                digest=recipe.digest,
+                launch=recipe.launch,
             )
             for recipe in recipes
         ]
@@ -286,7 +300,7 @@ class JobRecord(Struct, frozen=True):
             is_mid_run = proposed.joined.is_same_run(leg) or serving.goes_on_in(leg)
             has_program = any(span.job for version in self.living[1:] if (span := version.span_in(leg)))
             due = [serving, proposed] if is_mid_run and not has_program else due
-        return [version for version in due if _lacks_program(version, leg)]
+        return [version for version in due if not version.is_dormant and _lacks_program(version, leg)]
 
     def awaits(self, version: JobVersion, leg: Leg) -> bool:
         return any(other.id == version.id for other in self.awaiting(leg))

@@ -78,7 +78,7 @@ class JobStatus(Struct, frozen=True):
     priority: int = 0
     id: int = 0
     reason: str = ""
-    """Why it was refused."""
+    """Why it was refused, or why it waits whether or not there is a run."""
 
 
 class ArrayStatus(Struct, frozen=True):

@@ -32,6 +32,8 @@ class Propose(Message):
     """The runs that are noted in that directory, oldest first."""
     adopt: dict[str, str] = {}
     """As in `JobVersion`."""
+    digest: str = ""
+    """A digest of the code that the recipe runs, with its variables and the version of its Python."""
 
 
 class Pin(Message):

@@ -174,21 +174,12 @@ class RequestHandler:
 
     def _propose(self, request: Propose, recipe: Payload, placement: Placement) -> m.Reply | None:
         if (version := self._registry.table.versions.get(request.campaign)) is None:
-            if repeated := self._repeated_by(request, recipe):
-                return m.Reply(job=repeated)
+            if repeated := self._supervisor.repeat(request):
+                is_known = self.revision >= self._registry.table.records[request.name].revision
+                return m.Reply(job=repeated) if is_known else None
             refusal = self._supervisor.propose(request, recipe, placement)
             return m.Reply(refusal) if refusal else None
         return m.Reply() if self.revision >= version.revision else None
-
-    def _repeated_by(self, request: Propose, recipe: Payload) -> int:
-        """The id of a recipe from an earlier cluster that is the very same, so that its readers go on."""
-        own = self._registry.table.record(request.name).latest
-        if request.replace or not (
-            own and own.restored_in and self._registry.documents[own.document] == recipe
-        ):
-            return 0
-        asked = request.priority, request.deadline_s, request.resume, request.adopt
-        return own.id if asked == (own.priority, own.deadline_s, own.saved, own.adopt) else 0
 
     def _cancel(self, request: m.Cancel) -> m.Reply | None:
         registry = self._registry

@@ -56,9 +56,9 @@ def _carries_on(old: JobVersion, history: History, request: Propose, is_mid_run:
 
     It does not if it names the directory of another campaign, or leaves a recorder's for an empty one between
     two runs, which is how a user starts over. Nor does it if it names a copy from before a rollback, or if
-    such a copy has taken the directory's place.
+    such a copy has taken the directory's place. Of a dormant recipe it needs the very same directory.
     """
-    if old.is_dict:
+    if old.is_dict or (old.is_dormant and request.resume != old.saved):
         return False
     if request.resume in ("", old.saved):
         return not old.is_older_copy(history, request.resumed_runs)
@@ -121,11 +121,8 @@ class Supervisor:
         asked = request.name, request.priority, request.deadline_s, request.resume, request.adopt
         new, old = JobVersion(request.campaign, *asked, line=request.campaign), record.latest
         new = replace(new, reserved=record.reserved, resumed_run=max(request.resumed_runs, default=NO_LEG))
-        if run := registry.run:
-            # At the start of a later leg a new job is in time, but one that it replaces is under way.
-            began = (run.earlier_legs or run) if old else run
-            if registry.admission.run_state.schedule.reached > began.first_step:
-                new = replace(new, joined=run.id)
+        is_first = old is None or old.is_dormant
+        new = self._joining(replace(new, digest=request.digest), is_first)
         if old and _carries_on(old, record.history(old), request, bool(new.joined)):
             new = replace(new, line=old.line, saved=new.saved or old.saved)
             if new.saved == old.saved:
@@ -136,12 +133,41 @@ class Supervisor:
                 )
         self._table.add_version(new)
         registry.documents[new.document] = recipe
+        if is_first:  # A dormant recipe does not come back even if this one is refused.
+            self._promote(new)
         return ""
+
+    def repeat(self, request: Propose) -> int:
+        """Returns the id of a recipe from an earlier cluster that is the very same, or 0.
+
+        That one then stands for the request, so that its readers go on.
+        """
+        own = self._table.record(request.name).latest
+        if request.replace or not (own and own.restored_in and own.digest):
+            return 0
+        asked = request.digest, request.priority, request.deadline_s, request.resume, request.adopt
+        if asked != (own.digest, own.priority, own.deadline_s, own.saved, own.adopt):
+            return 0
+        if own.is_dormant:
+            self._wake(replace(own, resumed_run=max(request.resumed_runs, default=NO_LEG)))
+        return own.id
+
+    def _wake(self, version: JobVersion) -> None:
+        self._table.put_version(self._joining(replace(version, is_dormant=False), is_first=True))
+
+    def _joining(self, version: JobVersion, is_first: bool) -> JobVersion:
+        """The version as it comes to the present run. `is_first` says that it replaces no job there."""
+        if (run := self._registry.run) is None:
+            return version
+        # At the start of a later leg a new job is in time, but one that it replaces is under way.
+        began = run if is_first else (run.earlier_legs or run)
+        has_begun = self._registry.admission.run_state.schedule.reached > began.first_step
+        return replace(version, launch=run.launch, joined=run.id if has_begun else NO_LEG)
 
     def restore(self, record: JobRecord, epoch: int) -> None:
         """Takes on the recipes of an earlier cluster. They keep their ids, so that their readers go on."""
         for version in record.versions:
-            self._table.add_version(replace(version, restored_in=epoch))
+            self._table.add_version(replace(version, restored_in=epoch, is_dormant=bool(version.saved)))
             self._table.put_history(version, record.history(version))
 
     def cancel(self, job_id: int) -> int:
@@ -213,7 +239,11 @@ class Supervisor:
         latest = self._table.record(named.name).latest if named else None
         if named is None or latest is None or latest.line != named.line:
             return 0
-        self._table.put_version(replace(latest, recorded=request.recipes, recorder=request.recorder))
+        self._table.put_version(
+            latest := replace(latest, recorded=request.recipes, recorder=request.recorder)
+        )
+        if latest.is_dormant and request.recipes:
+            self._wake(latest)
         for job in self._table.programs(named.name):
             if job.id in request.written and self._table.awaits_recorder(job):
                 self._table.put(replace(job, is_recorded=True))
@@ -269,8 +299,10 @@ class Supervisor:
         registry.open(run)
         for record in list(self._table.records.values()):
             for version in record.living:
-                if _is_still_joining(record, version, run.id):
-                    self._table.put_version(replace(version, joined=run.id))
+                if version.is_dormant and version.launch != run.launch:
+                    continue
+                joined = run.id if _is_still_joining(record, version, run.id) else version.joined
+                self._table.put_version(replace(version, joined=joined, launch=run.launch, is_dormant=False))
             spans.note(registry, record.name)
 
     def _end_leg(self) -> None:

@@ -24,6 +24,10 @@ from tailrace.scheduler.jobs.histories import Entrance, Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 OUTDATED = "these ranks come from an earlier run, and the simulation has been restarted since. Stop them."
+NO_DIRECTORY = (
+    "the workers find no saved states in {}. Put that directory where they can reach it, "
+    "or submit the recipe with its new path."
+)
 
 
 class FromWorker(NamedTuple):
@@ -77,6 +81,8 @@ def decide(
     if isinstance(spec := validation.open_job(packed, registry.open_run), str):
         return ToRefuse(spec, entrance)
     if from_worker and entrance:
+        if _lacks_directory(registry, from_worker, spec):
+            return ToRefuse(NO_DIRECTORY.format(from_worker.version.saved), entrance)
         try:
             adopted = _adopted(registry, from_worker, spec, entrance)
         except ValueError as cause:
@@ -152,6 +158,13 @@ def _could_oust(registry: JobRegistry, job: FromWorker) -> bool:
 def _had_a_program(version: JobVersion) -> bool:
     """Whether it was taken on in the last leg for which it was compiled."""
     return next((bool(span.job) for span in reversed(version.spans) if span.is_compiled), False)
+
+
+def _lacks_directory(registry: JobRegistry, job: FromWorker, spec: JobSpec) -> bool:
+    """Whether its states would start afresh only because a directory that had runs is not to be found."""
+    has_served = any(not segment.unserved for segment in registry.table.history(job.version).segments)
+    is_missing = bool(job.version.resumed_run) and not (job.compiled.saved.segments or has_served)
+    return is_missing and any(own.states.signature and own.states.signature.shapes for own in spec.analyses)
 
 
 def _adopted(

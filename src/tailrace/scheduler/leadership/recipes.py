@@ -2,6 +2,7 @@
 
 The file has what the analysts submitted, and no state or result. Each scheduler writes a file of its own, and
 then removes those of earlier ones. So one that wakes from a pause cannot overwrite its successor's.
+Once the recipes are gone, a file without any says so, since a mere absence would not outrank that one's.
 
 Every call here may block for as long as the file system stalls.
 """
@@ -17,7 +18,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from tailrace import __version__
+from tailrace import __version__, storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.protocol.control.job_records import JobRecord
@@ -51,15 +52,15 @@ class RecipeFiles:
             claim.cluster,
             claim.epoch,
         )
-        self._written = b""
+        self._written: bytes | None = None
 
     def read(self) -> KeptRecipes:
         """What the latest scheduler of the same cluster has kept."""
         try:
-            for path in self._earlier()[-1:]:
+            for path in self._files_before(self._epoch)[-1:]:
                 with path.open("rb") as file:
                     heading = msgspec.json.decode(file.readline(), type=_Heading)
-                    if heading.cluster != self._cluster:
+                    if heading.cluster != self._cluster or not heading.records_bytes:
                         break
                     found = os.fstat(file.fileno())
                     if found.st_uid != os.getuid() or found.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
@@ -80,10 +81,21 @@ class RecipeFiles:
         return KeptRecipes()
 
     def keep(self, kept: KeptRecipes) -> None:
-        """Writes them, unless the folder has them already. Raises OSError."""
-        own, earlier = self._folder / f"{PREFIX}{self._epoch}", self._earlier()
+        """Writes them, unless the folder has them already, or has never had any. Raises OSError."""
+        if kept.records or self._written is not None or self._files_before(self._epoch):
+            self._write(kept)
+
+    def keep_none(self) -> None:
+        """For a cluster that is stopped. On a full disk it removes the files instead. Raises OSError."""
+        try:
+            self._write(KeptRecipes())
+        except OSError:
+            self._remove_before(self._epoch + 1)
+
+    def _write(self, kept: KeptRecipes) -> None:
+        own = self._folder / f"{PREFIX}{self._epoch}"
         records = msgspec.msgpack.encode(kept.records) if kept.records else b""
-        if records and not (records == self._written and own.exists()):
+        if not (records == self._written and own.exists()):
             sizes = {name: len(document) for name, document in kept.documents.items()}
             heading = _Heading(__version__, self._cluster, len(records), sizes)
             with tempfile.TemporaryDirectory(dir=self._folder, prefix="draft-") as drafts:
@@ -94,16 +106,20 @@ class RecipeFiles:
                     file.flush()
                     os.fsync(file.fileno())
                 draft.replace(own)
-        for path in [*earlier, own] if self._written and not records else earlier:
-            path.unlink(missing_ok=True)
+            storage.sync(self._folder)
+        self._remove_before(self._epoch)
         self._written = records
 
-    def _earlier(self) -> list[Path]:
-        """The files of earlier schedulers, oldest first."""
+    def _remove_before(self, epoch: int) -> None:
+        for path in self._files_before(epoch):
+            path.unlink(missing_ok=True)
+
+    def _files_before(self, end: int) -> list[Path]:
+        """The files of the schedulers before that epoch, oldest first."""
         with suppress(FileNotFoundError):
             names = (
                 name.removeprefix(PREFIX) for name in os.listdir(self._folder) if name.startswith(PREFIX)
             )
             epochs = sorted(int(name) for name in names if name.isdecimal())
-            return [self._folder / f"{PREFIX}{epoch}" for epoch in epochs if epoch < self._epoch]
+            return [self._folder / f"{PREFIX}{epoch}" for epoch in epochs if epoch < end]
         return []
