@@ -73,6 +73,7 @@ def batch_job(path, directory, steps, tag, *options):
     return value[: steps.stop].tolist(), job_id
 
 
+@pytest.mark.slow
 def test_the_same_command_goes_on_with_the_job_and_one_with_a_renamed_directory_with_its_states(path):
     _, job_id = batch_job(path, "kept", range(2), 1)
     assert batch_job(path, "kept", range(2, 4), 2) == ([1, 1, 2, 2], job_id)

@@ -5,9 +5,9 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.state import lineage, side_states
+from tailrace.protocol.state import lineage, parents, side_states
 from tailrace.protocol.state.legs import Leg
-from tailrace.protocol.state.snapshots import History, Segment, Snapshot
+from tailrace.protocol.state.snapshots import Clock, History, Segment, Snapshot, surviving_in
 
 
 class Memory:
@@ -19,7 +19,9 @@ class Memory:
     def run(self, run, steps, marks=(), follows="", **facts):
         """Returns at how many checkpoints the run was to keep its state."""
         run, follows = Leg(run), Leg(follows)
-        segments = [*self.history.segments, Segment(run, steps.start, steps.stop, follows, **facts)]
+        clock = Clock(tuple(marks)[-2:])
+        segment = Segment(run, steps.start, steps.start, follows, clock, has_marks=bool(marks), **facts)
+        segments = [*self.history.segments, segment]
         origins = [
             replace(state, is_checkpoint=True)
             for state in self.history.snapshots
@@ -27,6 +29,7 @@ class Memory:
         ]
         self._prune(History(segments, [*self.history.snapshots, *origins]))
         places = side_states.checkpoint_places(self.history, "x", self._checkpoints, self.saved)
+        segments[-1] = replace(segment, end=steps.stop)
         for step in steps:
             state = Snapshot("x", None, 1, run, 1, len(segments), step, step + 1, is_checkpoint=False)
             marked = [replace(state, is_checkpoint=True)] if places and step + 1 in marks else []
@@ -62,11 +65,30 @@ def test_runs_that_forget_their_first_step_get_only_the_places_that_are_left(che
     assert {state for state in kept if state[0] in "bc"} | {("f", 40), ("f", 45)} <= memory.kept
 
 
-def test_runs_that_mark_nothing_never_lack_a_place_and_the_latest_ends_stay():
+def test_runs_that_mark_nothing_keep_their_ends_and_a_newcomer_has_what_is_left():
     memory = Memory()
     assert memory.run("a", range(10), (10,)) == 2
-    assert {memory.run(run, range(5)) for run in "bcdefg"} == {2}
-    assert memory.kept == {("a", 10), ("e", 5), ("f", 5), ("g", 5)}
+    assert [memory.run(run, range(5)) for run in "bcdefg"] == [2, 2, 2, 1, 0, 0]
+    assert memory.kept == {("a", 10), *((run, 5) for run in "bcdeg")}
+
+
+@pytest.mark.parametrize("checkpoints", [1, 2])
+def test_no_number_of_mistaken_runs_pushes_out_the_end_of_a_chain_that_marks_nothing(checkpoints):
+    memory = Memory(checkpoints)
+    memory.run("a", range(10))
+    memory.run("b", range(10, 20), follows="a")
+    for run in "cdefghij":
+        memory.run(run, range(25))
+        assert ("b", 20) in memory.kept
+    assert memory.run("k", range(20, 25), follows="b") > 0
+
+
+def test_the_one_place_of_a_simulation_that_marks_stays_with_its_checkpoint():
+    memory = Memory(checkpoints=1)
+    memory.run("a", range(20), (20,))
+    memory.run("b", range(20, 25), follows="a")
+    memory.run("mistaken", range(1))
+    assert memory.kept == {("a", 20), ("mistaken", 1)}
 
 
 @pytest.mark.parametrize("release", ["save", "forget"])
@@ -81,17 +103,22 @@ def test_a_state_that_is_saved_or_forgotten_frees_its_place(release):
     assert memory.kept == {("b", 10), ("b", 12)}
 
 
-def test_a_chain_keeps_its_last_place_through_any_number_of_rollbacks():
-    memory, places = Memory(), []
+def test_a_run_that_was_rolled_back_frees_its_place_once_a_later_one_has_come_as_far():
+    memory = Memory()
     memory.run("0", range(20), (10, 20))
-    for number in range(1, 8):
-        first = min(
-            s.step for s in memory.history.snapshots if s.run == Leg(str(number - 1)) and s.is_checkpoint
-        )
+    for number in range(1, 12):
+        first = 10 * number
+        assert {(str(number - 1), first), (str(number - 1), first + 10)} <= memory.kept
         steps, marks = range(first, first + 20), (first + 10, first + 20)
-        places.append(memory.run(str(number), steps, marks, follows=str(number - 1)))
-    assert places == [2, 2, 2, 1, 1, 1, 1]
-    assert {("0", 20), ("1", 30), ("2", 40), ("3", 50)} <= memory.kept
+        assert memory.run(str(number), steps, marks, follows=str(number - 1)) == 2
+
+
+def test_a_chain_keeps_its_last_place_through_rollbacks_that_never_come_as_far():
+    memory = Memory()
+    memory.run("0", range(90), (10, 90))
+    places = [memory.run(str(n), range(10, 90 - 10 * n), (90 - 10 * n,), follows="0") for n in range(1, 5)]
+    assert places == [2, 2, 2, 1]
+    assert {("0", 90), ("1", 80), ("2", 70), ("3", 60), ("4", 50)} <= memory.kept
 
 
 def test_a_member_takes_no_place_from_the_spin_up_that_it_forks_from_until_that_is_forgotten():
@@ -136,6 +163,18 @@ def test_the_oldest_line_keeps_its_last_checkpoint_when_only_one_place_is_left()
     }
 
 
+def is_overtaken(state, history):
+    """Whether a later run of its name and tree has gone back behind it, and then come as far as its run."""
+    runs, roots = history.segments, parents.roots(history.segments)
+    place, own = next((place, run) for place, run in enumerate(runs) if run.run == state.run)
+    return any(
+        (later.simulation, roots[later.run]) == (own.simulation, roots[own.run])
+        and later.end >= state.step
+        and not state.survives(surviving_in(runs, later.run))
+        for later in runs[place + 1 :]
+    )
+
+
 @pytest.mark.parametrize("checkpoints", [1, 2])
 def test_no_run_of_a_random_campaign_takes_a_marked_state_of_another_name(checkpoints):
     for seed in range(30):
@@ -149,9 +188,8 @@ def test_no_run_of_a_random_campaign_takes_a_marked_state_of_another_name(checkp
                 first, follows = origin.step, str(origin.run)
             steps = range(first, first + random.randrange(8))
             marks = [step + 1 for step in steps if random.random() < 0.4]
+            owed = [s for s in marked if names[str(s.run)] != name and not is_overtaken(s, memory.history)]
             places = memory.run(str(number), steps, marks, follows=follows, simulation=name)
-            assert {
-                (str(state.run), state.step) for state in marked if names[str(state.run)] != name
-            } <= memory.kept
+            assert {(str(state.run), state.step) for state in owed} <= memory.kept
             assert {(str(number), step) for step in marks[::-1][:places]} <= memory.kept
             assert places or names.get(follows) != name

@@ -197,6 +197,7 @@ def _merged(older: Segment, newer: Segment) -> Segment:
         clock=older.clock.merge(newer.clock),
         unserved=older.unserved and newer.unserved,
         has_ended=older.has_ended or newer.has_ended,
+        has_marks=older.has_marks or newer.has_marks,
         is_forgotten=older.is_forgotten or newer.is_forgotten,
         watched=fresh_copies.merged(older.watched, newer.watched),
     )

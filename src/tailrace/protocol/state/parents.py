@@ -34,7 +34,7 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[Leg]:
         for place, run in enumerate(runs)
         if not any(later.first_step >= run.last_checkpoint for later in runs[place + 1 :])
     ]
-    marking = _marking_runs(earlier)
+    marking = marking_runs(earlier)
 
     def may_have_checkpoint(run: _WholeRun) -> bool:
         if run in last_ones:
@@ -113,7 +113,7 @@ def _part_before(parts: Sequence[Segment], step: int) -> Leg:
     return next((part for part in reversed(parts) if part.first_step < step), parts[0]).run
 
 
-def _marking_runs(segments: Sequence[Segment]) -> set[Leg]:
+def marking_runs(segments: Sequence[Segment]) -> set[Leg]:
     """The runs of simulations that mark their checkpoints. Any step of another run may have been one.
 
     A restart leaves a mark in its parent too, which shows nothing of the simulation's habits.

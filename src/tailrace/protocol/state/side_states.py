@@ -1,8 +1,11 @@
 """The states outside the latest run's line, which a later restart may still want.
 
 A *line* is a run with the runs of its own name that it has gone on from. A line's new checkpoints take the
-places of its own older ones, and of no others. So the marked checkpoints of other lines stay in memory until
+places of its own older ones, and of no others. So the last checkpoints of other lines stay in memory until
 they are saved or forgotten, and the latest line has the places that are left, which may be none.
+If a simulation marks no checkpoint, the end of its line counts as one.
+
+As on disk, a run that was rolled back is owed this only until a later one has come as far.
 All other states stay only while a place is free.
 """
 
@@ -91,7 +94,8 @@ def _shared_out(history: History, checkpoints: int, saved: Set[StateId]) -> _Sha
         return _Shares(checkpoints, [])
     places, order = _places(checkpoints), {run.run: place for place, run in enumerate(history.segments)}
     unsaved = [state for state in others if state.id not in saved]
-    marked = [*_marked(own, 1), *(state for state in unsaved if state.is_checkpoint)]
+    wanted = _restart_states(history, checkpoints, own)
+    marked = [*_marked(own, 1), *(state for state in unsaved if state in wanted)]
     # The oldest lines come first, in case the analysis has fewer places than it had.
     marked.sort(key=lambda state: min(order.get(run, 0) for run in _runs_in_line(history, state.run)))
     offered = [state for state in unsaved if _fits_an_orphan(state, history.segments)]
@@ -99,6 +103,38 @@ def _shared_out(history: History, checkpoints: int, saved: Set[StateId]) -> _Sha
     checkpoints = min(checkpoints, places - len({state.id for state in owed}))
     spare = sorted(others, key=lambda state: (state in unsaved, order.get(state.run, -1), state.step))
     return _Shares(checkpoints, _first([*owed, *reversed(spare)], places - checkpoints))
+
+
+def _restart_states(history: History, checkpoints: int, own: list[Snapshot]) -> list[Snapshot]:
+    """The states at the last checkpoints of each line that the simulation may yet return to."""
+    marking = parents.marking_runs(history.segments) | {run.run for run in history.segments if run.has_marks}
+    found, own_ids = list[Snapshot](), {state.id for state in own}
+    for run in _runs_to_return_to(history.segments):
+        line = _line(history, run)
+        marks = _marked(line, checkpoints)
+        is_end_due = line and line[-1].id not in {*own_ids, *(state.id for state in marks)}
+        if is_end_due and marking.isdisjoint(_runs_in_line(history, run)):
+            marks = [*marks, line[-1]][-checkpoints:]
+        found += marks
+    return found
+
+
+def _runs_to_return_to(segments: Sequence[Segment]) -> set[Leg]:
+    """The earlier runs from whose last checkpoints the simulation may yet restart.
+
+    Those are the latest run of each name in each tree, even if another has gone on from it, and each run
+    that was rolled back, until a later one that is not forgotten has come as far.
+    """
+    root_of = parents.roots(segments)
+    runs = set({(root_of[segment.run], segment.simulation): segment.run for segment in segments}.values())
+    furthest_later: dict[tuple[Leg, str], int] = {}
+    for segment in reversed(segments):
+        simulation = root_of[segment.run], segment.simulation
+        if segment.last_restart > furthest_later.get(simulation, 0):
+            runs.add(segment.run)
+        if not segment.is_forgotten:
+            furthest_later[simulation] = max(segment.end, furthest_later.get(simulation, 0))
+    return runs - {segment.run for segment in segments[-1:]}
 
 
 def _fits_an_orphan(state: Snapshot, segments: Sequence[Segment]) -> bool:
@@ -149,22 +185,11 @@ def _first(states: list[Snapshot], count: int) -> list[Snapshot]:
 
 
 def wanted_on_disk(history: History) -> list[Snapshot]:
-    """The candidates of each orphan, and the last states of each run that the simulation may yet return to.
-
-    Those are the latest run of each name in each tree, even if another has gone on from it, and each run
-    that was rolled back, until a later one has come as far.
-    """
-    segments, root_of = history.segments, parents.roots(history.segments)
-    runs = set({(root_of[segment.run], segment.simulation): segment.run for segment in segments}.values())
-    furthest_later: dict[tuple[Leg, str], int] = {}
-    for segment in reversed(segments):
-        simulation = root_of[segment.run], segment.simulation
-        if segment.last_restart > furthest_later.get(simulation, 0):
-            runs.add(segment.run)
-        furthest_later[simulation] = max(segment.end, furthest_later.get(simulation, 0))
+    """The candidates of each orphan, and the last states of each run that the simulation may return to."""
+    segments = history.segments
     orphans = (segment.run for segment in segments if segment.is_orphan and not segment.follows)
     wanted = [state for run in orphans for state in candidates_of(history, run)]
-    for run in runs - {segment.run for segment in segments[-1:]}:
+    for run in _runs_to_return_to(segments):
         stops = surviving_in(segments, run)
         own = ascending(state for state in history.snapshots if state.survives(stops))
         for analysis in {state.analysis for state in own}:

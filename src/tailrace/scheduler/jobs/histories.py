@@ -179,6 +179,7 @@ class Histories:
                 segment,
                 end=max(segment.end, reached),
                 clock=segment.clock.merge(clock),
+                has_marks=segment.has_marks or bool(clock.checkpoints),
                 has_ended=segment.has_ended or (reached == run_state.end and self._have_ranks_stopped()),
             )
             if run and segment.run == run.id
