@@ -308,7 +308,8 @@ class Bridge:
             self._copying = step = machine.handoff.position
             try:
                 receipt, reservation = machine.begin(checkpoint)
-                checked, lent = self._arguments.take_back(checked, reservation)
+                given = checked
+                checked, lent = self._arguments.take_back(given, reservation)
                 if reservation:
                     cut = reservation.cut
                     began_cpu_s = thread_time() if cut.particles else 0.0
@@ -328,7 +329,9 @@ class Bridge:
                             ),
                         )
                     if cut.size_bytes or cut.particles:
-                        forms = forms_of(self._arguments, arrays) if cut.takes_views else None
+                        # The end of a loan may replace arrays by copies, whose orders fit no later put.
+                        is_repeatable = cut.takes_views and checked is given
+                        forms = forms_of(self._arguments, arrays) if is_repeatable else None
                         copy = reservation, orders, lent, forms, began, perf_counter()
                         shell.postponed.append((receipt.step, timestamp, shift, *copy))
                         self._shortcut.is_open = not (checkpoint or machine.closing)
@@ -346,7 +349,7 @@ class Bridge:
             finally:
                 self._copying = interrupted
         copied = reservation is not None
-        del reservation, lent  # Their buffers may be wanted for another step while this thread waits.
+        del reservation, lent, given  # Their buffers may be wanted for another step while this thread waits.
         if starved:
             shell.catch_up(self._catch_up_s(began))
             if receipt.step > machine.join.first_step:

@@ -36,7 +36,7 @@ _ANSWER, _PROCEED = frames.head(Beat(), 0), frames.head(Proceed(), 0)
 
 @dataclass(slots=True)
 class Habit:
-    """How the latest step of some cut was put."""
+    """How the latest step of some cut was put. Its orders and its forms are those of one and the same put."""
 
     orders: Orders
     pause_s: float
@@ -97,7 +97,11 @@ class Rest:
         if habit.forms is None or not dict(habit.forms[1]).keys() >= set(habit.forms[0].due(step)):
             return None
         if (plan := habit.rehearsal) is None:
-            plan = habit.rehearsal = OutlinedCopy(reservation.cut, habit.forms, step)
+            try:
+                plan = habit.rehearsal = OutlinedCopy(reservation.cut, habit.forms)
+            except Exception:  # Python can make any put, and raises in the caller's thread if it has to.
+                habit.forms = None
+                return None
         session, receipt = self._machine.session, reservation.entry.receipt
         assert session and receipt
         copy = plan.outlines, plan.blocks, reservation.piece, plan.parts, plan.sums

@@ -31,22 +31,22 @@ Forms: TypeAlias = tuple[PutArguments, list[tuple[str, _Form | list[_Form]]]]
 
 
 def forms_of(arguments: PutArguments, arrays: Mapping[str, Any]) -> Forms | None:
-    """It is None unless these are plain arrays, or lists of them."""
+    """Takes arrays that have passed the check. It is None unless each block is a plain view of them."""
     forms: list[tuple[str, _Form | list[_Form]]] = []
     for name, given in arrays.items() if type(arrays) is dict else ():
-        if type(given) is np.ndarray:
-            forms.append((name, (given.dtype, given.shape, given.strides)))
-        elif type(given) is list and all(type(block) is np.ndarray for block in given):
+        if not arguments.takes_as_views(name, given):
+            return None
+        if type(given) is list:
             forms.append((name, [(block.dtype, block.shape, block.strides) for block in given]))
         else:
-            return None
+            forms.append((name, (given.dtype, given.shape, given.strides)))
     return (arguments, forms) if forms else None
 
 
 class OutlinedCopy:
     """The copy that arrays of these forms need. Nothing may read an outline's elements, not even `repr`."""
 
-    def __init__(self, cut: Cut, forms: Forms, step: int) -> None:
+    def __init__(self, cut: Cut, forms: Forms) -> None:
         (arguments, by_name), numbers = forms, count()
         self.outlines = {
             name: [_outline(next(numbers), *own) for own in form]
@@ -55,7 +55,7 @@ class OutlinedCopy:
             for name, form in by_name
         }
         self.blocks = next(numbers)
-        self.parts, self.sums, _, _ = cut.work(arguments.check(self.outlines, step, ()))
+        self.parts, self.sums, _, _ = cut.work(arguments.views(self.outlines))
 
 
 class Ready(NamedTuple):

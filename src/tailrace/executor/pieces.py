@@ -111,9 +111,9 @@ class BoxReader:
             if (part.narrowed, part.summary, part.lists) == (narrowed, None, self._lists)
             and (overlap := self._overlap(tile, part))
         ]
-        # Only the parts of static arrays can overlap, and those have all that their job reads.
+        # Static parts can overlap, and so can packed ones. A larger packed part has other scales.
         if whole := [overlap for overlap in overlaps if overlap.box == self._box]:
-            return whole[:1]
+            return [min(whole, key=lambda overlap: boxes.size(overlap.part.box))]
         return (
             overlaps if sum(boxes.size(overlap.box) for overlap in overlaps) >= boxes.size(self._box) else []
         )

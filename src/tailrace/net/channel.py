@@ -18,7 +18,7 @@ from tailrace.net.frames import FrameReader
 from tailrace.net.stream import bulk
 from tailrace.net.stream.parsing import Reader
 from tailrace.net.stream.tags import LinkKeys
-from tailrace.protocol.state_machine import Payload, Use
+from tailrace.protocol.state_machine import Message, Payload, Use
 
 USES = (Use.CONTROL_LINK, Use.BULK)
 
@@ -81,6 +81,16 @@ class Channel(Connection):
 
     def _write(self, bodies: list[Payload], delay_s: float) -> None:
         _sender.push(self.segments(bodies, delay_s if self._use is Use.BULK else 0.0))
+
+    def _deliver(self, message: Message, payload: Payload) -> None:
+        """The thread hands several messages over at once, so an error in one must not drop the others."""
+        try:
+            super()._deliver(message, payload)
+        except ClusterError:
+            raise
+        except Exception as error:
+            words = f"Tailrace has failed to act on a {type(message).__name__}"
+            self._loop.call_exception_handler({"message": words, "exception": error})
 
     def collect(self) -> None:
         """Delivers what the thread has read, and then the link's end if that has come."""

@@ -7,7 +7,14 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.bridge.arrays.blocks import BlockKey, ListedBlock, all_blocks, array_name, first_blocks
+from tailrace.bridge.arrays.blocks import (
+    BlockKey,
+    ListedBlock,
+    all_blocks,
+    array_name,
+    blocks_of,
+    first_blocks,
+)
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays
 from tailrace.bridge.arrays.devices import DeviceBlock, WithDevices
@@ -89,6 +96,23 @@ class PutArguments:
                 if name not in arrays and name not in unwanted:
                     raise ValueError(f"{name!r} was declared, and is missing from step {step}")
         return checked
+
+    def takes_as_views(self, name: str, given: Any) -> bool:
+        """Whether `check` finds the array's blocks in this argument by indexing alone, converting nothing."""
+        if not isinstance(held := self._declared[name], list):
+            return type(given) is np.ndarray and not held.columns
+        if type(given) is list:
+            return all(type(block) is np.ndarray for block in given)
+        return type(given) is np.ndarray and given.ndim > 1  # The rows of one axis would be NumPy's scalars.
+
+    def views(self, arrays: Mapping[str, Any]) -> Arrays:
+        """The blocks of arguments that it `takes_as_views`. No element is read."""
+        found: dict[BlockKey, NDArray[Any]] = {}
+        for name, given in arrays.items():
+            blocks = given if isinstance(self._declared[name], list) else [given]
+            for key, block in zip(blocks_of(self._declared, name), blocks, strict=True):
+                found[key] = block[self._owned_parts[key]] if key in self._owned_parts else block
+        return found
 
     def due(self, step: int) -> list[str]:
         """The names of the arrays that the step must bring."""

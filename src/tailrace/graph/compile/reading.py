@@ -107,7 +107,7 @@ def _filled_boxes(table: BoxTable[Read]) -> BoxTable[Read]:
         left_over = _weights(hulls)
         np.subtract.at(left_over, groups, _weights(table.spans))
         is_filled |= is_dense & (left_over == 0)
-    is_one = is_filled & ~is_alone & ~_are_summaries(table)[firsts]
+    is_one = is_filled & ~is_alone & table.by_form(documents.may_join)[firsts]
     grown = (is_one & ~is_hull[firsts]).nonzero()[0]
     table.spans[..., firsts[grown]] = hulls[..., grown]
     is_kept = ~is_one[groups]
@@ -152,7 +152,11 @@ def _joined(reads: Sequence[Read]) -> list[Read]:
     """The same elements and summaries of one rank, each once."""
     summaries = dict.fromkeys(read for read in reads if read.summary)
     forms = documents.by_form(read for read in reads if not read.summary)
-    elements = [form.read(box) for form, found in sorted(forms.items()) for box in _union(found)]
+    elements = [
+        form.read(box)
+        for form, found in sorted(forms.items())
+        for box in (_union(found) if documents.may_join(form) else sorted(found))
+    ]
     sent = documents.ReadIndex(elements)
     return elements + [read for read in summaries if pushdown.in_place_of(read, sent) is read]
 

@@ -164,12 +164,17 @@ def inline_bytes(analysis: AnalysisSpec) -> int:
     return analysis.program.nbytes + sum(map(len, tables))
 
 
+def may_join(form: Read | ReadForm) -> bool:
+    """Whether such reads may be joined or divided. A summary or a packed value depends on its whole box."""
+    return not (form.summary or form.narrowed == PACKED)
+
+
 def union(reads: Iterable[Read]) -> list[Read]:
-    """The same elements, each once in each type, and each summary once."""
+    """The same elements, each once in each type, and each summary and each packed read once."""
     return [
         form.read(box)
         for form, found in by_form(reads).items()
-        for box in (sorted(found) if form.summary else boxes.disjoint(found))
+        for box in (boxes.disjoint(found) if may_join(form) else sorted(found))
     ]
 
 
