@@ -2,9 +2,10 @@
 
 import subprocess
 import sys
-from collections.abc import Hashable, Iterable
+import threading
+from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any
+from typing import Any, TypeAlias
 
 from tailrace.analyses.values import alerts_in
 from tailrace.cli.json_lines import to_json
@@ -12,33 +13,34 @@ from tailrace.cli.text import note
 from tailrace.client import Result
 from tailrace.protocol.state import legs
 
+AlertPaths: TypeAlias = frozenset[tuple[Any, ...]]
+"""Some of the alerts in one analysis' value, each by the keys that lead to it."""
+
 COMMANDS_AT_ONCE = 8
+RETRY_S = 1.0
 
 
 class Firings:
-    """Notices when an alert goes from quiet to fired."""
+    """Notices when an alert goes from quiet to fired. Each step is judged against the step before it."""
 
     def __init__(self) -> None:
-        self._firing: dict[str, dict[Hashable, tuple[int, set[tuple[Any, ...]]]]] = {}
-        """The latest step with a value, and what fired on it, by analysis, and by job and run.
+        self._firing: dict[tuple[str, int], dict[str, AlertPaths]] = {}
+        """By analysis, step and run: what was firing after the last step of each unbroken stretch."""
 
-        A replaced job's last results may come among its successor's first.
+    def begun(self, analysis: str, result: Result, previous_step: int) -> AlertPaths:
+        """The alerts that begin with this result. A step without a value neither begins one nor ends one.
+
+        A restart goes on from the run that ended with the step before. If that step is unknown, as after a
+        hung or a replaced analysis that is still behind, whatever fires is news.
         """
-
-    def begins(self, source: Hashable, analysis: str, result: Result) -> bool:
-        """A step without a value neither begins an alert nor ends one.
-
-        The `source` is the job, or whatever else gives its steps in order.
-        """
-        if result.status != "ok":
-            return False
-        firing = {path for path, alert in alerts_in(result.value).items() if alert.fired}
-        latest, series = self._firing.setdefault(analysis, {}), (source, legs.whole_run(result.run))
-        # A replacement or a restart goes on from earlier alerts only if those are known for the step before.
-        earlier = (seen for seen in reversed(latest.values()) if seen[0] == result.step - 1)
-        _, before = latest.get(series) or next(earlier, (0, set()))
-        latest[series] = result.step, firing
-        return bool(firing - before)
+        run, by_run = legs.whole_run(result.run), self._firing.get((analysis, previous_step), {})
+        firing = before = by_run.pop(run) if run in by_run else next(reversed(by_run.values()), frozenset())
+        if not by_run:
+            self._firing.pop((analysis, previous_step), None)
+        if result.status == "ok":
+            firing = frozenset(path for path, alert in alerts_in(result.value).items() if alert.fired)
+        self._firing.setdefault((analysis, result.step), {})[run] = firing
+        return firing - before
 
 
 class AlertCommand:
@@ -48,6 +50,7 @@ class AlertCommand:
         self._command, self._may_alert = command, set(analyses)
         self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
         self._runs: list[Future[bool]] = []
+        self._is_finishing = threading.Event()
 
     def see(self, analysis: str, result: Result, has_fired: bool, details: object) -> None:
         if has_fired:
@@ -59,11 +62,20 @@ class AlertCommand:
 
     def finish(self) -> int:
         """Waits for the commands, and returns how many of them failed."""
+        self._is_finishing.set()
         return sum(not run.result() for run in self._runs)
 
     def _run(self, details: bytes) -> bool:
         """The command's output goes to standard error, which leaves standard output to the results."""
-        code = subprocess.run(self._command, shell=True, input=details, stdout=sys.stderr).returncode
+        while True:
+            try:
+                code = subprocess.run(self._command, shell=True, input=details, stdout=sys.stderr).returncode
+                break
+            except OSError as error:
+                note(f"The --on-alert command could not be started: {error}")
+                if self._is_finishing.is_set() or not threading.main_thread().is_alive():
+                    return False
+                self._is_finishing.wait(RETRY_S)
         if code:
             note(f"The --on-alert command ended with exit code {code}.")
         return code == 0

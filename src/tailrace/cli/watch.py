@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Literal, TypeAlias
 
@@ -11,13 +11,15 @@ from tailrace.cli.notify.notifier import Notifier
 from tailrace.cli.on_alert import AlertCommand, Firings
 from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result
-from tailrace.client.feed import events
+from tailrace.client.feed import events, listings
 from tailrace.client.feed.shell import FeedShell
 from tailrace.client.feed.state_machine import JobFeed
+from tailrace.client.poller import Poller
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.dashboard.views.values import summary
 from tailrace.errors import ClusterError
+from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control import endings
@@ -48,8 +50,10 @@ class Printer:
         """The first step that is news, by run and analysis. Earlier alerts are history."""
         self.next_steps: dict[tuple[str, str], int] = {}
         """By run and analysis. A member's results may be read twice, and are printed once."""
+        self.finished_runs: set[str] = set()
+        """The whole runs that have ended, and whose results have all been shown."""
         self.finished_run = ""
-        """The latest run or leg that has ended, and whose results have all been shown."""
+        """The latest run or leg, once that holds for it and for all before it."""
         self._command: AlertCommand | None = None
 
     def begin(self, analyses: Iterable[str], live_from: dict[tuple[str, str], int]) -> None:
@@ -62,7 +66,8 @@ class Printer:
             with self._printing:
                 note(f"{self.member}: {text}" if self.member else text)
 
-    def show(self, job: str, source: Hashable, analysis: str, result: Result) -> None:
+    def show(self, job: str, analysis: str, result: Result, previous_step: int) -> None:
+        """`previous_step` is the one that the analysis asks for before this result's."""
         details: dict[str, object] = {"job": job, "analysis": analysis}
         series = legs.whole_run(result.run), analysis
         if self.member:
@@ -73,11 +78,11 @@ class Printer:
         details |= {"shift": result.shift} if result.shift else {}
         self.begin([], {})
         if result.step >= (self._live_from or {}).get((result.run, analysis), 0):
-            has_fired = self._firings.begins(source, analysis, result)
+            begun = self._firings.begun(analysis, result, previous_step)
             if self._command:
-                self._command.see(analysis, result, has_fired, details)
+                self._command.see(analysis, result, bool(begun), details)
             if self.notifier:
-                self.notifier.see_result(analysis, result, has_fired)
+                self.notifier.see_result(analysis, result, begun)
         self.next_steps[series] = result.step + 1
         with self._printing:
             if self._form == "json":
@@ -104,12 +109,13 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
     if unknown := set(analyses) - set(job.analyses):
         raise ValueError(f"job {name!r} has no analysis {min(unknown)!r}; it has {_listed(job.analyses)}")
     reading = sorted(set(analyses or job.analyses))
+    output.begin(reading, _published(client, job, status) if was_there and start is None else {})
     if status.state in ("finished", "cancelled"):
         output.note(f"Job {name!r} is already {status.state}. These are its retained results.")
     else:
         output.note(f"Waiting for results of {_listed(reading)}")
-    output.begin(reading, _published(job, status) if was_there and start is None else {})
-    watch, feed = _Watch(job, analyses, output), JobFeed(analyses, max(0, start or 0), follows_name=True)
+    watch = _Watch(job, analyses, output)
+    feed = JobFeed(analyses, max(0, start or 0), follows_name=True, is_strict=False)
     feed.follow(job.id)
     # The alerts that have come before the cluster is stopped still get their command.
     with suppress(ClusterStopped), FeedShell(client.directory, feed) as shell:
@@ -126,8 +132,12 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
                 latest_run = str(event.run)
             elif isinstance(event, events.Restored) and output.notifier and latest_run:
                 output.notifier.see_loss("a new cluster has taken its place", legs.whole_run(latest_run))
-            elif not (event or feed.sections):
-                output.finished_run = latest_run
+            elif not event:
+                output.finished_runs |= feed.finished_runs
+                if not feed.sections:
+                    output.finished_run = latest_run
+            if output.notifier:
+                output.notifier.check()
     if output.notifier and not output.member and client.directory.caller.has_ended:
         output.notifier.see_stop(client.directory.placement)
     return watch.end_reason
@@ -164,8 +174,7 @@ class _Watch:
         match event:
             case events.Published(section, result):
                 self._latest = max(self._latest, section.job, key=[*self._reading].index)
-                source = section if section.is_late else section.job
-                self._output.show(self._name, source, section.analysis, result)
+                self._output.show(self._name, section.analysis, result, result.step - section.steps.stride)
             case events.Missed(section, steps):
                 self._output.note(
                     f"{section.analysis}: steps {steps[0]} to {steps[-1]} are no longer retained"
@@ -197,12 +206,21 @@ class _Watch:
         reading.update(added)
 
 
-def _published(job: Job, status: JobStatus) -> dict[tuple[str, str], int]:
-    """By run and analysis: the step before which the results were there when the status was taken."""
-    programs = job.runs()
-    runs = [program.run for program in programs]
-    earlier = programs[: runs.index(status.run)] if status.run in runs else []
-    ends = {(program.run, analysis): FOREVER for program in earlier for analysis in program.analyses}
+def _published(client: Client, job: Job, status: JobStatus) -> dict[tuple[str, str], int]:
+    """By run and analysis: the step before which the results are there already.
+
+    The status has only the latest run or leg, and an earlier one may still be working off its steps.
+    """
+    listing = listings.find(client.directory.placement, job.id)
+    programs = [*listing.programs.values()] if listing else []
+    runs = [str(program.run) for program in programs]
+    ends = {
+        (str(program.run), analysis): (
+            FOREVER if pipeline.ended else loops.call(Poller(client.directory, pipeline, None).latest())
+        )
+        for program in (programs[: runs.index(status.run)] if status.run in runs else [])
+        for analysis, pipeline in program.by_name().items()
+    }
     return ends | {(status.run, analysis.name): analysis.committed for analysis in status.analyses}
 
 

@@ -50,11 +50,12 @@ class Poller:
         return (await self._ask(poll, lambda answer: answer.latest is not None))[0]
 
     async def records(
-        self, step: int, on_idle: Callable[[], object] = lambda: None
+        self, step: int, on_idle: Callable[[bool], object] = lambda _: None
     ) -> tuple[m.Records, Payload]:
         """The next answer that has news for a reader at `step`, with the whole of its values.
 
-        It calls `on_idle` whenever a poll has come to nothing, once `OVERDUE_S` have passed.
+        It calls `on_idle` whenever a poll has come to nothing, once `OVERDUE_S` have passed. That is told
+        whether the latest answer has called the analysis hung.
         """
         poll = m.Poll(self._pipeline.id, step)
         answer, values = await self._ask(poll, lambda answer: answer.is_news(step), on_idle)
@@ -82,10 +83,10 @@ class Poller:
         self,
         poll: m.Poll,
         suffices: Callable[[m.Records], bool],
-        on_idle: Callable[[], object] = lambda: None,
+        on_idle: Callable[[bool], object] = lambda _: None,
     ) -> tuple[m.Records, Payload]:
         """Polls the pipeline's coordinators, through any failover, until an answer satisfies `suffices`."""
-        ask_elsewhere = False
+        ask_elsewhere = is_hung = False
         while True:
             coordinators, patience_s = self._coordinators(), TICK_S if ask_elsewhere else OVERDUE_S
             ask_elsewhere = True
@@ -98,7 +99,7 @@ class Poller:
                 elif asking.done() and not isinstance(asking.exception(), ClusterError):
                     answer, values = asking.result()
                     self._last_contact, ask_elsewhere = time.monotonic(), answer.ask_elsewhere
-                    self._trouble = ""
+                    self._trouble, is_hung = "", answer.is_hung
                     if not ask_elsewhere:
                         self._waiting.note("")
                     elif self._asked != coordinators[0]:
@@ -116,7 +117,7 @@ class Poller:
             if ask_elsewhere and self._asked in self._coordinators():
                 await self._relocate()
             if time.monotonic() - self._began >= OVERDUE_S:
-                on_idle()
+                on_idle(is_hung)
             deadlines.raise_if_late(self._trouble or f"the workers that hold {self._pipeline.name!r}")
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
                 late = f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s"

@@ -7,6 +7,7 @@ import pytest
 
 import tailrace
 from tests.cluster.commands import Command, one_rank, run, without_scheduler
+from tests.promises.harness.processes import paused
 from tests.system import eventually
 
 RECIPE = """import tailrace
@@ -18,6 +19,28 @@ def checked(block):
 def analyses(arrays):
     return {"hot": tailrace.alert(arrays["phi"].map_blocks(checked, dtype=float), above=5)}
 """
+GATED = """import pathlib, time, tailrace
+
+def gated(block):
+    while block.size and block.min() > 5 and not pathlib.Path({gate!r}).exists():
+        time.sleep(0.01)
+    return block
+
+class Odd(Exception):
+    def __init__(self, first, second):
+        super().__init__(first)
+
+def analyses(arrays):
+    phi = arrays["phi"]
+    return {{"hot": tailrace.alert(phi.map_blocks(gated, dtype=float), above=5), {more}}}
+"""
+BLOCK = tailrace.Block((8,), (0,), (8,), "float64")
+
+
+def put_all(bridge, *values):
+    for value in values:
+        assert bridge.wait_for_analysis(60)
+        bridge.put({"phi": np.full(8, float(value))})
 
 
 @pytest.fixture
@@ -123,3 +146,74 @@ def test_watch_tells_of_a_pool_that_is_stopped_under_a_member(recipe, tmp_path):
                 watch.line("quiet")
                 assert run("stop", pool.address)[0] == watch.wait() == 0
     assert [(event["member"], event["event"]) for event in events(log)] == [("a", "cluster-lost")]
+
+
+def test_submit_stays_for_an_alert_that_fires_after_the_runs_end(cluster, client, recipe, tmp_path):
+    log, gate = tmp_path / "told", tmp_path / "gate"
+    recipe.write_text(GATED.format(gate=str(gate), more=""))
+    with Command("submit", cluster.address, recipe, "--name", "late", "--notify", f"cat >> {log}") as submit:
+        submit.line("late")
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
+            put_all(bridge, 0, 9)
+        submit.line("waiting for the last results")
+        gate.touch()
+        assert submit.wait() == 0
+    client.job("late").cancel()
+    assert [event["event"] for event in events(log)] == ["closed", "fired"]
+
+
+def test_notices_outlast_an_odd_value_and_need_no_memfd_create(cluster, client, recipe, tmp_path):
+    """Conda's Pythons lack that function, and `Odd` cannot be unpickled."""
+    log, odd = tmp_path / "told", '"odd": phi.map(__import__("dask").delayed(lambda _: Odd(1, 2)))'
+    recipe.write_text(GATED.format(gate=str(tmp_path), more=odd))
+    (tmp_path / "sitecustomize.py").write_text("import os; vars(os).pop('memfd_create', None)")
+    options, env = ("--name", "odd", "--notify", f"cat >> {log}"), {"PYTHONPATH": str(tmp_path)}
+    with Command("submit", cluster.address, recipe, *options, env=env) as submit:
+        submit.line("odd")
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
+            put_all(bridge, 0, 9)
+        assert submit.wait() == 0
+    client.job("odd").cancel()
+    assert sorted(event["event"] for event in events(log)) == ["closed", "fired"]
+
+
+@pytest.mark.parametrize("hangs", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_a_late_watch_tells_of_a_firing_that_an_earlier_leg_still_owes(
+    cluster, client, recipe, tmp_path, hangs
+):
+    log, gate, name = tmp_path / "told", tmp_path / "gate", f"legs-{hangs}"
+    recipe.write_text(GATED.format(gate=str(gate), more=""))
+    assert run("submit", cluster.address, recipe, "--name", name)[0] == 0
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
+        put_all(bridge, 0, 9)
+        bridge.redistribute({"phi": BLOCK})
+        put_all(bridge, 0)
+        with Command("watch", cluster.address, name, "--json", "--on-alert", f"cat >> {log}") as watch:
+            watch.line('"step": 2' if hangs else '"step": 0')
+            gate.touch()
+            eventually(lambda: len(watch.out) == 3 and events(log))
+    client.job(name).cancel()
+    assert [event["step"] for event in events(log)] == [1]
+    if hangs:
+        assert [json.loads(line)["step"] for line in watch.out] == [0, 2, 1]
+
+
+@pytest.mark.parametrize(("keeps", "told"), [(True, ["closed", "fired"]), (False, ["blind", "closed"])])
+@pytest.mark.slow
+def test_a_watch_tells_of_a_member_that_came_and_went_during_its_pause(recipe, tmp_path, keeps, told):
+    log = tmp_path / "told"
+    with tailrace.LocalPool(members=1, memory_limit="1GB") as local, tailrace.Pool(local.address) as pool:
+        assert run("submit", pool.address, recipe, *["--keep", tmp_path / "kept"] * keeps)[0] == 0
+        with Command("watch", pool.address, "guard", "--json", "--notify", f"cat >> {log}") as watch:
+            watch.line("Waiting for results")
+            with paused([watch.process.pid]):
+                for name in "ab":  # The second takes the place of the first, and makes it end.
+                    with tailrace.Bridge(
+                        pool.address, rank=0, size=1, arrays={"phi": BLOCK}, simulation=name
+                    ) as bridge:
+                        put_all(bridge, 0, 9)
+            eventually(lambda: sum(event["member"] == "a" for event in events(log)) == 2)
+            pool.cancel("guard")
+            assert watch.wait() == 0
+    assert sorted(event["event"] for event in events(log) if event["member"] == "a") == told
+    assert [line["step"] for line in map(json.loads, watch.out) if line["member"] == "a"] == [0, 1] * keeps

@@ -7,9 +7,6 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace import Result
-from tailrace.analyses.values import Alert
-from tailrace.cli.on_alert import Firings
 from tailrace.cli.recipe_file import load_recipe
 from tests.cluster.campaigns import Simulation, check, killed_at, unbroken
 from tests.cluster.commands import Command, one_rank, run
@@ -121,27 +118,6 @@ def test_the_status_tells_of_a_refusal_only_until_a_later_submit_is_taken_on(clu
         outcomes = [submit_reading(array) for array in ("psi", "phi", "psi", "phi")]
         client.job("edited").cancel()
     assert outcomes == [(1, True), (0, False)] * 2
-
-
-OLD, NEW = 1, 2
-
-
-@pytest.mark.parametrize(
-    ("results", "commands"),
-    [
-        ([(OLD, 0, True), (NEW, 1, True)], [0]),
-        ([(OLD, 0, True), (NEW, 2, True), (OLD, 1, False), (NEW, 3, True)], [0, 2]),
-    ],
-    ids=["it fires throughout", "the old job is behind"],
-)
-def test_a_replacement_neither_repeats_nor_hides_an_alert(results, commands):
-    firings = Firings()
-    begun = [
-        step
-        for job, step, fired in results
-        if firings.begins(job, "hot", Result(step, None, "ok", Alert(fired, int(fired), 1.0, ())))
-    ]
-    assert begun == commands
 
 
 def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, client, recipe):

@@ -167,6 +167,22 @@ def test_a_hung_run_hides_no_later_one_and_its_results_come_late():
     assert reader.hear(10, [1]) == ["a:1 ok late"]
 
 
+def test_a_later_leg_overtakes_only_an_analysis_that_the_cluster_calls_hung():
+    reader, spans = Reader(), [Span(0, Leg("a"), 0, 3, 10), Span(1, Leg("a", 1), 3, job=20)]
+    reader.see([recipe(*spans)], program(10, "a"), program(20, "a+1"))
+    assert reader.hear(10) == [] and reader.polled == [10]
+    assert reader.hear(10, is_hung=True) == [] and reader.polled == [10, 20]
+    assert reader.hear(20, [3]) == ["a overtaken at 3", "a+1:3 ok"]
+
+
+def test_the_legs_of_a_slow_run_keep_their_order_beside_a_later_run():
+    spans = Span(0, Leg("a"), 0, 1, 10), Span(1, Leg("a", 1), 1, 2, 20), Span(2, Leg("b"), 2, job=30)
+    (reader := Reader()).see([recipe(*spans)], program(10, "a"), program(20, "a+1"), program(30, "b"))
+    assert reader.hear(10) == [] and reader.polled == [10, 30]
+    assert reader.hear(30, [2])[-1] == "b:2 ok" and reader.polled == [10, 30]
+    assert reader.hear(10, [0], ended=True) == ["a:0 ok late"] and reader.polled == [20, 30]
+
+
 def test_a_program_that_gives_results_again_holds_back_the_later_ones_again():
     reader = Reader()
     reader.see(

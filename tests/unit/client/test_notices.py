@@ -20,10 +20,9 @@ def status(run="r", step=0, state="running", reason="", period_s=0.1, worker="se
     return Status("healthy", 1, "", own, [], [WorkerStatus("w", "", "", worker)])
 
 
-def job(state="running", suspended=False):
-    return JobStatus(
-        "job", "r", state, 0, 0, 0.0, [AnalysisStatus("hot", Steps(), 0, suspended)], reason="why"
-    )
+def job(state="running", suspended=False, committed=0, behind=0):
+    analyses = [AnalysisStatus("hot", Steps(), committed, suspended, behind=behind)]
+    return JobStatus("job", "r", state, 0, 0, 0.0, analyses * (state != "starting"), reason="why")
 
 
 def told(notices, now):
@@ -37,7 +36,7 @@ def notices():
 
 def test_the_first_firing_goes_at_once_and_repeats_become_one_summary_for_each_quiet_time(notices):
     def fire(analysis, now):
-        notices.see_result(analysis, Result(now, None, "ok", QUIET, run="r"), True, now)
+        notices.see_result(analysis, Result(now, None, "ok", QUIET, run="r"), [()], now)
         return told(notices, now)
 
     assert [fire("hot", now) for now in range(24)] == [[("fired", 0)]] + 23 * [[]]
@@ -54,16 +53,19 @@ def test_the_first_firing_goes_at_once_and_repeats_become_one_summary_for_each_q
     [
         (QUIET, "failed lost skipped skipped", True),
         (QUIET, "skipped skipped ok skipped skipped", False),
-        (QUIET, "warmup warmup warmup", False),
+        (None, "warmup warmup warmup warmup ok", False),
+        (None, "warmup skipped warmup skipped", True),
+        (QUIET, "skipped warmup ok", False),
+        (QUIET, "warmup warmup warmup", True),
         (None, "failed failed failed", True),
         (1.5, "failed failed failed", False),
     ],
 )
 def test_an_alert_is_blind_after_three_steps_without_a_value(notices, first, statuses, is_blind):
     if first is not None:
-        notices.see_result("hot", Result(0, None, "ok", first), False, 0)
+        notices.see_result("hot", Result(0, None, "ok", first), [], 0)
     for step, result in enumerate(statuses.split(), 1):
-        notices.see_result("hot", Result(step, None, result, QUIET), False, step)
+        notices.see_result("hot", Result(step, None, result, QUIET), [], step)
     assert told(notices, math.inf) == [("blind", 0)] * is_blind
 
 
@@ -72,6 +74,41 @@ def test_an_alert_that_hangs_or_is_refused_is_blind_once(notices, own):
     for now in range(5):
         notices.see_status(status(step=now), own, {}, now)
     assert told(notices, math.inf) == [("blind", 0)]
+
+
+def test_each_alert_of_one_analysis_has_its_own_quiet_time(notices):
+    def fire(now, *alerts):
+        notices.see_result("hot", Result(now, None, "ok", QUIET, run="r"), alerts, now)
+        return told(notices, now)
+
+    assert fire(1, "warm") == fire(2, "melting") == fire(3, "warm", "molten") == [("fired", 0)]
+    assert fire(4, "warm", "melting") == []
+    assert told(notices, math.inf) == [("fired", 1)]
+
+
+@pytest.mark.parametrize(
+    ("job_at", "blind_at"),
+    [
+        (lambda now: job(behind=now), [11]),
+        (lambda now: job("starting"), [10]),
+        (lambda now: job(behind=2), []),
+        (lambda now: job(committed=now // 5, behind=20), []),
+    ],
+    ids=["it hangs alone", "it starts for ever", "it is on a long step", "it is slow"],
+)
+def test_an_alert_is_blind_if_steps_are_put_and_no_result_comes(notices, job_at, blind_at):
+    events = []
+    for now in range(60):
+        notices.see_status(status(step=now), job_at(now), {}, now)
+        events += [(now, notice["event"]) for notice in notices.take(now)]
+    assert events == [(now, "blind") for now in blind_at]
+
+
+def test_an_alert_that_works_off_an_earlier_leg_is_not_blind(notices):
+    for now in range(60):
+        notices.see_status(status(step=now), job(behind=now), {}, now)
+        notices.see_result("hot", Result(now, None, "ok", QUIET, run="r"), [], now)
+    assert told(notices, math.inf) == []
 
 
 @pytest.mark.parametrize(("period_s", "stalled_at"), [(0.1, 10), (5, 50), (0, 600)])

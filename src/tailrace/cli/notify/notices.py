@@ -1,9 +1,8 @@
 """Decides what `--notify` tells of one simulation's job. It does no I/O, and time is an input."""
 
-from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 from tailrace.analyses.values import alerts_in
 from tailrace.client import Result
@@ -20,7 +19,8 @@ STALLED_PERIODS = 10
 SILENT_S = 10.0
 """A run is stalled after that many of its usual periods without a step, and no sooner than this.
 
-A cluster is lost once it has not served for this long, which is far longer than any failover takes.
+A cluster is lost once it has not served for this long, which is far longer than any failover takes. An alert
+that owes `BLIND_STEPS` results is blind once it has given none for this long.
 """
 
 
@@ -29,6 +29,13 @@ class _QuietTime:
     until: float
     repeats: int = 0
     latest: Notice | None = None
+
+
+class _Wait(NamedTuple):
+    """Since when an analysis has given nothing, and the step that it has stood at."""
+
+    step: int
+    since: float
 
 
 class Notices:
@@ -46,20 +53,31 @@ class Notices:
         """The latest run whose cluster was said to be lost, unless that cluster has served it since."""
         self._is_alert: dict[str, bool] = {}
         """An analysis counts as an alert until it has had a value, since it may fail from the start."""
-        self._misses: Counter[tuple[str, str]] = Counter()
-        """By run and analysis: how many of the latest steps have had no value."""
-        self._quiet: dict[tuple[NoticeKind, str, str], _QuietTime] = {}
+        self._misses: dict[tuple[str, str], int] = {}
+        """By run and analysis, once its first warm-up is over: how many of the latest steps had no value."""
+        self._waits: dict[str, _Wait] = {}
+        """By analysis that owes results. The empty name stands for all of a job that is starting."""
+        self._quiet: dict[tuple[NoticeKind, str, Hashable], _QuietTime] = {}
         self._due: list[Notice] = []
 
-    def see_result(self, analysis: str, result: Result, has_fired: bool, now: float) -> None:
-        """`has_fired` says that an alert in it has gone from quiet to fired."""
-        details = {"analysis": analysis, "step": result.step, "time": result.time}
+    @property
+    def has_open_run(self) -> bool:
+        """Whether it has seen a run, and has yet to hear of that one's end."""
+        return bool(self._run) and self._run not in (*self.endings, *self._earlier_runs)
+
+    def see_result(self, analysis: str, result: Result, begun: Collection[Hashable], now: float) -> None:
+        """`begun` names the alerts in it that have gone from quiet to fired."""
+        details: Notice = {"analysis": analysis, "step": result.step, "time": result.time}
         run = legs.whole_run(result.run)
         if result.status == "ok":
             self._is_alert[analysis] = self._is_alert.get(analysis, False) or bool(alerts_in(result.value))
-        if has_fired:
-            self._tell("fired", run, now, "", value=result.value, **details)
-        misses = 0 if result.status in ("ok", "warmup") else self._misses[run, analysis] + 1
+        if begun:
+            alerts = [(analysis, alert) for alert in begun]
+            self._tell("fired", run, now, "", alerts, value=result.value, **details)
+        self._waits = {name: wait for name, wait in self._waits.items() if name not in (analysis, "")}
+        if result.status == "warmup" and (run, analysis) not in self._misses:
+            return
+        misses = 0 if result.status == "ok" else self._misses.get((run, analysis), 0) + 1
         self._misses[run, analysis] = misses
         if misses == BLIND_STEPS and self._is_alert.get(analysis, True):
             self._tell("blind", run, now, f"{result.status}: {result.reason}", **details)
@@ -103,6 +121,10 @@ class Notices:
         if run and run not in (self._lost_run, *self.endings, *self._earlier_runs):
             self._tell("cluster-lost", run, now, reason)
 
+    def see_blindness(self, reason: str, now: float, run: str = "") -> None:
+        """The watcher itself cannot see the alerts of this run, or else of the latest."""
+        self._tell("blind", run or self._run, now, reason)
+
     def take(self, now: float) -> list[Notice]:
         """Returns what is to be told now. A time of infinity gives every summary that is still owed."""
         for key, quiet in [*self._quiet.items()]:
@@ -125,10 +147,19 @@ class Notices:
             )
         if job and job.state == "refused":
             troubles["blind", ""] = f"the job is refused: {job.reason}"
-        for analysis in job.analyses if job else ():
-            if analysis.suspended and self._is_alert.get(analysis.name, True):
-                troubles["blind", analysis.name] = "it hangs"
-        return troubles
+        alerts = [own for own in (job.analyses if job else ()) if self._is_alert.get(own.name, True)]
+        owing = {alert.name: (alert.committed, alert.behind) for alert in alerts if alert.behind}
+        if job and job.state == "starting" and (not self._is_alert or any(self._is_alert.values())):
+            first_step = self._waits[""].step if "" in self._waits else run.step
+            owing[""] = first_step, run.step - first_step
+        earlier, self._waits = self._waits, {}
+        for name, (step, behind) in owing.items():
+            wait = earlier.get(name)
+            self._waits[name] = wait = wait if wait and wait.step == step else _Wait(step, now)
+            if behind >= BLIND_STEPS and now - wait.since >= SILENT_S:
+                cause = "it has given no result" if name else "the job has been starting"
+                troubles["blind", name] = f"{cause} for {now - wait.since:.0f} s, while steps were put"
+        return troubles | {("blind", alert.name): "it hangs" for alert in alerts if alert.suspended}
 
     def _note(self, troubles: Mapping[tuple[NoticeKind, str], str], now: float) -> None:
         for (kind, analysis), reason in troubles.items():
@@ -136,14 +167,23 @@ class Notices:
                 self._tell(kind, self._run, now, reason, **({"analysis": analysis} if analysis else {}))
         self._conditions = {(kind, self._run, analysis) for kind, analysis in troubles}
 
-    def _tell(self, kind: NoticeKind, run: str, now: float, reason: str, **details: Any) -> None:
+    def _tell(
+        self,
+        kind: NoticeKind,
+        run: str,
+        now: float,
+        reason: str,
+        alerts: Collection[Hashable] = ("",),
+        **details: Any,
+    ) -> None:
         """Each alert's firing is news by itself, whereas one cause often blinds them all."""
         notice = {"event": kind, "job": self._job, "run": run, "reason": reason, "repeats": 0} | details
         if kind == "cluster-lost":
             self._lost_run = run
-        key = kind, run, details["analysis"] if kind == "fired" else ""
-        if quiet := self._quiet.get(key):
-            quiet.repeats, quiet.latest = quiet.repeats + 1, notice
-        else:
-            self._quiet[key] = _QuietTime(now + self._quiet_s)
+        keys = [(kind, run, alert) for alert in alerts]
+        if new := [key for key in keys if key not in self._quiet]:
+            self._quiet |= {key: _QuietTime(now + self._quiet_s) for key in new}
             self._due.append(notice)
+        else:
+            quiet = self._quiet[keys[0]]
+            quiet.repeats, quiet.latest = quiet.repeats + 1, notice

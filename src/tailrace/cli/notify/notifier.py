@@ -1,12 +1,12 @@
 """`--notify`: a thread looks at the cluster's status, and runs the user's command for each notice."""
 
 import math
-import os
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Collection, Hashable
 from contextlib import ExitStack, suppress
 from typing import NamedTuple, Self
 
@@ -18,9 +18,11 @@ from tailrace.client.feed import listings
 from tailrace.client.feed.listings import Listing, RunRefusal
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import ClusterError
+from tailrace.net.system.memfd import memfd
 from tailrace.protocol.control.endings import EndReason
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.control.status import JobStatus
+from tailrace.protocol.control.status import JobStatus, RunStatus
+from tailrace.protocol.state import legs
 
 LOOK_S = 1.0
 """Between two looks at the status."""
@@ -33,17 +35,35 @@ class Notify(NamedTuple):
     quiet_s: float
 
 
+class WatchedMember(NamedTuple):
+    name: str
+    last_run: Callable[[], RunStatus | None]
+    """Gives the run after which the pool has ended the member's cluster, once it has."""
+
+
 class Notifier:
     """Tells of one simulation's job while it is entered. Its owner gives it the results."""
 
     def __init__(
-        self, notify: Notify, address: str, job: str, member: str | None = None, *, has_history: bool = True
+        self,
+        notify: Notify,
+        address: str,
+        job: str,
+        member: WatchedMember | None = None,
+        *,
+        has_history: bool = True,
     ) -> None:
         self._command, self._address, self._job, self._member = notify.command, address, job, member
         self._notices = Notices(job, notify.quiet_s, time.monotonic(), has_history=has_history)
         self._lock, self._is_leaving, self._resources = threading.Lock(), threading.Event(), ExitStack()
         self._client: Client | None = None
         self._running: list[subprocess.Popen[bytes]] = []
+        self._unsent: deque[Notice] = deque()
+        """Those whose commands have yet to start."""
+        self._obstacle = ""
+        """Why the first of those commands could not be started."""
+        self._error: Exception | None = None
+        """What has ended its thread."""
         self._thread = threading.Thread(target=self._keep_looking, daemon=True)
         self.job_status: JobStatus | None = None
         """As of the latest look."""
@@ -65,13 +85,30 @@ class Notifier:
         for process in self._running:
             with suppress(subprocess.TimeoutExpired):
                 process.wait(max(0.0, deadline - time.monotonic()))
+        while self._unsent and time.monotonic() < deadline:
+            time.sleep(LOOK_S)
+            self._send([])
         self._send([])
+        if error is None:
+            self.check()
+            if self._unsent:
+                raise ChildProcessError(f"{len(self._unsent)} of the notices were not sent: {self._obstacle}")
+
+    def check(self) -> None:
+        """Raises the error that has kept it from looking at the cluster any longer, if there is one."""
+        if self._error:
+            raise self._error
+
+    def has_served(self, run: str) -> bool:
+        """Whether the job has had a program in this whole run, and so owes results for it."""
+        versions = self._versions_in(self._client.directory.placement) if self._client else []
+        return any(listing.programs_in(legs.Leg.named(run)) for listing in versions[-1:])
 
     @property
-    def endings(self) -> list[EndReason]:
-        """The reasons of the runs whose end it has told."""
+    def endings(self) -> dict[str, EndReason]:
+        """By run, for those whose end it has told: the reason."""
         with self._lock:
-            return [*self._notices.endings.values()]
+            return dict(self._notices.endings)
 
     @property
     def refusal(self) -> RunRefusal | None:
@@ -81,8 +118,11 @@ class Notifier:
                 return refusal if refusal.run.whole_run in self._notices.endings else None
         return None
 
-    def see_result(self, analysis: str, result: Result, has_fired: bool) -> None:
-        self._see(lambda now: self._notices.see_result(analysis, result, has_fired, now))
+    def see_result(self, analysis: str, result: Result, begun: Collection[Hashable]) -> None:
+        self._see(lambda now: self._notices.see_result(analysis, result, begun, now))
+
+    def see_blindness(self, reason: str, run: str = "") -> None:
+        self._see(lambda now: self._notices.see_blindness(reason, now, run))
 
     def see_end(self, run: str, reason: EndReason) -> None:
         self._see(lambda now: self._notices.see_end(run, reason, now))
@@ -102,15 +142,21 @@ class Notifier:
             self._send(self._notices.take(now))
 
     def _keep_looking(self) -> None:
-        while not self._is_leaving.wait(LOOK_S):
-            self.look()
+        try:
+            while not self._is_leaving.wait(LOOK_S):
+                self.look()
+        except Exception as error:
+            self._error = error
 
     def look(self) -> str:
         """Returns why the cluster has given no status, if it has not."""
         try:
             self._client = self._client or self._resources.enter_context(Client(self._address, LOOK_S))
             status = self._client.status()
-        except ClusterError as error:
+        except (ClusterError, OSError) as error:
+            if self._was_ended_by_pool():
+                self._see(lambda now: None)
+                return ""
             reason = str(error)
             self._see(lambda now: self._notices.see_silence(reason, now))
             return reason
@@ -118,6 +164,17 @@ class Notifier:
         earlier = self._endings_in(self._client.directory.placement)
         self._see(lambda now: self._notices.see_status(status, job, earlier, now))
         return ""
+
+    def _was_ended_by_pool(self) -> bool:
+        """A pool stops a member's cluster once the run has ended and its results are safe."""
+        try:
+            run = self._member and self._member.last_run()
+        except OSError:
+            return False
+        if run and run.state != "running":
+            self.see_end(legs.whole_run(run.id), run.end_reason)
+            return not self._notices.has_open_run
+        return False
 
     def _versions_in(self, placement: Placement) -> list[Listing]:
         return [listing for listing in listings.submitted(placement) if listing.name == self._job]
@@ -127,17 +184,26 @@ class Notifier:
         return {run: reason for listing in versions for run, reason in listing.run_endings.items()}
 
     def _send(self, notices: list[Notice]) -> None:
-        """A command reads its event from a file in memory, so one that does not read it holds up nothing."""
-        for notice in notices:
-            with open(os.memfd_create("notice"), "w+b") as event:
-                event.writelines(
-                    [*to_json(notice | ({"member": self._member} if self._member else {})), b"\n"]
-                )
-                event.seek(0)
-                self._running.append(
-                    subprocess.Popen(self._command, shell=True, stdin=event, stdout=sys.stderr)
-                )
+        """A notice stays until its command has started, so each look at the cluster tries it again."""
+        self._unsent += notices
+        try:
+            while self._unsent:
+                self._running.append(self._start_command(self._unsent[0]))
+                self._unsent.popleft()
+            self._obstacle = ""
+        except OSError as error:
+            if self._obstacle != (obstacle := str(error)):
+                self._obstacle = obstacle
+                note(f"The --notify command could not be started, and is tried again: {obstacle}")
         for process in [process for process in self._running if process.poll() is not None]:
             self._running.remove(process)
             if process.returncode:
                 note(f"The --notify command ended with exit code {process.returncode}.")
+
+    def _start_command(self, notice: Notice) -> subprocess.Popen[bytes]:
+        """A command reads its event from a file in memory, so one that does not read it holds up nothing."""
+        with open(memfd("notice"), "w+b") as event:
+            member = {"member": self._member.name} if self._member else {}
+            event.writelines([*to_json(notice | member), b"\n"])
+            event.seek(0)
+            return subprocess.Popen(self._command, shell=True, stdin=event, stdout=sys.stderr)

@@ -11,6 +11,7 @@ from tailrace.cli.watch import POLL_S, Printer, follow
 from tailrace.client import Client
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net.calls import ClusterStopped
+from tailrace.net.waiting import Waiting
 from tailrace.protocol.control.endings import NO_REASON
 from tailrace.protocol.control.status import JobStatus
 from tailrace.protocol.state import legs
@@ -24,16 +25,21 @@ class SilentWatch(threading.Thread):
         self._output = Printer(None, None, notifier)
         self._earlier = notifier.job_status
         """The job that had the name before the submit."""
-        self._error: ClusterError | None = None
+        self.error: Exception | None = None
+        """What has ended the thread before the job's end."""
 
     def run(self) -> None:
         try:
             with suppress(ClusterStopped), Client(self._address, self._timeout_s) as client:
                 client.directory.caller.ends_with_cluster = True
                 while not self._follow(client):
+                    self._notifier.check()
                     time.sleep(POLL_S)
         except ClusterError as error:
-            self._error = error
+            self.error = error
+        except Exception as error:
+            self.error = RuntimeError(f"--notify can no longer watch the job: {error!r}")
+            self._notifier.see_blindness(str(self.error))
 
     def _follow(self, client: Client) -> bool:
         """Returns False if there is no job to follow yet. All alerts of a new job are news."""
@@ -48,8 +54,14 @@ class SilentWatch(threading.Thread):
 
     def stay(self, until: Until) -> None:
         """Returns or raises when a recorder would, except that a refusal counts only once its run is over."""
+        waiting = Waiting()
         while self.is_alive():
-            reasons = self._notifier.endings if until != "cancelled" else []
+            endings = self._notifier.endings if until != "cancelled" else {}
+            unread = {
+                run for run in endings.keys() - self._output.finished_runs if self._notifier.has_served(run)
+            }
+            waiting.note(f"the last results of job {self._job!r}" if unread else "")
+            reasons = [reason for run, reason in endings.items() if run not in unread]
             if reasons and (refusal := self._notifier.refusal):
                 raise refusal.error(self._job)
             if NO_REASON in reasons or (reasons and until == "stopped"):
@@ -57,8 +69,8 @@ class SilentWatch(threading.Thread):
             if reasons and until == "ended":
                 raise ClusterError(reasons[0].warning(self._job))
             self.join(POLL_S)
-        if self._error:
-            raise self._error
+        if self.error:
+            raise self.error
 
     def catch_up(self) -> None:
         """Waits for the results that are published, since the last of them may begin an alert."""
@@ -88,3 +100,6 @@ def notifying(notify: Notify, address: str, job: str, timeout_s: float) -> Itera
             watch.catch_up()
             raise
         watch.catch_up()
+        # A recorder goes on without its watch, since results and states would be lost otherwise.
+        if watch.error and not isinstance(watch.error, ClusterError):
+            raise watch.error

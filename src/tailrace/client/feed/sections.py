@@ -55,7 +55,9 @@ class Section:
     is_complete: bool = False
     """Whether nothing is left to fetch."""
     is_idle: bool = False
-    """Whether its last poll has come to nothing. Later sections are then read beside it."""
+    """Whether its last poll has come to nothing. The sections of later runs are then read beside it."""
+    is_hung: bool = False
+    """Whether the cluster has then called it hung. The later sections of its own run are read too."""
     is_late: bool = False
     """Whether a later section of its analysis has already given something."""
     backlog_end: int | None = None
@@ -92,6 +94,7 @@ class Section:
         if self.is_complete:
             return
         self.is_idle = not answer.is_news(self.fetched)
+        self.is_hung = self.is_idle and answer.is_hung
         self.step = max(self.step, answer.step)
         self.backlog_end = answer.latest if self.backlog_end is None else self.backlog_end
         if 0 <= answer.step < answer.oldest:
@@ -103,6 +106,9 @@ class Section:
             used += size
         if answer.ended:
             self.aborted, self.is_complete = answer.aborted, True
+
+    def note_idle(self, is_hung: bool) -> None:
+        self.is_idle, self.is_hung = True, is_hung
 
     def add(self, start: int, stop: int, status: ResultStatus | None, reason: str = "") -> None:
         """Adds steps that no coordinator has a record of. Without a status they are missed."""

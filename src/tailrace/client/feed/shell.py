@@ -3,7 +3,6 @@
 import asyncio
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from functools import partial
 from typing import Any
 
 from tailrace.client import deadlines
@@ -129,8 +128,8 @@ class FeedShell(Closable):
                 self.programs.open(section.program)
                 self._pollers[section] = Poller(directory, section.pipeline, None)
             self._pollers[section].restart_timeout()
-            on_idle = partial(setattr, section, "is_idle", True)
-            self._polls[section] = loops.start(self._pollers[section].records(section.fetched, on_idle))
+            records = self._pollers[section].records(section.fetched, section.note_idle)
+            self._polls[section] = loops.start(records)
         if self._asking:
             return
         is_waiting = self._is_between_legs() if self._is_told else feed.awaits_program

@@ -6,7 +6,7 @@ hands it their answers (`hear`), and takes its events (`next_event`). It has no 
 A job's spans (`protocol/control/job_records.py`) say which steps it owes in each run and leg. The feed makes
 a `Section` of each analysis in each span, once it is known what gives those results. The sections of an
 analysis form a *track*, and are read in order. A section that has become idle no longer holds back the later
-programs of its track, so a hung one hides nothing.
+runs of its track. Within a run, only one that the cluster calls hung is overtaken.
 """
 
 from collections import deque
@@ -57,13 +57,15 @@ class JobFeed:
         *,
         follows_name: bool = False,
         joins_jobs: bool = False,
+        is_strict: bool = True,
     ) -> None:
         """It reads those analyses, or else all, from the step `start` of each run.
 
         With `follows_name`, it also follows each job that replaces a followed one. With `joins_jobs`, the
         analyses of one name share a track, so a replacement's results come after those of the job before it.
+        `is_strict` is as in `Section.take`.
         """
-        self._analyses, self._start = list(analyses), start
+        self._analyses, self._start, self._is_strict = list(analyses), start, is_strict
         self._follows_name, self._joins_jobs = follows_name, joins_jobs
         self.sections: list[Section] = []
         """The sections that have yet to be read to their end, in the order of their steps."""
@@ -100,6 +102,12 @@ class JobFeed:
     def has_ended(self) -> bool:
         """Whether every event of every followed job has been taken."""
         return not self._events and all(job.has_ended for job in self._jobs.values())
+
+    @property
+    def finished_runs(self) -> set[str]:
+        """The whole runs that have ended, and whose results have all been taken."""
+        ended = {run for listing in self.listings for run in listing.run_endings}
+        return ended - {section.run.whole_run for section in self.sections}
 
     @property
     def awaits_program(self) -> bool:
@@ -210,7 +218,7 @@ class JobFeed:
                 continue
             if not section.is_late:
                 self._put_in_front(section)
-            if not self._events and (taken := section.take(value_of)):
+            if not self._events and (taken := section.take(value_of, self._is_strict)):
                 if isinstance(taken, range):
                     return events.Missed(section, taken)
                 return events.Published(section, taken)
@@ -239,10 +247,15 @@ class JobFeed:
         """The first section of each track, and each later program before which all programs are idle.
 
         A section without a program has its results at once, so it would overtake a slow program for no gain.
+        The steps of one run keep their order, also once a later run has overtaken them.
         """
-        due, begun, busy = [], set[Hashable](), set[Hashable]()
+        due, begun, busy, awaited = [], set[Hashable](), set[Hashable](), set[Hashable]()
         for section in self.sections:
             track = self._track(section)
+            if (stretch := (track, section.run.whole_run, section.is_late)) in awaited:
+                continue
+            if section.pipeline and (section.is_complete or not section.is_hung):
+                awaited.add(stretch)
             if track not in begun or section.is_late or (section.pipeline and track not in busy):
                 due.append(section)
             if not section.is_late:

@@ -66,6 +66,8 @@ class Cursor(Struct, frozen=True, array_like=True):
     """It has been on one step for so long that it may turn out to hang."""
     provisional: list[int] = []
     """The steps that it will skip after all, unless their particles find room. It begins none of them."""
+    is_hung: bool = False
+    """The scheduler counts it as hung, suspended or not. Its readers then stop waiting for it."""
 
     @property
     def firm(self) -> set[int]:

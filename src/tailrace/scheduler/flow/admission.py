@@ -217,6 +217,7 @@ class Admission:
             if self.run_state.cursors.keys() != started:
                 self._make_offers(self.progress, now)
             self._run_state = self._dependencies.follow(before, self.run_state)
+        self._run_state = hangs.marked(self.run_state, self.hung)
         schedule = self.run_state.schedule
         preparing = self.newcomers.is_preparing(self.run_state, running, now)
         self._run_state = replace(self.run_state, schedule=replace(schedule, preparing=preparing))

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Sequence, Set
 
+from msgspec.structs import replace
+
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.placement import JobEntry, Live, Pipeline
 from tailrace.protocol.control.run_state import RunState
@@ -18,6 +20,16 @@ def hung(run_state: RunState, jobs: Sequence[JobEntry], stuck: Set[int]) -> set[
         found |= waiting & {pipeline.id for pipeline in pipelines if pipeline.past and pipeline.past.awaits}
     found |= successors(jobs, found - held_up(run_state))
     return found | {pipeline.id for pipeline in pipelines if pipeline.lender in found}
+
+
+def marked(run_state: RunState, hanging: Set[int]) -> RunState:
+    """The run state in which the cursors of just these pipelines say that they hang."""
+    changed = {
+        pipeline: replace(cursor, is_hung=not cursor.is_hung)
+        for pipeline, cursor in run_state.cursors.items()
+        if cursor.is_hung != (pipeline in hanging)
+    }
+    return replace(run_state, cursors=run_state.cursors | changed) if changed else run_state
 
 
 def successors(jobs: Sequence[JobEntry], hanging: Set[int]) -> set[int]:

@@ -210,6 +210,8 @@ class ResultStore:
         step = max(first, asked)
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
         answer.epoch, answer.is_from_coordinator = self._view.epoch, pipeline.coordinators[0] == self._view.me
+        if cursor := self._view.run_state.cursors.get(pipeline.id):
+            answer.is_hung = cursor.is_hung
         if pipeline.ended or pipeline.draining:
             job = self._view.placement.job_with(pipeline)
             answer.aborted = job.aborted

@@ -55,6 +55,8 @@ class Records(Message):
     """With `end`: the ranks have redistributed since, so the job's chain may go on in this `epoch`."""
     is_from_coordinator: bool = False
     """Whether the worker is the pipeline's coordinator, and not its standby."""
+    is_hung: bool = False
+    """As in the pipeline's `Cursor`."""
 
     def is_news(self, asked: int) -> bool:
         return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0
