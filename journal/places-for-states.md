@@ -50,3 +50,17 @@ Places that follow the saves were not enough under `--keep`. Of five members wit
 So a recorded job that would have no place now waits for that save, within the 30 s that a run's first step waits for any recipe.
 
 The first version looked only at `Snapshot.is_checkpoint`. An analysis of `x[::10]` hears of a mark with its next step, so its state for a run's last checkpoint was not owed. Counting that state beside the line's two others gave a line three places. So the scheduler now lists it as a checkpoint (`unheard_marks`).
+
+## The disk's rule
+
+The rule above lost two states that a directory would have kept: an unmarked end ([8006](bugs/8006-a-forgotten-first-step-erases-the-state.md)), and a checkpoint after five rollbacks ([8007](bugs/8007-rollbacks-use-up-the-places.md)).
+Memory and disk now ask one function which runs the simulation may return to, and memory owes a place only to the last checkpoints of those. If a simulation marks none, its end counts as one.
+That reverses "Runs that mark nothing". Repeats in a notebook do fill the memory, but the run without a place is told, while the run that lost its end was not.
+
+| Other rule | Why not |
+|---|---|
+| The furthest state comes first, even if the simulation marks | With one place, a killed run's end would push out the checkpoint that its restart needs. |
+| Refuse the analyses of a run that finds no place | A notebook's second repeat would get no results, though nobody will restart from it. |
+| An end is freed once another run from step 0 has come as far | A mistaken batch job is as long as the true one. |
+
+A run's clock cannot show whether it marks, since each restart leaves a mark in its parent. So the scheduler notes that apart, in `Segment.has_marks`.

@@ -1,6 +1,6 @@
 # 1646: Two scans of one version exchange their states
 
-State: no fix possible. Harm: wrong. Found by the third tester of the operator's tools.
+State: partly fixed. Harm: wrong. Found by the third tester of the operator's tools.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ Two like lags also go by their order if one edit both swaps them and changes eac
 
 ## Test
 
-`test_scans_of_one_version_never_exchange_their_states` and the tests after it in `tests/unit/campaign/test_identity.py`. One checks the `reason` for a state of 0.5.0.
+`test_scans_of_one_version_never_exchange_their_states` and the tests after it in `tests/unit/campaign/test_identity.py`. One checks the `reason` for a state of 0.5.0, and one shows the exchange for such a state, as an expected failure.
 `test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order` in `tests/unit/campaign/test_earlier_lags.py`, and `test_two_lags_under_a_version_never_exchange_their_pasts` in `tests/unit/campaign/test_partial_states.py`.
 
 ## Cost

@@ -1,6 +1,6 @@
 # 2143: A trial that fills a shared `nonlocal` memo resets an older state
 
-State: no fix possible. Harm: lost. Found by the tester of the fixes to closures and memory. The fix of [2201](2201-nonlocal-tie-is-cut.md) caused it.
+State: open. Harm: lost. Found by the tester of the fixes to closures and memory. The fix of [2201](2201-nonlocal-tie-is-cut.md) caused it.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The trial now reaches the other function's memo, as it does in plain Python, so 
 
 ## Fix
 
-The function has another value in its variable than 0.5.0 gave it, and only the analyst knows whether that matters. Making the old digest again would also let the states go on that 2201 and 813 have spoiled. So it starts afresh once and says why, and `adopt` takes the old state up. The same now goes for a memo that a trial fills in a helper which 0.5.0 imported.
+The function has another value in its variable than 0.5.0 gave it, and only the analyst knows whether that matters. Making the old digest again would also let the states go on that 2201 and 813 have spoiled. No rule can do better: a memo and a changed setting are both a variable that the recipe has changed, and 0.5.0 saved the same digest for either. So it starts afresh once and says why, and `adopt` takes the old state up. The same now goes for a memo that a trial fills in a helper which 0.5.0 imported.
 
 ## Test
 
-The analysis `subfolder_memo` in `tests/cluster/campaign/test_recognition.py`.
+The analysis `subfolder_memo` in `tests/cluster/campaign/test_recognition.py`. `test_a_state_of_0_5_0_goes_on_although_a_trial_fills_its_memo` there shows it, as an expected failure.

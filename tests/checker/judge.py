@@ -7,6 +7,7 @@ from operator import itemgetter
 from typing import Any, NamedTuple, Protocol
 
 from tests.checker.records import Excuses, Got, RankLog, Reading, Record
+from tests.reasons import without_parent
 
 PROMISES = {
     "saved": "Every contracted analysis uses each accepted chunk exactly once, even if its rank dies.",
@@ -195,7 +196,7 @@ def _since(reading: Reading) -> Iterator[Violation]:
             since = got.step
         elif may_restart and got.since == got.step:
             since = got.step
-            if not got.reason:
+            if not without_parent(got.reason):
                 yield Violation("continuous", got.step, "the state began afresh, and no reason says so")
         if got.since not in (None, since):
             yield Violation("continuous", got.step, f"since is {got.since}, but the state began at {since}")

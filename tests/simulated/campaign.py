@@ -31,6 +31,7 @@ from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Machine
 from tailrace.protocol.wire import campaign_messages, documents, fragments
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.messages.joining import ID_CHARACTERS
+from tests.reasons import without_parent
 from tests.simulated.scenario import Cluster, Faults
 from tests.simulated.users import Analyst, Reader, Submitter
 from tests.simulated.world import World
@@ -476,7 +477,7 @@ class Campaign:
         is_first_value = name == "lagged" and len(states) == LAG  # It remarks on how its warm-up began.
         is_after_gap = any(f"none after step {gap - 1}:" in got.reason for gap in gaps)
         was_edited = name in ("sliced", "changed") and len(set(self.editions.values())) > 1
-        has_remark = got.reason and not got.reason.startswith("the value lacks")
+        has_remark = (reason := without_parent(got.reason)) and not reason.startswith("the value lacks")
         if not has_remark or is_first_value or (is_after_gap and not was_edited):
             return states[max(states)] if states else {}
         assert was_edited or not states, (name, got, note)

@@ -16,6 +16,7 @@ import tailrace
 from tailrace.analyses.pca import api
 from tests.cluster.playing import published, run, values
 from tests.cluster.saved_states import RESTART, simulate
+from tests.reasons import without_parent
 from tests.system import ROOT, eventually
 from tests.unit.analyses.test_analyses_pca import as_rows, weighted_batch
 from tests.unit.harness import grid
@@ -150,7 +151,7 @@ def test_a_sketch_goes_on_under_other_decompositions_and_at_other_points(cluster
     play(cluster, (1, 3), range(5, 9))
     assert_sketch(value := last_value(job), np.s_[:, ::10])
     assert value.n_mode_samples == 9
-    assert not any(result.reason for result in job.latest().results("pod").so_far())
+    assert not any(without_parent(result.reason) for result in job.latest().results("pod").so_far())
     job.save(tmp_path / "pod.state")
     job.cancel()
     job = client.submit(recipe(components=np.s_[:, 5::10]), name="strips", resume=tmp_path / "pod.state")

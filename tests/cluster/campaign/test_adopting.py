@@ -56,6 +56,21 @@ def test_an_edited_analysis_adopts_its_state_once(cluster, client, tmp_path, pla
     assert last_of(cluster, job, range(8, 9))[:2] == (800, 8)
 
 
+def test_an_option_that_stays_does_not_bring_back_a_run_that_the_stated_parent_has_undone(
+    cluster, client, tmp_path
+):
+    job = client.submit(partial(sums, 1), "edge")
+    first = simulate(cluster.address, range(4))
+    list(job.latest().results("sum", timeout=30))
+    job.save(tmp_path)
+    state = next(
+        own.folder for own in files.read_history(tmp_path).snapshots if (own.analysis, own.step) == ("sum", 4)
+    )
+    assert last_of(cluster, job, range(2, 4), base=100, follows=first) == (206, 0, [])
+    parent, job = job.run, client.submit(partial(sums, 1), "edge", replace=True, adopt={"sum": state})
+    assert last_of(cluster, job, range(4, 5), follows=parent) == (210, 0, [])
+
+
 def test_a_state_that_is_adopted_after_its_file_has_changed_depends_on_the_new_file(
     cluster, client, tmp_path
 ):

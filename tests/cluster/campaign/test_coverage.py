@@ -1,6 +1,7 @@
 """Every value says which steps its state lacks, through restarts and saves."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import tailrace
 from tailrace.campaign import files
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
+from tests.reasons import without_parent
 from tests.system import eventually
 
 
@@ -25,7 +27,7 @@ def submit(client, analysis, **options):
 
 def results_of(cluster, job, steps, **options):
     simulate(cluster.address, steps, **options)
-    return list(job.latest().results("x", timeout=30))
+    return [replace(own, reason=without_parent(own.reason)) for own in job.latest().results("x", timeout=30)]
 
 
 def test_gaps_are_saved_with_the_state_and_a_rollback_undoes_them(cluster, client, tmp_path):
@@ -191,7 +193,7 @@ def test_a_state_outlasts_many_runs_that_forget_their_first_step(cluster, client
 
 
 @pytest.mark.parametrize("is_saved", [False, True])
-def test_a_restart_onto_slabs_resets_only_what_has_picked_among_the_old_blocks(
+def test_a_restart_onto_slabs_resets_only_what_is_made_from_values_for_each_block(
     cluster, client, tmp_path, is_saved
 ):
     def recipe(arrays):
@@ -222,5 +224,5 @@ def test_a_restart_onto_slabs_resets_only_what_has_picked_among_the_old_blocks(
         job.save(tmp_path)
         job.cancel()
         job = client.submit(recipe, "edge", resume=tmp_path)
-    assert values_at(2, (2, 8)) == [64, "warmup", 3, 0, 3]
-    assert values_at(3, (2, 8)) == [128, 0, 4, 0, 4]
+    assert values_at(2, (2, 8)) == [64, "warmup", 1, "warmup", 3]
+    assert values_at(3, (2, 8)) == [128, 0, 2, 0, 4]

@@ -12,6 +12,7 @@ from tailrace.campaign import files
 from tailrace.formats import state_files
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
+from tests.reasons import without_parent
 from tests.system import wait_to_join
 
 
@@ -91,7 +92,9 @@ def test_a_lag_reaches_over_no_step_of_which_an_earlier_format_says_nothing(
     job = client.submit(failing_at(*failing), "edge", resume=tmp_path)
     simulate(cluster.address, range(4, 6))
     last = list(job.latest().results("total", timeout=30))[-1]
-    assert (last.value, last.reason) == ((3, "the value lacks step 4") if failing else (5, ""))
+    assert (last.value, without_parent(last.reason)) == (
+        (3, "the value lacks step 4") if failing else (5, "")
+    )
 
 
 @pytest.mark.parametrize("careless_rank", [0, 1])

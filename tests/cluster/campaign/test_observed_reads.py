@@ -15,6 +15,7 @@ import xarray as xr
 import tailrace
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.own_code_samples import batch_job
+from tests.reasons import without_parent
 
 RECIPE = """import configparser, ctypes, functools, glob, os, sqlite3, subprocess, tempfile, warnings
 from pathlib import Path
@@ -168,7 +169,9 @@ def test_a_state_starts_afresh_however_its_code_has_read_what_has_changed(tmp_pa
 @pytest.mark.slow
 def test_a_state_goes_on_whatever_else_has_changed(tmp_path):
     for job in two_batch_jobs(tmp_path, NO_INPUTS):
-        found = {name: (*summary(rows), "".join(rows.reason.values)) for name, rows in job.items()}
+        found = {
+            name: (*summary(rows), without_parent("".join(rows.reason.values))) for name, rows in job.items()
+        }
         assert len(job) == 13
         assert found == dict.fromkeys(job, ([1, 1], 0, ""))
 
@@ -526,7 +529,9 @@ def summing(path):
 
 
 def outcomes(job):
-    return [(result.value, result.reason) for result in job.latest().results("sum", timeout=60)]
+    return [
+        (result.value, without_parent(result.reason)) for result in job.latest().results("sum", timeout=60)
+    ]
 
 
 def test_a_file_that_changes_during_a_run_is_data(cluster, client, tmp_path):

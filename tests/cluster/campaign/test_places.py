@@ -6,6 +6,7 @@ import tailrace
 from tests.cluster.batch_jobs import put
 from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
 from tests.cluster.campaign.test_coverage import count, submit
+from tests.reasons import without_parent
 
 ARRAYS = {"u": tailrace.Block((2,), (0,), (2,), "float64")}
 
@@ -38,7 +39,7 @@ def test_a_newcomer_without_a_place_gets_its_results_and_is_told_once(cluster, c
     assert "cannot be restarted" in caplog.text
     for name, step in ("A", 2), ("B", 4), ("C", 4):
         (result,) = results_of(cluster, job, name, [step])
-        assert (result.value, result.since, result.reason) == (step + 1, 0, "")
+        assert (result.value, result.since, without_parent(result.reason)) == (step + 1, 0, "")
 
 
 @pytest.mark.parametrize("release", ["save", "forget"])

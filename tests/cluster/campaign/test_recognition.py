@@ -11,6 +11,7 @@ from tailrace.protocol.state import fresh_copies
 from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.commands import Command, run
 from tests.cluster.own_code_samples import LOOKUPS_FOLDER, RECIPE_FOLDER, RESTART, batch_job
+from tests.reasons import without_parent
 from tests.system import wait_to_join
 
 RECIPE = '''import os
@@ -186,12 +187,22 @@ def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, rel
     redefined = {name for name, table in recorded.items() if len(set(table.definition.values)) > 1}
     assert redefined == {name for name, (_, since) in expected.items() if since}
     assert ("taken to be unchanged" in rows["file_beside"].reason.item()) == (release == "0.6.0")
-    assert not rows["constant"].reason.item() and not rows["subfolder_cache"].reason.item()
-    assert rows["counter"].reason.item() == fresh_copies.REMARK.format(step=RESTART)
+    assert not without_parent(rows["constant"].reason.item()) and not without_parent(
+        rows["subfolder_cache"].reason.item()
+    )
+    assert without_parent(rows["counter"].reason.item()) == fresh_copies.REMARK.format(step=RESTART)
     assert (rows["sum"].value, rows["versioned"].value, rows["lagged"].value) == (14, 14, 36)
     mean = 19 / 6
     assert rows["file_beside"].value.item() == pytest.approx(3 * (9 if release == "format-4" else mean))
     assert rows["helper_setting"].value.item() == pytest.approx(4 * (6 + 4 * mean))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2143")
+def test_a_state_of_0_5_0_goes_on_although_a_trial_fills_its_memo(tmp_path):
+    folder = shutil.copytree(RECIPE_FOLDER, tmp_path / "recipe")
+    shutil.unpack_archive(RECIPE_FOLDER.with_name("own-code-0.5.0.tar.xz"), folder / "kept", filter="data")
+    assert batch_job(folder, [RESTART])["subfolder_memo"].since.sel(step=RESTART) == 0
 
 
 @pytest.mark.slow

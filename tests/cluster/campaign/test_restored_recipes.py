@@ -136,6 +136,41 @@ def test_a_job_whose_directory_is_gone_is_refused_and_does_not_start_afresh(path
     assert "no saved states in" in job.reason
 
 
+@pytest.mark.slow
+def test_an_edit_adopts_its_state_although_the_simulation_has_come_first(path):
+    batch_job(path, "kept", range(2), 1)
+    path.with_name("edge.py").write_text(RECIPE.replace("total + now", "now + total"))
+    (state,) = path.with_name("kept").glob("states/step-1-*")
+    assert batch_job(path, "kept", range(2, 4), 2, "--adopt", f"sum={state.name}")[0] == [1, 1, 2, 2]
+
+
+@pytest.mark.slow
+def test_a_job_whose_directory_was_restored_leaves_the_next_run_to_its_command(path):
+    kept, backup = path.with_name("kept"), path.with_name("backup")
+    command = ("submit", path, path.with_name("edge.py"), "--keep", kept)
+    with allocation(path) as client:
+        for tag, steps in (1, range(4)), (2, range(2, 4)):
+            with Command(*command) as recorder:
+                recorder.line("Recording job")
+                with bridge_at(path, steps[0]) as bridge:
+                    put(bridge, steps, tag)
+                assert recorder.wait() == 0
+            if tag == 1:
+                shutil.copytree(kept, backup)
+        shutil.rmtree(kept)
+        backup.rename(kept)
+        with ExitStack() as stack:
+            with bridge_at(path, 4) as bridge:
+                (job,) = eventually(
+                    lambda: [n for n in client.status().jobs if n.state in ("refused", "running")]
+                )
+                assert "exchanged for a copy" in job.reason
+                (recorder := stack.enter_context(Command(*command))).line("Recording job")
+                put(bridge, range(4, 6), 3)
+            assert recorder.wait() == 0
+    assert tailrace.open_results(kept)["sum"].value.sel(step=5).values[:6].tolist() == [1, 1, 1, 1, 3, 3]
+
+
 def test_a_stop_is_answered_only_once_it_is_on_disk(path, tmp_path, monkeypatch):
     stall, stalled = tmp_path / "stall", tmp_path / "stalled"
     (tmp_path / "sitecustomize.py").write_text(

@@ -44,3 +44,10 @@ def test_a_reader_is_told_of_the_runs_that_are_gone_and_reads_on(cluster, job):
     assert read(job.results("x", timeout=60)) == list(range(stop))
     with pytest.raises(tailrace.ResultsMissed, match="steps 0 to"):
         job.results("x", timeout=60).to_pandas()
+
+
+@pytest.mark.slow
+def test_a_table_misses_no_row_that_a_later_run_has_superseded(cluster, job):
+    for base in range(RETAINED_JOBS + 2):
+        simulate(cluster.address, range(2), base=base)
+    assert list(job.results("x", timeout=60).to_pandas().value) == [base, base + 1]

@@ -409,13 +409,13 @@ def test_no_state_or_lag_mixes_the_values_of_other_blocks_at_a_restart(cluster, 
     found = by_run(cluster, client, partial(of_block_sums, needs_two_blocks), [[1], [1], [3], [3]])
     assert found["first"] == found["taken"] == [2, 4, 6, 12]
     assert found["change"] == found["change of last"] == ["warmup", 0, "warmup", 0]
-    for name in "summed sizes", "squared", "weighted", "swing":
+    for name in "summed sizes", "squared", "weighted", "swing", "change of total":
         assert found[name] == ["warmup", 0, "warmup", 0], name
-    assert found["summed changes"] == ["warmup", 1, 2, 3]
-    assert found["beside a sum"] == ["warmup", 16, "warmup", 32]
-    assert found["change of total"] == ["warmup", 0, 0, 0]
-    for name in "total", "moment", "accumulated", "element":
-        assert found[name] == [8, 16, 24, 32], name
+    assert found["summed changes"] == ["warmup", 1, "warmup", 1]
+    assert found["beside a sum"] == ["warmup", 16, "warmup", 16]
+    for name in "total", "moment", "accumulated":
+        assert found[name] == [8, 16, 8, 16], name
+    assert found["element"] == [8, 16, 24, 32]
 
 
 def test_nor_does_one_whose_index_picks_among_the_old_blocks_alone(cluster, client):

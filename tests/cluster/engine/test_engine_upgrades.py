@@ -7,6 +7,7 @@ import tailrace
 from tests.cluster.engine.test_engine_restarts import recipe
 from tests.cluster.playing import published
 from tests.cluster.saved_states import unit_si_recipe
+from tests.reasons import without_parent
 from tests.system import ROOT
 
 
@@ -18,7 +19,7 @@ def test_states_go_on_from_the_release_that_applied_unit_si_in_float32(write, cl
         for step in 4, 5:
             write([10 * step], {"dtype": "f4", "unit_si": 2}, CheckpointInterval=10)
             for name, (result,) in published(job.latest()).items():
-                assert (name, result.step, result.since, result.reason) == (name, step, 0, "")
+                assert (name, result.step, result.since, without_parent(result.reason)) == (name, step, 0, "")
                 np.testing.assert_allclose(result.value, unbroken[name][step].value, rtol=1e-5)
     finally:
         job.cancel()
@@ -35,6 +36,11 @@ def test_states_go_on_from_the_release_that_guessed_the_beat(iterations, write, 
             [75], FirstOutput=25, CheckpointInterval=40
         )  # The sample's run is no second parent of this one.
         result = published(job.latest())["sum"][-1]
-        assert (result.step, result.value, result.since, result.reason) == (8, sum(range(25, 76, 10)), 3, "")
+        assert (result.step, result.value, result.since, without_parent(result.reason)) == (
+            8,
+            sum(range(25, 76, 10)),
+            3,
+            "",
+        )
     finally:
         job.cancel()

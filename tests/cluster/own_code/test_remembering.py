@@ -10,6 +10,7 @@ import pytest
 
 import tailrace
 from tests.cluster.own_code_samples import RECIPE_FOLDER, batch_job
+from tests.reasons import without_parent
 from tests.system import PATIENCE_S
 
 ARRAYS = {"u": tailrace.Block((2,), (0,), (2,), "f8")}
@@ -137,7 +138,7 @@ def test_a_generator_that_0_7_0_saved_and_objects_of_own_classes_go_on_in_new_cl
         recipe_file.write(WITH_OBJECTS)
     batch_job(folder, [3, 4])
     rows = {
-        name: (row.value.item(), row.since.item(), row.reason.item())
+        name: (row.value.item(), row.since.item(), without_parent(row.reason.item()))
         for name, row in batch_job(folder, [5]).items()
     }
     assert rows == {"drawn": (np.random.default_rng(1).random(6)[5], 0, ""), "logged": (9 + 16 + 25, 3, "")}

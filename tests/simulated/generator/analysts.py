@@ -10,6 +10,7 @@ from tailrace.client.feed import listings
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.errors import ClusterError, JobRefused, ResultsMissed
 from tailrace.protocol.state import legs
+from tests.reasons import without_parent
 from tests.simulated.generator import analyses
 from tests.simulated.generator.analyses import LENGTH, Edition
 from tests.simulated.generator.features import numbers
@@ -302,4 +303,6 @@ def _as_recorded(result):
     value = result.value["x"] if isinstance(result.value, dict) else result.value
     value = None if value is None else np.trim_zeros(np.ravel(value), "b").tolist()
     run = legs.whole_run(result.run)
-    return Result(run, result.step, result.status, result.time, value, result.since, result.reason)
+    return Result(
+        run, result.step, result.status, result.time, value, result.since, without_parent(result.reason)
+    )

@@ -14,6 +14,7 @@ from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.flow.steps import StepTable
 from tailrace.scheduler.jobs import registry, submission
 from tailrace.scheduler.jobs.borders import tenants
+from tests.reasons import without_parent
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
 from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected, recipe
 from tests.simulated.jobs.test_neighbours import data_room
@@ -433,7 +434,7 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
     *_, gap, served = story.placement.job_versions()[-1].spans
     (result,) = story.results("lagged", [story.placement.job(served.job)])
     assert gap.why_skipped
-    assert (result.value, result.reason) == (
+    assert (result.value, without_parent(result.reason)) == (
         expected("lagged", [*weights, story.run.weights[10]], Edition()),
         "",
     )

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from tailrace.protocol.state import lineage
+from tests.reasons import without_parent
 from tests.simulated import campaign
 from tests.simulated.campaign import LENGTH, Edition, expected
 from tests.simulated.redistribution import MovingRun, Redistributions
@@ -168,7 +169,7 @@ def test_a_checkpoint_at_the_end_of_a_leg_serves_a_restart_after_any_number_of_l
     weights = [*(story.run.weights[step] for step in range(5)), *restart.weights.values()]
     for name, stride in ("total", 1), ("lagged", 1), ("rare", 3):
         last = story.results(name, story.placement.jobs[-1:])[-1]
-        assert (last.value, last.reason) == (expected(name, weights[::stride], Edition()), "")
+        assert (last.value, without_parent(last.reason)) == (expected(name, weights[::stride], Edition()), "")
 
 
 def test_the_other_states_keep_every_step_while_an_analysis_hangs_through_several_legs(story):

@@ -18,6 +18,7 @@ from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs import restore_sources
+from tests.reasons import without_parent
 from tests.unit import harness
 
 DATA = np.random.default_rng(0).normal(size=(24, 36, 6))
@@ -60,7 +61,7 @@ class Chain:
         job, saved = self._compiled(analysis, run)
         spec = job.analyses[0]
         past = restore_sources.restore_source_of(first, spec, History(segments, saved.snapshots), None, first)
-        seeds, self.remark = {}, past.remark
+        seeds, self.remark = {}, without_parent(past.remark)
         for partition in spec.state_bytes if past.origin else ():  # Each has a worker of its own.
             order = campaign_messages.Resume(
                 7, 7, [partition], past.origin, past.with_history, past.failed_steps

@@ -9,6 +9,7 @@ import sys
 from contextlib import nullcontext
 from functools import partial
 from importlib import import_module
+from itertools import pairwise
 from types import FunctionType
 from unittest import mock
 
@@ -509,6 +510,31 @@ def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks(other_b
     assert restart(old, after(two_points, 7, old)).origin
 
 
+@pytest.mark.parametrize("reduction", ["max", "sum", "mean"])
+@pytest.mark.parametrize(("before", "now"), [([4], [7]), ([4], [2, 4, 6]), ([4], []), ([], [4])])
+def test_a_state_behind_values_for_each_block_needs_a_version_on_other_blocks(reduction, before, now):
+    def on(cuts, version, earlier=None):
+        spans = pairwise([0, *cuts, 8])
+        blocks = [
+            {"phi": tailrace.Block((8,), (start,), (stop - start,), "float64")} for start, stop in spans
+        ]
+        run = Run(Leg("run"), assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
+        states = history_of(earlier.states.signature).snapshots if earlier else []
+        order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=states)
+
+        def analyses(arrays):
+            peaks = arrays["phi"].map_blocks(lambda block: block.max(keepdims=True), chunks=(1,), dtype=float)
+            return {"x": tailrace.time_average(getattr(peaks, reduction)(axis=1), version=version)}
+
+        return recipes.compile_recipe(recipes.pack(analyses), run, order).job.analyses[0]
+
+    old = on(before, None)
+    assert restart(old, on(before, None, old)).origin
+    assert "each of the simulation's blocks" in restart(old, on(now, None, old)).remark
+    old = on(before, 1)
+    assert restart(old, on(now, 1, old)).origin
+
+
 def test_a_state_of_particles_serves_any_number_of_ranks():
     recipe = recipes.pack(lambda arrays: {"x": tailrace.time_average(arrays["e"]["w"].sum())})
 
@@ -703,6 +729,13 @@ def test_scans_of_one_version_that_0_5_0_saved_say_that_they_go_by_their_order()
     history = history_of(replace(new.states.signature, order=(), uses=(), wiring="", marks=()))
     past = restore_sources.restore_source_of(2, new, history, None, 5)
     assert past.origin and "did not record the order of its scans" in past.remark
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1646")
+def test_scans_of_one_version_that_0_5_0_saved_never_exchange_their_states():
+    old, new = (analysis_of(recipes.pack(partial(two_scans, gains, 1))) for gains in [(1, 2), (2, 1)])
+    history = history_of(replace(old.states.signature, order=(), uses=(), wiring="", marks=()))
+    assert restore_sources.restore_source_of(2, new, history, None, 5).origin is None
 
 
 def test_a_changed_file_does_not_bring_back_an_older_releases_state_of_the_same_line():

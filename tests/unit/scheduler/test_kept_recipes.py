@@ -77,6 +77,15 @@ def test_only_living_recipes_are_kept_and_nothing_of_their_programs():
     assert JobRecord("edge", versions).for_next_cluster() == JobRecord("edge", [left])
 
 
+@pytest.mark.parametrize(("saved", "left"), [("", ["by path"]), ("/kept", ["by name", "by path"])])
+def test_a_state_that_was_only_in_memory_is_not_to_be_adopted_on_the_next_cluster(saved, left):
+    adopt = {"by name": "step-1-000000000000", "by path": "/other/step-1-000000000000"}
+    (version,) = (
+        JobRecord("edge", [JobVersion(1, "edge", saved=saved, adopt=adopt)]).for_next_cluster().versions
+    )
+    assert list(version.adopt) == left
+
+
 @pytest.mark.parametrize("mode", [0o620, 0o602, "another owner's"])
 def test_a_file_that_another_user_may_have_written_is_left_out_with_a_warning(files, tmp_path, caplog, mode):
     files(1).keep(kept("first"))

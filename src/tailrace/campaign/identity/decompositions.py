@@ -37,8 +37,6 @@ class ByBlock(NamedTuple):
 
     scans: bool = False
     lags: bool = False
-    picked_scans: bool = False
-    """Whether an index among the blocks is a reason for `scans`."""
 
     @classmethod
     def of(cls, signature: Signature) -> "ByBlock":
@@ -47,10 +45,7 @@ class ByBlock(NamedTuple):
     def added_to(self, signature: Signature) -> Signature:
         known = self.of(signature)
         return replace(
-            signature,
-            is_by_block=known.scans or self.scans,
-            has_lags_by_block=known.lags or self.lags,
-            has_picked_blocks=signature.has_picked_blocks or self.picked_scans,
+            signature, is_by_block=known.scans or self.scans, has_lags_by_block=known.lags or self.lags
         )
 
 
@@ -62,13 +57,15 @@ def with_findings(order: Compile, found: Mapping[str, ByBlock]) -> Compile:
     return replace(order, earlier=earlier)
 
 
-def may_pick_blocks(names: Set[str], trace: RecipeTrace) -> set[str]:
+def may_have_block_values(names: Set[str], trace: RecipeTrace) -> set[str]:
     """The analyses that have to be judged on their own blocks, which a restart no longer knows."""
     if not trace.definitions.may_show_blocks:
         return set()
     values, with_past = BlockValues(trace.definitions.calls(), {}), {*WITH_STATE, *LOOKING_BACK}
     return {
-        name for name in names if values.may_pick_blocks(values.inputs_of(with_past, trace.analyses[name]))
+        name
+        for name in names
+        if values.may_have_block_values(values.inputs_of(with_past, trace.analyses[name]))
     }
 
 
@@ -102,12 +99,7 @@ def _by_traces(names: Set[str], here: RecipeTrace, undivided: RecipeTrace) -> di
 
 def _judged(analysis: Analysis, values: BlockValues, has_same_shapes: bool) -> ByBlock:
     scanned, lagged = (values.inputs_of(names, analysis) for names in (WITH_STATE, LOOKING_BACK))
-    is_picked = values.has_picked_blocks(scanned)
-    return ByBlock(
-        scans=not has_same_shapes or is_picked,
-        picked_scans=is_picked,
-        lags=values.uses_single_blocks_of(LOOKING_BACK, analysis) or values.has_picked_blocks(lagged),
-    )
+    return ByBlock(not has_same_shapes or values.has_block_values(scanned), values.has_block_values(lagged))
 
 
 def _scans_behind(analysis: Analysis) -> set[scans.ScanCall]:

@@ -34,6 +34,8 @@ class JobResults(Results):
         """By whole run: the latest program that it has read. All legs of a run have the same labels."""
         self._lacking_in = 0
         """The last program for which it has said that the job has no such analysis."""
+        self._missed: list[tuple[Leg, ResultsMissed]] = []
+        """What a table lacks of earlier runs. That is an error only if no later run has superseded it."""
 
     def _read_next(self) -> Result:
         waiting = Waiting()
@@ -59,13 +61,19 @@ class JobResults(Results):
         """Yields a table's rows, leaving out the results that a later run has superseded."""
         if fetched := self._take_fetched():
             self._tabulated.append(fetched)
-        self._tabulated.extend(self._up_to_latest_run(wait))
+        self._tabulated.extend(self._up_to_latest_run(wait, is_table=True))
         rows, listing = self._tabulated, self._feed.listing(self._job.id)
         if listing is None or listing.is_dict:
             yield from sorted(rows, key=lambda row: row.step)
             return
         ends = {legs.whole_run(row.run): row.step + 1 for row in rows if row.status not in shown.NO_RESULT}
+        for run, error in self._missed:
+            ends[run.whole_run] = max(ends.get(run.whole_run, 0), error.steps[-1] + 1)
         stops = shown.by_simulation(listing.history.segments, listing.latest_run, ends)
+        for run, error in self._missed:
+            if shown.place_of(stops, run.whole_run, error.steps[0]) >= 0:
+                self._missed.remove((run, error))
+                raise error
         placed = [(shown.place_of(stops, legs.whole_run(row.run), row.step), row) for row in rows]
         placed.sort(key=lambda pair: (pair[0], pair[1].step))
         yield from (row for place, row in placed if place >= 0)
@@ -84,7 +92,7 @@ class JobResults(Results):
                 program = self._job.program_with(self._analysis, leg)
         return {}  # The labels have gone with the run's programs, and another run's may not be true.
 
-    def _up_to_latest_run(self, wait: bool) -> Iterator[Result]:
+    def _up_to_latest_run(self, wait: bool, is_table: bool = False) -> Iterator[Result]:
         """Yields the unread results. With `wait`, it reads to the end of the latest run.
 
         Otherwise it goes past a program that is behind, which may hang, and a later call gives its rest.
@@ -105,7 +113,7 @@ class JobResults(Results):
                     refusal = section.refusal
                     feed.finish(section)
                 else:
-                    yield from self._read(section, wait or not self._is_running(section))
+                    yield from self._read(section, wait or not self._is_running(section), is_table)
         if refusal and (listing := feed.listing(self._job.id)) and listing.refusal:
             raise refusal.error(self._job.name)
 
@@ -143,7 +151,7 @@ class JobResults(Results):
             analyses = [*listing.pipelines.get(latest, ())]
             raise KeyError(f"job {job.name!r} has no analysis {self._analysis!r}; it has {analyses}")
 
-    def _read(self, section: Section, wait: bool) -> Iterator[Result]:
+    def _read(self, section: Section, wait: bool, is_table: bool = False) -> Iterator[Result]:
         """Yields the section's results up to its end, or without `wait` up to the latest one."""
         if (reader := self._readers.get(section)) is None:
             program = (
@@ -156,8 +164,10 @@ class JobResults(Results):
             try:
                 yield from reader if wait else reader.so_far()
                 break
-            except ResultsMissed:
-                raise
+            except ResultsMissed as error:
+                if not is_table or section.run.is_same_run(self._job.listing().latest_run):
+                    raise
+                self._missed.append((section.run, error))
             except ClusterError:
                 is_learning = not self._job.directory.placement.epoch
                 if is_learning:

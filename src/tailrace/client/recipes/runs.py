@@ -82,12 +82,13 @@ class SubmittedJob(Job):
         program = self.listing().program_with(analysis, run)
         return self.programs.open(program) if program else None
 
-    def latest(self) -> Job:
+    def latest(self, timeout: float | None = None) -> Job:
         """The job's program for the present run, or else for the last. Waits if it has had no run yet."""
-        listing, waiting = self.present_listing(), Waiting()
-        while listing.may_grow and (listing.compiling_for or not listing.has_had_run):
-            self.await_news(waiting, None)
-            listing = self.listing()
+        with deadlines.within(timeout):
+            listing, waiting = self.present_listing(), Waiting()
+            while listing.may_grow and (listing.compiling_for or not listing.has_had_run):
+                self.await_news(waiting, timeout)
+                listing = self.listing()
         if not (run := listing.latest_run):
             raise ClusterError(f"job {self.name!r} has had no run")
         if programs := listing.programs_in(run):

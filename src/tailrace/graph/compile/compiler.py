@@ -1,10 +1,11 @@
 """Turns virtual arrays into a job: each partition's tasks, and the elements that they read."""
 
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from dataclasses import replace
 from threading import Lock
+from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -25,7 +26,7 @@ from tailrace.graph.compile.stale_coordinates import fixed_axes
 from tailrace.graph.compile.states import map_state, restored_sizes, save_state, state_sizes
 from tailrace.graph.compile.traffic import bytes_read
 from tailrace.graph.ir import history
-from tailrace.graph.ir.expressions import Expression, Selection
+from tailrace.graph.ir.expressions import Expression, Field, Selection
 from tailrace.graph.ir.fields import MOST_STAGES
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.lowering import gather
@@ -47,6 +48,10 @@ from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Sharer
 from tailrace.protocol.wire import documents
 
+if TYPE_CHECKING:
+    from tailrace.graph.dask.tracing import Trace
+
+OLD_BLOCKS = "its values for each block are those of the blocks from before the ranks redistributed"
 FRAMES_A_STAGE = 24
 _RECURSION_LOCK = Lock()
 
@@ -86,10 +91,31 @@ def compile_job(
         resumed = {n for n, x in reactions.items() if goes_on and resumable.has_past_to_keep(x.expressions)}
         specs = [
             _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws())
-            for names in (sharing.pipelines(reactions, alone=resumed) if share else [[n] for n in reactions])
+            for names in (_pipelines(reactions, resumed) if share else [[n] for n in reactions])
         ]
     order = list(analyses) if len(specs) < len(analyses) else []
     return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
+
+
+def _pipelines(reactions: Mapping[str, Reaction], alone: Set[str]) -> list[list[str]]:
+    """As `sharing.pipelines`. A pipeline's `remark` has to be true of all its analyses."""
+    by_remark: dict[str, dict[str, Reaction]] = {}
+    for name, reaction in reactions.items():
+        by_remark.setdefault(_remark(reaction.expressions), {})[name] = reaction
+    groups = [names for alike in by_remark.values() for names in sharing.pipelines(alike, alone)]
+    places = {name: place for place, name in enumerate(reactions)}
+    return sorted(groups, key=lambda names: places[names[0]]) if len(by_remark) > 1 else groups
+
+
+def _remark(expressions: Sequence[Expression]) -> str:
+    """As `AnalysisSpec.remark`."""
+    by_block = [x.view() for x in fields_behind(expressions) if (trace := _trace_of(x)) and trace.is_by_block]
+    traces = filter(None, map(_trace_of, fields_behind(by_block)))
+    return OLD_BLOCKS if any(trace.has_old_chunks for trace in traces) else ""
+
+
+def _trace_of(field: Field) -> "Trace | None":
+    return getattr(field, "trace", None)
 
 
 def _unless_faulty(reaction: Reaction) -> Reaction:
@@ -148,7 +174,7 @@ def _compile(
     reads = reads_of(graph, is_needed)
     listed = sorted(documents.lists_of(reads.forms))
     applied = [x for x in fields_behind(expressions) if isinstance(x, Applied | AppliedScan)]
-    traces = (getattr(x, "trace", None) for x in fields_behind(expressions))
+    traces = map(_trace_of, fields_behind(expressions))
     footprint = footprint_of(graph, is_needed, uses)
     return AnalysisSpec(
         name,
@@ -185,6 +211,7 @@ def _compile(
         time_lags=_lags_of(graph, is_needed, TIMESTAMP),
         sum_programs={key: graph.sum_programs[key] for key in sorted(documents.programs_of(reads.forms))},
         unsummed={array: list(reasons) for array, reasons in graph.unsummed.items()},
+        remark=_remark(expressions),
     )
 
 

@@ -9,6 +9,7 @@ leg, which says what steps it owes there, and which program gives them. Readers 
 """
 
 from collections.abc import Iterable, Sequence
+from os.path import isabs
 from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
@@ -179,6 +180,11 @@ class JobVersion(Struct, frozen=True):
         """Whether further spans may come. A dict's first redistribution can still turn this true."""
         return not (self.ending or self.is_one_program)
 
+    @property
+    def had_a_program(self) -> bool:
+        """Whether it was taken on in the last leg for which it was compiled."""
+        return next((bool(span.job) for span in reversed(self.spans) if span.is_compiled), False)
+
     def span_in(self, leg: Leg) -> Span | None:
         """The version's span in that leg, which must be the present one."""
         return self.spans[-1] if self.spans and self.spans[-1].run == leg else None
@@ -260,7 +266,9 @@ class JobRecord(Struct, frozen=True):
         recipes = [version for version in self.living if not version.is_dict]
         versions = [
             JobVersion(
-                *(recipe.id, recipe.name, recipe.priority, recipe.deadline_s, recipe.saved, recipe.adopt),
+                *(recipe.id, recipe.name, recipe.priority, recipe.deadline_s, recipe.saved),
+                # Without a directory, a bare name is that of a state in the workers' memory.
+                adopt={name: state for name, state in recipe.adopt.items() if recipe.saved or isabs(state)},
                 line=recipe.line,
                 is_kept=recipe.is_kept,
                 recorded=[other.id for other in recipes if other.id in recipe.recorded],

@@ -398,6 +398,8 @@ class AnalysisSpec(Struct, frozen=True):
     """By digest: the programs and constants of the sums that its reads name."""
     unsummed: dict[str, list[str]] = {}
     """By array: why no rank is asked to make some reductions of it."""
+    remark: str = ""
+    """What the `reason` of each of its values has to say."""
 
     @property
     def executors(self) -> int:

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts.changes import whole_grid, why_unfit
-from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, usable
+from tailrace.protocol.state import lineage, parents
+from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, surviving, usable
 
 MOST_LISTED = 8
 
@@ -50,6 +50,8 @@ def is_spent(history: History, analysis: str, named: Snapshot, first_step: int) 
     run's own ancestry. Another member of a scan shows nothing, whatever steps its states hold.
     """
     states, latest = history.snapshots, history.segments[-1]
+    if _is_rolled_back(history, analysis, named, first_step):
+        return True
     rivals = lineage.possible_parents(history.segments[:-1], latest) if latest.is_orphan else []
     if rivals and (named.is_exact_for(first_step) or any(named.run.is_same_run(run) for run in rivals)):
         # The state is one that was offered for this restart, so those of its rivals show nothing.
@@ -59,6 +61,19 @@ def is_spent(history: History, analysis: str, named: Snapshot, first_step: int) 
     if not named.is_exact_for(first_step):
         later += usable(history, analysis) if latest.parent else states
     return has_later_state(later, analysis, name_of(named), first_step)
+
+
+def _is_rolled_back(history: History, analysis: str, named: Snapshot, first_step: int) -> bool:
+    """Whether the restart names a parent that has gone back behind the state, and has made its own since."""
+    segments, own = (
+        history.segments,
+        parents.parts_named(history.segments, history.segments[-1].run.whole_run),
+    )
+    if not parents.parts_named(segments, own[0].stated_parent) or named.survives(surviving(segments)):
+        return False
+    root_of, names = parents.roots(segments), {run.run: run.simulation for run in segments}
+    is_own_past = (root_of.get(named.run), names.get(named.run)) == (root_of[own[0].run], own[0].simulation)
+    return is_own_past and any(state.is_exact_for(first_step) for state in usable(history, analysis))
 
 
 def as_made_by(state: Snapshot, analysis: str, new: Signature) -> Snapshot:

@@ -35,7 +35,7 @@ def why_unfit(old: Signature, new: Signature) -> str:
         before, now = ({text for own, _, text in side.packages if own == name} for side in (old, new))
         if not before <= now:
             return f"the installed package {name!r} has changed, and it came from no index"
-    if (new.is_by_block or old.has_picked_blocks) and new.has_other_blocks_than(old):
+    if (new.is_by_block or old.is_by_block) and new.has_other_blocks_than(old):
         return "its state has values for each of the simulation's blocks, and those have changed"
     if REVISED in new.shapes and REVISED not in old.shapes:
         return new.shapes.partition(REVISED)[2].partition(";")[0]

@@ -1,8 +1,9 @@
-"""What an analyst is told of a restart that follows no run: why that is so, and how to go on."""
+"""What an analyst is told of a restart that follows no run, or one that it has not named."""
 
 from collections.abc import Sequence
 
-from tailrace.protocol.state import lineage
+from tailrace.protocol.state import lineage, parents
+from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Segment, surviving
 from tailrace.protocol.wire.messages import FOLLOWS_VARIABLE
 
@@ -46,6 +47,23 @@ def why(segments: Sequence[Segment], orphan: Segment) -> str:
     return (
         f"{cause}. To go on from run {' or '.join(described)}, restart at step {step} "
         f"with that id as `follows` or in {FOLLOWS_VARIABLE}{remedy}"
+    )
+
+
+def of_inferred_parent(segments: Sequence[Segment], origin: Leg) -> str:
+    """The remark for an analysis that goes on from a state of that run. Empty if nothing was inferred.
+
+    Nothing tells the only candidate's checkpoint from that of a run which the campaign has never seen.
+    """
+    own = parents.parts_named(segments, segments[-1].run.whole_run)
+    if not own[0].follows or any(part.run == origin for part in own):
+        return ""
+    if any(
+        part.run.is_same_run(own[0].follows) for part in parents.parts_named(segments, own[0].stated_parent)
+    ):
+        return ""
+    return (
+        f"takes run {own[0].follows.whole_run} for its parent, which the restart has not named with `follows`"
     )
 
 

@@ -71,6 +71,16 @@ def _carries_on(old: JobVersion, history: History, request: Propose, is_mid_run:
     return is_own and not lineage.is_rolled_back(history.segments, latest)
 
 
+def _can_fall_back(record: JobRecord, proposal: JobVersion) -> bool:
+    """Whether a recipe that worked in its last run would go on, in the same directory, after a refusal.
+
+    Only then does a proposal that comes between two runs have to start before it takes over.
+    """
+    serving = record.serving
+    is_alike = serving and (serving.line, serving.saved) == (proposal.line, proposal.saved)
+    return bool(serving and is_alike and serving.had_a_program)
+
+
 def _memory_bytes(placement: Placement) -> int:
     return sum(member.memory_limit_bytes or 0 for member in placement.members)
 
@@ -365,7 +375,8 @@ class Supervisor:
                 # An analyst's program that has ended without a start leaves the job as it was.
                 has_won = registry.has_started(program) or (program.is_over and not proposal.is_one_program)
             else:
-                has_won = run is None and self._table.record(name).is_latest(proposal)
+                record = self._table.record(name)
+                has_won = run is None and record.is_latest(proposal) and not _can_fall_back(record, proposal)
             if has_won:
                 self._promote(proposal)
         for version in self._table.record(name).living:

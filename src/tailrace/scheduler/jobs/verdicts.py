@@ -24,6 +24,9 @@ from tailrace.scheduler.jobs.histories import Entrance, Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 OUTDATED = "these ranks come from an earlier run, and the simulation has been restarted since. Stop them."
+OLDER_DIRECTORY = (
+    "{} has been exchanged for a copy from before a rollback. Run `tailrace submit --keep` again."
+)
 NO_DIRECTORY = (
     "the workers find no saved states in {}. Put that directory where they can reach it, "
     "or submit the recipe with its new path."
@@ -76,6 +79,8 @@ def decide(
             return ToWait(reason)
         version = from_worker.version
         entrance = Histories(registry).entrance(version, from_worker.compiled.saved)
+        if _has_older_directory(registry, from_worker):
+            return ToRefuse(OLDER_DIRECTORY.format(version.saved), entrance)
         if reason := OUTDATED if entrance.is_outdated else from_worker.compiled.error:
             return ToRefuse(reason, entrance)
     if isinstance(spec := validation.open_job(packed, registry.open_run), str):
@@ -150,14 +155,19 @@ def _could_oust(registry: JobRegistry, job: FromWorker) -> bool:
     awaited = [
         other for other in job.on_their_way if other.priority >= own.priority and other.name != own.name
     ]
-    if not _had_a_program(own) and any(map(_had_a_program, awaited)):
+    if not own.had_a_program and any(other.had_a_program for other in awaited):
         return True
     return any(other.priority > own.priority for other in awaited) and not registry.has_time_to_copy_all()
 
 
-def _had_a_program(version: JobVersion) -> bool:
-    """Whether it was taken on in the last leg for which it was compiled."""
-    return next((bool(span.job) for span in reversed(version.spans) if span.is_compiled), False)
+def _has_older_directory(registry: JobRegistry, job: FromWorker) -> bool:
+    """Whether the job still has runs that its recorder's directory was restored to undo."""
+    assert registry.run
+    version, runs = job.version, [segment.run for segment in job.compiled.saved.segments]
+    is_restart = version.is_kept and not (
+        version.goes_on_in(registry.run.id) or registry.running(version.name)
+    )
+    return is_restart and version.is_older_copy(registry.table.history(version), runs)
 
 
 def _lacks_directory(registry: JobRegistry, job: FromWorker, spec: JobSpec) -> bool:

@@ -1,0 +1,49 @@
+"""What a recipe does between two runs, and what it says of the run that it goes on from."""
+
+import pytest
+
+import tailrace
+from tests.cluster.batch_jobs import simulate
+from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
+from tests.cluster.campaign.test_coverage import count, results_of, submit
+from tests.system import eventually
+
+
+def test_the_wait_for_a_first_run_has_a_timeout(client):
+    with pytest.raises(TimeoutError, match="had no new run"):
+        submit(client, count).latest(timeout=0.1)
+
+
+def test_a_replacement_that_raises_leaves_the_next_run_to_the_old_recipe(cluster, client):
+    old = submit(client, count)
+    results_of(cluster, old, range(2))
+    eventually(lambda: client.status().run.state == "ended")
+    new = submit(client, lambda u: u.mistyped, replace=True)
+    assert [result.value for result in results_of(cluster, old, range(2, 4))] == [3, 4]
+    with pytest.raises(tailrace.JobRefused, match="mistyped"):
+        new.latest()
+
+
+def test_a_replacement_that_starts_has_the_whole_next_run(cluster, client):
+    old = submit(client, count)
+    results_of(cluster, old, range(2))
+    eventually(lambda: client.status().run.state == "ended")
+    new = submit(client, lambda u: count(u) * 10, replace=True)
+    assert [result.value for result in results_of(cluster, new, range(2, 4))] == [30, 40]
+    assert [result.step for result in old.results("x", timeout=30)] == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8010")
+def test_a_restart_does_not_take_the_state_of_a_checkpoint_that_only_looks_like_its_own(cluster, client):
+    """Its checkpoint is of a run with the base 100, which no cluster has seen."""
+    job = submit(client, lambda u: tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, u))
+    simulate(cluster.address, range(2))
+    (result,) = results_of(cluster, job, [2], base=100)
+    assert (result.value, result.since) == (102, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8013")
+def test_an_average_sees_a_clock_that_goes_back_in_a_step_that_it_is_not_given(cluster, client):
+    job = submit(client, lambda u: tailrace.time_average(u[::2]))
+    times = [3.0, 4.0, 5.0, 0.0, 10.0]
+    assert results_of(cluster, job, range(5), time=times.__getitem__)[-1].since == 4
