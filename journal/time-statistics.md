@@ -1,4 +1,4 @@
-# An average's error comes from 16 to 32 batches, and only once each lasts ten correlation times
+# An average's error comes from 16 to 32 batches, and only once they can be trusted
 
 ## The problem
 
@@ -25,6 +25,68 @@ I first built "16, 5, widened", and its test showed errors within the first 20 c
 No rule sees a weak slow part before the run is long beside it, which is the column for two time scales.
 
 Blocking by levels would take about 20 arrays in place of 32, but needs four kinds of running sum. It was not built.
+
+## The stop on convergence
+
+That rule was judged only at the batches' ends, on even times, and at a series' first error. The manual's stop looks at every step, and it fired falsely: [8301](bugs/8301-one-long-interval-gives-a-tiny-error.md), [8302](bugs/8302-an-instability-passes-for-convergence.md) and [8020](bugs/8020-errors-cover-too-seldom-at-a-stop.md). The rules are now these.
+
+| Rule | Why |
+|---|---|
+| Batches merge until one is as long as the longest interval. | An interval is one sample. This needs no new state. |
+| What the open batch has moved the mean by is added to the error in full. | Mean, variance and error then cover the same steps. |
+| No error on a step that is over four standard deviations out. | A growth shows there long before it shows in a batch. |
+| No error until the independent samples are ten times the kurtosis. | That ratio is about the number of bursts behind the variance. A series in a lull has a low mean and a small error together. |
+| A batch lasts 16 correlation times, by the plain estimate. The error allows for one standard deviation of the batches' variance. | A stop picks the moment when that estimate is low. The margin depends on the count alone, so `correlation_time` is free of it. |
+| A constant series has no error. | It may be waiting for its first event. |
+
+They were chosen in a NumPy model, with 700 to 1,500 series of each of 17 families. These are the percent covered at the first stop at 5%. All rows but the first have the second and third rule.
+
+| Option | Two time scales | Log-normal | Rare bursts on a slow background | Frequent bursts on one |
+|---|---|---|---|---|
+| Release 0.8.0 | 85 | 93 | 69 | 50 |
+| Plain estimate, 10 correlation times, Student's factor | 80 | 93 | 79 | 82 |
+| 12 correlation times, a wider margin | 87 | 94 | 82 | 87 |
+| The same, unless one batch has half of the variance | 87 | 94 | 82 | 88 |
+| 16 correlation times, unless the batches are skewed | 88 | 94 | 82 | 91 |
+| Widened by the batches' likeness and skewness | 92 | 94 | 77 | 94 |
+| 12 correlation times, and ten bursts by the steps' kurtosis (twice as many steps) | 87 | 96 | 95 | 96 |
+| 16 correlation times, the widest margin, and 32 bursts (the same) | 92 | 96 | next to none stopped | 95 |
+
+I first expected the batches' own shape to show bursts, which would have needed no new state. But 16 values say too little about a tail. The kurtosis is a further array, which is optional so that older states resume.
+
+[A second script](time-statistics-stops.py) then ran the real code once, on families that had played no part in the choice. Each has 600 series of 12,000 steps.
+
+| Stationary family | Stopped, 0.8.0 | Covered then | Stopped, now | Covered then | Covered on all steps |
+|---|---|---|---|---|---|
+| damped waves | 100% at step 3694 | 95% | 100% at step 4255 | 97% | 98% |
+| smooth | 100% at step 2048 | 95% | 100% at step 2318 | 96% | 97% |
+| telegraph | 100% at step 2103 | 89% | 100% at step 2944 | 96% | 98% |
+| three time scales | 100% at step 512 | 90% | 100% at step 640 | 92% | 96% |
+| squared | 98% at step 5120 | 94% | 98% at step 6338 | 97% | 97% |
+| a product, as of a flux | 100% at step 2048 | 94% | 100% at step 2674 | 97% | 97% |
+| Student's, 3 degrees | 100% at step 276 | 95% | 100% at step 352 | 97% | 98% |
+| on and off | 100% at step 3327 | 88% | 100% at step 3861 | 97% | 97% |
+| log-normal pulses | 99% at step 4787 | 87% | 88% at step 6144 | 95% | 95% |
+| rare equal pulses | 100% at step 1818 | 74% | 100% at step 3852 | 98% | 98% |
+| rare dips | 100% at step 1970 | 74% | 98% at step 5266 | 96% | 98% |
+| very rare pulses | 97% at step 2048 | 58% | 3% at step 4096 | 19% | 15% |
+| Poisson times | 100% at step 1116 | 94% | 100% at step 1175 | 97% | 97% |
+| Pareto times | 100% at step 798 | 94% | 100% at step 1030 | 96% | 97% |
+| stalls | 100% at step 10 | 7% | 100% at step 3100 | 97% | 96% |
+| slower outputs | 100% at step 685 | 83% | 100% at step 807 | 96% | 97% |
+
+| Growth | Stops once it exceeds four standard deviations, 0.8.0 | Now |
+|---|---|---|
+| fast mode | 594 | 0 |
+| slow mode | 600 | 0 |
+| overstable wave | 600 | 0 |
+| blow-up | 600 | 1 |
+| jump | 327 | 0 |
+| power | 2 | 0 |
+| drift | 0 | 0 |
+
+Of the 16 series with very rare pulses that stopped, 14 had had no pulse yet, which no rule can foresee. The other two were covered.
+The one stop in a blow-up is of a series that had converged 950 steps before it began, on a step that noise kept within four standard deviations.
 
 ## The state
 

@@ -4,6 +4,7 @@
 With `sketch` as a second argument, the sample is of a sketched POD, with `lags` of lags and windows,
 with `float32` of states that follow float32 arithmetic, and with `rates` of maths between two derivatives.
 With `sliced` it is of partial states, which a second run takes to larger blocks.
+With `statistics` it is of `time_statistics` on bursts.
 With `gaps` it is of an average that has left steps out. The sample of a tentative state has the same recipe:
 version 0.7.0 ran it at the times 0, 1, 2 and 0.
 """
@@ -19,12 +20,18 @@ from dask.delayed import delayed
 import tailrace
 
 SHAPE, RESTART, SECOND_RESTART = (24, 22), 4, 6
+LONG_RUN = 150
 
 
 def field(step):
     """Three waves, so that a truncated PCA drops nothing."""
     x, y = np.ogrid[: SHAPE[0], : SHAPE[1]]
     return 3 * np.sin(x / 5 - step / 3) * np.cos(y / 4) + np.cos(x / 3 + y / 7) * np.sin(step * step / 9)
+
+
+def bursts(step):
+    """White noise, and after the long run one burst in every other row."""
+    return np.random.default_rng(step).normal(size=SHAPE) + 30 * (step == 170) * (np.indices(SHAPE)[0] % 2)
 
 
 def recipe(arrays):
@@ -129,6 +136,15 @@ def gaps_recipe(arrays):
     return {"average": tailrace.time_average(arrays["phi"][:, 0, 0])}
 
 
+def statistics_recipe(arrays):
+    """Its sample is of version 0.8.0, which kept no kurtosis. The second state is partial."""
+    phi = arrays["phi"]
+    return {
+        "whole": tailrace.time_statistics(phi[:, :, 0]),
+        "part": tailrace.time_statistics(phi[:, :, 1])["error"][:, :3],
+    }
+
+
 def unit_si_recipe(arrays):
     """Its sample came through the engine: iterations 0 to 30 of `adios2_outputs.py`, in float32 times 2."""
     rho = arrays["rho"]
@@ -155,7 +171,7 @@ def compress(path):
             archive.writestr(name, contents)
 
 
-def simulate(address, job, steps, edges, time=float):
+def simulate(address, job, steps, edges, time=float, field=field):
     """Ranks that share the first axis put the steps, and the job reaches their end."""
     bridges = [
         tailrace.Bridge(
@@ -170,7 +186,7 @@ def simulate(address, job, steps, edges, time=float):
     for step in steps:
         assert all(bridge.wait_for_analysis(60) for bridge in bridges)
         for bridge, piece in zip(bridges, np.split(field(step), edges[1:-1]), strict=True):
-            bridge.put({"phi": piece}, time=time(step), checkpoint=step + 1 == RESTART)
+            bridge.put({"phi": piece}, time=time(step), checkpoint=step + 1 in (RESTART, LONG_RUN))
     for bridge in bridges:
         bridge.close()
     return {name: list(job.latest().results(name, timeout=60)) for name in job.analyses}
@@ -183,6 +199,8 @@ if __name__ == "__main__":
             simulate(cluster.address, sampled, range(RESTART), [0, 4, 8, 24])
             sampled.save(sys.argv[1])
             simulate(cluster.address, sampled, range(RESTART, SECOND_RESTART), [0, 10, 20, 24])
+        elif sys.argv[2:] == ["statistics"]:
+            simulate(cluster.address, sampled, range(LONG_RUN), [0, 10, 24], field=bursts)
         else:
             simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
         if sys.argv[2:] == ["gaps"]:  # Steps 4 and 5 are left out, and the time of step 7 goes back.

@@ -4,6 +4,7 @@ The error comes from the means of 16 to 32 batches of equal duration, which merg
 journal/time-statistics.md compares the ways to estimate it.
 """
 
+import math
 from operator import itemgetter
 from typing import Any, NamedTuple, TypeAlias
 
@@ -13,14 +14,14 @@ from numpy.typing import NDArray
 from tailrace.analyses import averages
 from tailrace.analyses.averages import Interval
 from tailrace.analyses.growing import Rows, rows_of
-from tailrace.analyses.uniform import zeros
+from tailrace.analyses.uniform import uniform, zeros
 from tailrace.executor.kernels.samples.moments import precise
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.executor.packing import read_only
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.array import built_in_scan, of_items
 from tailrace.graph.blockwise.calls import Chunking, called, mapped, regridded
-from tailrace.graph.blockwise.scans import Initial
+from tailrace.graph.blockwise.scans import Initial, mark_optional
 from tailrace.graph.ir.expressions import Expression
 from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import public_call
@@ -29,12 +30,16 @@ MOST_BATCHES = 32
 LEAST_BATCHES = MOST_BATCHES // 2
 FIRST_BATCH_INTERVALS = 4
 """Shorter batches would only cost time, since not even white noise could be trusted with them."""
-CORRELATION_TIMES = 10
+CORRELATION_TIMES = 16
 """The error is trusted once a batch lasts this many correlation times."""
 MOST_NEIGHBOURS_CORRELATION = 0.5
 """Nor is it trusted while neighbouring batches are more alike than this, as during a slow drift."""
+LEAST_BURSTS = 10
+"""Nor while the variance rests on fewer bursts. Their number is the independent samples over the kurtosis."""
+MOST_DEVIATIONS = 4
+"""Nor on a step that lies more standard deviations from the mean, since a growth may have begun."""
 ROUNDING = 1e-13
-"""Values whose spread is this share of their mean, or less, count as constant."""
+"""Nor while the series has been constant: its standard deviation is this share of the mean, or less."""
 TILE_ELEMENTS = 1 << 13
 """The temporaries of a tile stay in a core's own cache."""
 DOUBLE = np.dtype(np.float64)
@@ -53,7 +58,9 @@ class _State(NamedTuple):
     means_at_ends: Expression
     """Along a first axis: the mean from the start to the end of each whole batch."""
     spread: Expression
-    """The variance of the mean, times the duration. It is NaN while the batches are too few or too alike."""
+    """The whole batches' variance, times the duration of one. It is NaN if they are too few or too alike."""
+    kurtosis: Expression
+    """Each step counts by its distance from the mean of its time. States of Tailrace 0.8.0 lack this."""
 
 
 class _Batching(NamedTuple):
@@ -78,18 +85,15 @@ def time_statistics(
     """
     steps = averages.steps_to_average("time_statistics", x, where, version)
     scanned = built_in_scan(_advance, _initial, (steps[0].rewritten(_on_a_grid), *steps[1:]))
-    mean, variance, spread, duration, batch_duration = (scanned[number] for number in range(5))
+    mark_optional(scanned.step, "kurtosis", first=_State._fields.index("kurtosis"))
+    mean, variance, spread, duration, margin = (scanned[number] for number in range(5))
     for own in mean, variance, spread:
         own.place_on_cells_of(x)
-    is_constant = (variance <= (ROUNDING * abs(mean)) ** 2) & (batch_duration > 0)
-    correlation_time = spread / np.where(variance > 0, 2 * variance, np.nan)
-    is_trusted = (batch_duration >= CORRELATION_TIMES * correlation_time) & ~is_constant
-    error = np.sqrt(spread / np.where(duration > 0, duration, np.nan))
     fields: dict[str, Any] = {
         "mean": mean,
         "variance": variance,
-        "error": np.where(is_trusted, error, np.where(is_constant, 0.0, np.nan)),
-        "correlation_time": np.where(is_trusted, correlation_time, np.nan),
+        "error": np.sqrt(spread * margin / duration),
+        "correlation_time": spread / (2 * variance),
     }
     labelled = {
         name: field.altered(axes=x.axes, units=x.units if name in ("mean", "error") else None)
@@ -111,6 +115,7 @@ def _initial(first: tuple[Expression, ...]) -> _State:
         *map(zeros, (Chunking.of(step), wide, real)),
         zeros(Chunking.of_rows([MOST_BATCHES], wide.dtype, step.edges)),
         zeros(real),
+        zeros(real),
     )
     return _State(*state)
 
@@ -129,27 +134,34 @@ def _advance(state: _State, now: tuple[Expression, ...]) -> tuple[_State, tuple[
     means_at_ends = updated(
         _with_new_ends, state.means_at_ends, state.means_at_ends, state.mean, *pair, batching
     )
+    mean = updated(_next_mean, state.mean, state.mean, *pair, share)
+    variance = updated(_next_variance, state.variance, state.variance, state.mean, *pair, share)
+    excursion = updated(_excursion, variance, step, mean, variance, share)
     after = _State(
         updated(itemgetter(0), state.clock, interval),
         updated(_to_store, state.batching, batching),
         step,
-        updated(_next_mean, state.mean, state.mean, *pair, share),
-        updated(_next_variance, state.variance, state.variance, state.mean, *pair, share),
+        mean,
+        variance,
         means_at_ends,
         updated(_next_spread, state.spread, state.spread, means_at_ends, batching),
+        updated(_next_kurtosis, state.kurtosis, state.kurtosis, state.variance, variance, excursion, share),
     )
+    moments = mean, variance, after.kurtosis, excursion
+    spread = updated(_trusted_spread, after.spread, after.spread, means_at_ends, *moments, interval, batching)
     number = Chunking((), DOUBLE)
-    durations = mapped(_duration, interval, like=number), mapped(_batch_duration, batching, like=number)
-    return after, (after.mean, after.variance, after.spread, *durations)
+    numbers = mapped(_duration, interval, like=number), mapped(_margin, batching, like=number)
+    return after, (mean, variance, spread, *numbers)
 
 
 def _next_batching(stored: Array, interval: Interval) -> _Batching:
+    """No batch is shorter than an interval, which is one sample however long it is."""
     duration, count, stride = float(stored[0]), int(stored[1]), 1
     if not (interval.share and interval.share > 0):
         return _Batching(duration, count, stride, [])
     total = interval.duration
     duration = duration or FIRST_BATCH_INTERVALS * total
-    while total >= MOST_BATCHES * duration:
+    while total >= MOST_BATCHES * duration or interval.share * total > duration:
         duration, count, stride = 2 * duration, count // 2, 2 * stride
     ends = duration * np.arange(count + 1, int(total / duration) + 1)
     return _Batching(duration, count + len(ends), stride, (1 - total * (1 - interval.share) / ends).tolist())
@@ -163,8 +175,9 @@ def _duration(interval: Interval) -> Array:
     return np.array(interval.duration)
 
 
-def _batch_duration(batching: _Batching) -> Array:
-    return np.array(batching.duration if batching.whole >= LEAST_BATCHES else 0.0)
+def _margin(batching: _Batching) -> Array:
+    """A stop picks a moment when the batches' variance is low by chance, so the error allows for that."""
+    return np.array(1 / (1 - math.sqrt(2 / (max(batching.whole, LEAST_BATCHES) - 1))))
 
 
 def _next_mean(mean: Array, previous: Array, step: Array, share: float | None) -> Array:
@@ -199,11 +212,35 @@ def _next_variance(variance: Array, mean: Array, previous: Array, step: Array, s
     return merged
 
 
+def _excursion(step: Array, mean: Array, variance: Array, share: float | None) -> Array:
+    """The step's squared distance from the mean, in variances. It is 0 if the step does not count."""
+    if not (share and share > 0):
+        return np.broadcast_to(0.0, variance.shape)
+    return _ratio(_squared(step - mean), variance)
+
+
+def _ratio(part: Array, variance: Array) -> Array:
+    with np.errstate(invalid="ignore"):
+        return np.divide(part, variance, out=np.zeros(variance.shape), where=variance > 0)
+
+
+def _next_kurtosis(
+    kurtosis: Array, before: Array, variance: Array, excursion: Array, share: float | None
+) -> Array:
+    """The fourth moment itself would overflow long before the variance does."""
+    if not (share and share > 0):
+        return kurtosis
+    earlier = 0 if share == 1 else (1 - share) * kurtosis * _squared(_ratio(before, variance))
+    return np.asarray(earlier + share * _squared(excursion))
+
+
 def _with_new_ends(
     means: Rows | Array, mean: Array, previous: Array, step: Array, batching: _Batching
 ) -> Rows | Array:
     if not batching.new_ends and batching.stride == 1:
         return means
+    if not batching.whole:
+        return uniform(mean.dtype.type(0), (MOST_BATCHES, *mean.shape))
     new = [_next_mean(mean, previous, step, min(share, 1)) for share in batching.new_ends]
     if isinstance(means, Rows) and batching.stride == 1:
         return means.extended(new)
@@ -223,7 +260,7 @@ def _next_spread(spread: Array, means: Rows | Array, batching: _Batching) -> Arr
 
 
 def _spread(means: list[Array], duration: float) -> Array:
-    """The batches' variance, widened for what correlation is left between neighbours and for their number."""
+    """The batches' variance times their duration, unless neighbours are too alike."""
     count = len(means)
     squares, products, before = np.zeros(means[0].shape), np.zeros(means[0].shape), 0.0
     for number in range(count):
@@ -231,8 +268,32 @@ def _spread(means: list[Array], duration: float) -> Array:
         squares += _squared(deviation)
         products += (deviation * before.conjugate()).real
         before = deviation
-    with np.errstate(invalid="ignore", divide="ignore"):
-        likeness = np.maximum(0, products / squares)
-        widening = (1 + likeness) / (1 - likeness) * (1 + 2.5 / (count - 1))
-    estimate = duration * squares / (count - 1) * np.where(squares > 0, widening, 1)
-    return np.where(likeness > MOST_NEIGHBOURS_CORRELATION, np.nan, estimate)
+    return np.where(
+        products > MOST_NEIGHBOURS_CORRELATION * squares, np.nan, duration * squares / (count - 1)
+    )
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def _trusted_spread(
+    spread: Array,
+    means: Rows | Array,
+    mean: Array,
+    variance: Array,
+    kurtosis: Array,
+    excursion: Array,
+    interval: Interval,
+    batching: _Batching,
+) -> Array:
+    """The spread of all steps so far, or NaN. What the open batch has moved the mean by counts in full."""
+    if batching.whole < LEAST_BATCHES:
+        return np.broadcast_to(np.nan, spread.shape)
+    spread = spread + interval.duration * _squared(mean - rows_of(means)[batching.whole - 1])
+    correlation_time = _ratio(spread, variance) / 2
+    is_trusted = (
+        (np.sqrt(variance) > ROUNDING * abs(mean))
+        & np.isfinite(variance)
+        & (CORRELATION_TIMES * correlation_time <= batching.duration)
+        & (LEAST_BURSTS * kurtosis * 2 * correlation_time <= interval.duration)
+        & (excursion <= MOST_DEVIATIONS**2)
+    )
+    return np.where(is_trusted, spread, np.nan)

@@ -13,8 +13,10 @@ import tailrace
 from tailrace.campaign import files
 from tests.cluster.campaigns import Simulation
 from tests.cluster.saved_states import (
+    LONG_RUN,
     RESTART,
     SECOND_RESTART,
+    bursts,
     field,
     float32_recipe,
     gaps_recipe,
@@ -24,6 +26,7 @@ from tests.cluster.saved_states import (
     simulate,
     sketch_recipe,
     sliced_recipe,
+    statistics_recipe,
 )
 from tests.system import PATIENCE_S, ROOT
 
@@ -59,6 +62,21 @@ def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, 
         assert [bool(result.reason) for result in own] == [number == 1, False, False]
         assert number > 1 or "format 1" in own[0].reason
     assert before < {state.folder for state in files.read_history(path).snapshots}
+
+
+def test_statistics_without_a_kurtosis_resume_and_keep_one_from_then_on(cluster, client):
+    """The rows with a burst must still have no error after the second restart, also in the partial state."""
+    unbroken = tailrace.evaluate(statistics_recipe, {"phi": np.array([*map(bursts, range(200))])})
+    job = client.submit(
+        statistics_recipe, name="sample", resume=ROOT / "tests/unit/samples/statistics-states-7"
+    )
+    simulate(cluster.address, job, range(LONG_RUN, 180), [0, 5, 17, 24], field=bursts)
+    results = simulate(cluster.address, job, range(180, 200), [0, 4, 24], field=bursts)
+    for name, own in results.items():
+        assert [(result.since, result.reason) for result in own] == [(0, "")] * 20
+        np.testing.assert_equal(own[-1].value, unbroken[name][-1].value)
+    error = results["part"][-1].value
+    assert np.isnan(error[1]) and np.isfinite(error[0])
 
 
 def test_an_average_of_format_1_gives_way_to_a_new_clock(cluster, client):

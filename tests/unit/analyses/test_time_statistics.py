@@ -53,24 +53,69 @@ def test_mean_and_variance_count_the_intervals_whose_flag_holds_at_both_ends(dty
 
 def test_two_errors_cover_the_truth_and_come_only_when_they_can():
     rng = np.random.default_rng(1)
-    times = np.cumsum(rng.uniform(0.2, 1.8, 1200))
+    times = np.cumsum(rng.uniform(0.2, 1.8, 2000))
     sim = Simulation({"x": 7 + correlated(rng, times, 3.0, 2000)}, (2,), times=times)
     found = sim.values(tailrace.time_statistics(sim["x"]))
     error, miss = (np.array([value[name] for value in found]) for name in ("error", "mean"))
     miss = abs(miss - 7)
     assert np.isnan(error[:60]).all() and np.isfinite(error[-1]).mean() > 0.85
     is_known = np.isfinite(error[-1])
-    assert 0.93 < (miss[-1] < 2 * error[-1])[is_known].mean() < 0.98
-    assert np.nanmedian(found[-1]["correlation_time"]) == pytest.approx(3, rel=0.2)
+    assert 0.93 < (miss[-1] < 2 * error[-1])[is_known].mean() < 0.99
+    assert np.nanmean(found[-1]["correlation_time"]) == pytest.approx(3, rel=0.1)
 
 
-def test_a_drift_has_no_error_and_a_constant_has_none_to_speak_of():
+def stops(x, times=None):
+    """For each step and series: the mean, its error, and whether the manual's recipe stops the run."""
+    sim = Simulation({"x": x}, (1,), times=times)
+    found = sim.values(tailrace.time_statistics(sim["x"]))
+    mean, error = (np.array([value[name] for value in found]) for name in ("mean", "error"))
+    return mean, error, error < 0.05 * abs(mean)
+
+
+def test_neither_a_drift_nor_a_series_that_has_been_constant_so_far_has_an_error():
     rng, steps = np.random.default_rng(2), np.arange(600)
     x = np.stack([1e3 + steps, 1e3 + steps / 200 + rng.normal(size=600), np.full(600, 0.1)], axis=1)
-    sim = Simulation({"x": x}, (1,))
-    error = np.array([value["error"] for value in sim.values(tailrace.time_statistics(sim["x"]))])
-    assert np.isnan(error[:, 0]).all() and np.isnan(error[400:, 1]).all()
-    assert np.isnan(error[:64, 2]).all() and (error[64:, 2] == 0).all()
+    _, error, _ = stops(x)
+    assert np.isnan(error[:, [0, 2]]).all() and np.isnan(error[400:, 1]).all()
+
+
+@pytest.mark.parametrize("before", [2, 10, 70])
+def test_one_long_interval_is_one_sample(before):
+    times = np.r_[np.arange(before), 1e4 + np.arange(20)]
+    _, error, _ = stops(1 + correlated(np.random.default_rng(0), times, 3.0, 200), times)
+    assert np.isnan(error[before:]).all()
+
+
+def test_errors_come_again_once_the_run_is_long_beside_a_stall():
+    times = np.r_[np.arange(3), 60 + np.arange(1100.0)]
+    mean, error, _ = stops(correlated(np.random.default_rng(0), times, 1.0, 500), times)
+    assert np.isnan(error[times < 16 * 58]).all() and (abs(mean[-1]) < 2 * error[-1]).mean() > 0.9
+
+
+@pytest.mark.parametrize("rate", [0.05, 0.4, 2])
+def test_no_stop_fires_once_a_growth_has_shown(rate):
+    steps = np.arange(900.0)
+    growth = 1e-3 * np.exp(rate * (steps - 600))[:, None]
+    with np.errstate(over="ignore", invalid="ignore"):
+        _, _, is_stop = stops(1 + 0.2 * correlated(np.random.default_rng(0), steps, 10.0, 300) + growth)
+    assert not is_stop[growth[:, 0] > 0.8].any()
+
+
+def test_the_error_covers_what_the_open_batch_has_added():
+    """The batch that ends at step 1,024 is the last whole one. The level then rises by two deviations."""
+    x = np.random.default_rng(0).normal(size=(1080, 300)) + 2 * (np.arange(1080) > 1024)[:, None]
+    mean, error, _ = stops(x)
+    assert np.isfinite(error[1024]).mean() > 0.9
+    assert not (error[1025:] < abs(mean[1025:] - mean[1024])).any()
+
+
+@pytest.mark.slow
+def test_two_errors_cover_the_truth_at_the_stops_of_a_bursty_series():
+    rng, steps = np.random.default_rng(0), np.arange(5000.0)
+    bursts = scipy.signal.lfilter([0.5], [1, -0.5], (rng.random((5000, 400)) < 0.01) * 100, axis=0)
+    mean, error, is_stop = stops(0.8 + 0.2 * correlated(rng, steps, 20.0, 400) + 0.2 * bursts)
+    first = is_stop & (is_stop.cumsum(axis=0) == 1)
+    assert first.sum() > 300 and (abs(mean - 1) < 2 * error)[first].mean() > 0.9
 
 
 @pytest.mark.parametrize(("order", "splits"), [("C", (1, 1)), ("F", (2, 1))])

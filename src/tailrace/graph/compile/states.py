@@ -129,7 +129,8 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
             is_complete &= is_whole(state)
         if scan.revised:
             arrays[f"{scan_number}.revised"] = f"{REVISED}{scan.revised};"
-        if all(map(is_whole, optional)):  # A part of them would not fit the initial values of the others.
+        # Where all of a scan is optional, a part of it would not fit the initial values of the rest.
+        if len(optional) < len(scan.states) or all(map(is_whole, optional)):
             names |= optional
     timed = {state for scan in scans if scan.follows_clock for state in scan.states}
     has_others = any(slots.field not in timed for slots in graph.slots)
