@@ -30,6 +30,8 @@ A file of another release is left out with a warning, so its format needs no num
 
 ## The fence
 
+The three conditions below lost data, and [have been replaced](giving-up.md). The fence itself stays.
+
 Silence alone gives up no confirmed data. So the new scheduler goes on without silent workers only if all of this holds:
 
 1. Somebody has started it, and no worker that has reported has ever had a placement.

@@ -13,7 +13,7 @@
 set -euo pipefail
 
 drives=("${@:?usage: sbatch scan.sbatch DRIVE...}")
-: "${INTERFACE:=ib0}" "${PLACES:=8}" "${WORKER_MEMORY:=1GB}" "${KEEP:=results}"
+: "${INTERFACE:=ib0}" "${PLACES:=8}" "${WORKER_MEMORY:=1GB}" "${KEEP:=results}" "${WATCH_S:=30}"
 
 if [[ ${SLURM_ARRAY_TASK_ID:-} ]]; then
     exec python member.py "$POOL" "${drives[SLURM_ARRAY_TASK_ID]}"
@@ -26,9 +26,26 @@ srun --mpi=none --no-kill --kill-on-bad-exit=0 --ntasks="$SLURM_JOB_NUM_NODES" -
     tailrace pool "$POOL" --interface "$INTERFACE" --places "$PLACES" --memory-limit "$WORKER_MEMORY" &
 agents=$!
 
+# A member's cluster waits for silent workers that may hold a last copy. A node that Slurm has taken from the
+# running job never returns to it.
+give_up_lost_nodes() {
+    local state list kept node contact
+    while sleep "$WATCH_S"; do
+        read -r state list < <(squeue --noheader --jobs="$SLURM_JOB_ID" --format='%T %N') || continue
+        [[ $state == RUNNING ]] && kept=$(scontrol show hostnames "$list") || continue
+        for node in $(scontrol show hostnames "$SLURM_JOB_NODELIST" | grep -vxF "$kept"); do
+            for contact in "$POOL"clusters/*/contact.json; do
+                tailrace give-up "$contact" "$node" --timeout 5 2>/dev/null || true
+            done
+        done
+    done
+}
+give_up_lost_nodes &
+node_watcher=$!
+
 # The members wait for their pool, so they must not outlive it.
 members=scan-$SLURM_JOB_ID
-trap 'scancel --name="$members"; tailrace stop "$POOL"' EXIT
+trap 'kill "$node_watcher"; scancel --name="$members"; tailrace stop "$POOL"' EXIT
 sbatch --wait --job-name="$members" --nodes=1 --array="0-$((${#drives[@]} - 1))" "$0" "$@" &
 array=$!
 wait -n "$agents" "$array" && exit_code=0 || exit_code=$?

@@ -13,6 +13,7 @@ The old workers are only silent, so the new scheduler takes them for possible ho
 ## Fix
 
 A new cluster that a whole simulation has come to goes on from the disk after 16 s, and the log fences the old workers. See [cluster-replacement.md](../cluster-replacement.md).
+That lost paused workers' data (7540). The cluster now needs nobody only with `--lost-timeout` or the Slurm scripts: see [giving-up.md](../giving-up.md).
 
 ## Test
 

@@ -1,29 +1,25 @@
 # 7540: Paused workers' states are given up for a new cluster
 
-State: a limit. Harm: loss. Found by the tester of the promises, a model, with `tests.promises.campaign --late-workers --seed 79305`. It is new since 0.7.0.
+State: fixed. Harm: lost. Found by the tester of the promises, a model, with `tests.promises.campaign --late-workers --seed 79305`. It was new in 0.8.0.
 
 ## How it showed
 
 Between two runs, all four workers were paused for 20 s. Meanwhile the scheduler was killed and started again by hand, one new worker joined, and the next simulation came.
-After 16 s the new scheduler gave the paused workers up. The states went back from step 429 to their last save, at step 5, and the results said so. No value was wrong for the steps that it named.
-0.7.0 waited for the old workers, and lost nothing.
+After 16 s the new scheduler gave the paused workers up. The states went back from step 429 to their last save, at step 5. 0.7.0 waited for the old workers, and lost nothing.
 
 ## Cause
 
-That is the rule for [a cluster that has lost its power](../cluster-replacement.md): a new cluster in the same folder, to which a whole simulation has come, goes on from the disk and fences the old workers.
-Nothing that the new cluster can see tells paused machines from dead ones. So two aims meet here: a day with nobody there, and never giving up confirmed data on silence.
+The cure for [6022](6022-replacement-waits-after-a-loss-of-power.md) took 16 s of silence for a loss of power. A cut looks the same, and so did a pause.
 
-## Options
+## Fix
 
-None was built.
-
-- Waiting for good brings back the stop that 6022 was about.
-- A longer wait only moves the line.
-- Fenced workers could save their states to the recipe's directory before they start again empty. An analyst could then `--adopt` them. That is the most promising, and is a new feature.
-
-If the old workers may come back with unsaved states, start no new workers beside a new scheduler.
+That rule is deleted. A new cluster waits until each old holder is dead or given up, and then always fences the rest. See [giving-up.md](../giving-up.md).
 
 ## Test
 
-The long check above is unchanged, and still demands that nothing is lost. It fails for each seed that draws a new worker, an early run and a pause of over 16 s.
-Narrowing its draws would only hide the case, and a judge that follows the fall back was not written.
+`test_a_new_cluster_gives_up_no_paused_worker` in `tests/simulated/recovery/test_takeover.py`, `test_a_frozen_cluster_loses_nothing_to_a_new_one_that_has_no_consent` in `tests/cluster/test_replacement.py`,
+and the planted error "silence gives a worker up" in `tests/model`.
+
+## Cost
+
+After a loss of power, a new cluster skips every step until the old machines are back, or somebody consents: with `tailrace give-up`, or beforehand with `--lost-timeout`.

@@ -5,8 +5,10 @@ or never. That covers pauses, a scheduler's death, a stalled file system and cut
 arrives and its report does not. A scheduler may read any old entry of the log, as from a stale cache. A
 worker may crash and return empty. The model shares no code with the product.
 
-With `replaces`, a scheduler that has only empty workers may at any time begin a new cluster, which builds on
-nothing. The old one may still publish in its own run, but no result of one may pass into the other.
+With `replaces`, an operator may give up awaited workers. A scheduler with only empty workers may begin a new
+cluster, which builds on nothing, once every holder that the log names is dead or given up. Its fence must
+erase no other worker of the latest epoch that has begun. Those that were given up may still publish in their
+own run, but no result of one cluster may pass into the other.
 
 `python -m tests.model.leadership MACHINES SCHEDULERS ENTRIES` checks a larger model than the tests do.
 """
@@ -24,6 +26,10 @@ class Roster(NamedTuple):
     """Each member is a machine and the count of its restarts."""
     fence: int = 0
     """The first epoch of its cluster."""
+    benched: frozenset = frozenset()
+    """The workers that have reported and do not serve."""
+    absent: frozenset = frozenset()
+    """The members of the epoch before it that have not reported."""
 
 
 class Entry(NamedTuple):
@@ -65,7 +71,13 @@ class State(NamedTuple):
     """The rosters that have been sent, each with its results. They may arrive at any later time."""
     published: tuple = ()
     is_broken: bool = False
-    """Whether an epoch has published without building on all that was published before."""
+    """Whether an epoch has published without building on all that was published before.
+
+    It is also set by a fence that erases a worker without evidence or consent.
+    """
+    given_up: frozenset = frozenset()
+    begun: int = 0
+    """With `replaces`: the latest epoch that any worker has taken up."""
 
 
 def with_item(items, index, item):
@@ -169,17 +181,38 @@ class Model:
             is_empty = max(reports).installed < 0 or self.error == "a new cluster takes a stale worker"
             if not (self.replaces and is_empty):
                 return
+            if awaited := self._awaited(state, in_force) - reporters:
+                yield state._replace(given_up=state.given_up | awaited)
+                return
             in_force, fence = Roster(0, frozenset()), scheduler.place + 1
         newest = max(reports)
         for size in (1, 2):
             for members in combinations(sorted(reporters), size):
                 roster = Roster(scheduler.place + 1, frozenset(members), fence)
+                if self.replaces:
+                    benched, absent = reporters - roster.members, in_force.members - reporters
+                    roster = roster._replace(benched=frozenset(benched), absent=absent)
                 plan = Entry(entry.leader, roster, in_force), newest.results
                 planning = scheduler._replace(reports=frozenset(), plan=plan)
                 early = {(roster, newest.results)} if self.error == "install before the append" else set()
                 yield state._replace(
                     schedulers=with_item(state.schedulers, number, planning), installs=state.installs | early
                 )
+
+    def _awaited(self, state, roster):
+        """The holders that are neither given up nor known to be dead. A refused connection shows a death."""
+        holders = {
+            "silence gives a worker up": frozenset(),
+            "benched holders are not awaited": roster.members | roster.absent,
+            "absent holders are not awaited": roster.members | roster.benched,
+        }.get(self.error, roster.members | roster.benched | roster.absent)
+        return holders & {self._member(state, machine) for machine in range(self.machines)} - state.given_up
+
+    def _erases_a_holder(self, state, roster):
+        return roster.fence == roster.epoch and any(
+            worker.installed == state.begun and self._member(state, machine) not in state.given_up
+            for machine, worker in enumerate(state.workers)
+        )
 
     def _append_plan(self, state, number):
         scheduler = state.schedulers[number]
@@ -188,7 +221,10 @@ class Model:
             after = Scheduler(scheduler.place + 1, entry) if has_won else Scheduler()
             installs = state.installs | ({(entry.roster, results)} if has_won else set())
             yield state._replace(
-                log=log, schedulers=with_item(state.schedulers, number, after), installs=installs
+                log=log,
+                schedulers=with_item(state.schedulers, number, after),
+                installs=installs,
+                is_broken=has_won and self._erases_a_holder(state, entry.roster),
             )
 
     def _install(self, state, machine):
@@ -197,7 +233,8 @@ class Model:
             is_due = worker.sealed == roster.epoch or self.error == "a late install undoes a seal"
             if is_due and worker.installed < roster.epoch:
                 installed = Worker(worker.restarts, roster.epoch, roster.epoch, results)
-                yield state._replace(workers=with_item(state.workers, machine, installed))
+                begun = max(state.begun, roster.epoch) if self.replaces else 0
+                yield state._replace(workers=with_item(state.workers, machine, installed), begun=begun)
 
     def _return_empty(self, state, machine):
         if sum(worker.restarts for worker in state.workers) < self.crashes:

@@ -38,13 +38,22 @@ def test_a_planted_error_is_caught(error, entries, crashes):
 
 
 @pytest.mark.parametrize("entries", [3, pytest.param(4, marks=pytest.mark.slow)])
-def test_nothing_passes_from_a_fenced_cluster_into_the_one_that_has_replaced_it(entries):
+def test_a_fence_erases_no_holder_without_consent_and_lets_nothing_pass_into_the_new_cluster(entries):
     states = list(Model(entries=entries, replaces=True).reachable())
     assert not any(state.is_broken for state in states)
     assert any(state.published == (0, state.log[-1].roster.fence) != (0, 0) for state in states)
 
 
-@pytest.mark.parametrize(("error", "entries"), [("no fence", 3), ("a new cluster takes a stale worker", 4)])
+@pytest.mark.parametrize(
+    ("error", "entries"),
+    [
+        ("no fence", 3),
+        ("a new cluster takes a stale worker", 4),
+        ("silence gives a worker up", 3),
+        ("benched holders are not awaited", 4),
+        ("absent holders are not awaited", 4),
+    ],
+)
 def test_a_planted_error_in_a_replacement_is_caught(error, entries):
     assert any(state.is_broken for state in Model(entries=entries, replaces=True, error=error).reachable())
 

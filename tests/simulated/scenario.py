@@ -70,9 +70,10 @@ class Cluster:
         for _ in range(workers):
             self.add_worker()
 
-    def restart_scheduler(self):
+    def restart_scheduler(self, lost_timeout_ticks=None):
         folder, number = self.world.folder, next(self._claims)
-        leader, claim = Leader(f"claim{number}", "scheduler", None, RANK_TIMEOUT_TICKS), folder.read()
+        leader = Leader(f"claim{number}", "scheduler", lost_timeout_ticks, RANK_TIMEOUT_TICKS)
+        claim = folder.read()
         first = Entry(1, "cluster", leader, 1 + number * LOG_EPOCHS)
         while claim is None or claim.leader != leader:
             claim = folder.append(claim, claim.claimed_by(leader) if claim else first)

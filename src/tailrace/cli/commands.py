@@ -234,6 +234,7 @@ def worker(
 )
 @options.host
 @options.interface
+@seconds("--lost-timeout", default=None, help="As for a scheduler, in each member's cluster.")
 def pool(
     folder: Path,
     places: int | None,
@@ -243,6 +244,7 @@ def pool(
     rack: str | None,
     host: str | None,
     interface: str | None,
+    lost_timeout: float | None,
 ) -> None:
     """Give each simulation of a scan a small cluster of its own. Run it on each analysis machine."""
     host = listen_on(host, interface)
@@ -258,6 +260,7 @@ def pool(
         machine=machine,
         rack=rack,
         detaches=True,
+        lost_timeout_s=lost_timeout,
     )
 
 

@@ -43,6 +43,7 @@ class AgentSettings(NamedTuple):
     host: str | None
     detaches: bool
     """Whether the members' processes leave the agent's process group."""
+    lost_timeout_s: float | None
 
 
 def serve(
@@ -55,12 +56,13 @@ def serve(
     machine: str | None = None,
     rack: str | None = None,
     detaches: bool = False,
+    lost_timeout_s: float | None = None,
 ) -> None:
     """Runs until the pool is stopped, or until this machine has no member left after SIGTERM or SIGINT."""
     machine_bytes = min([psutil.virtual_memory().total, *limits.ceilings().values()])
     limit_bytes = memory_limit_bytes or int(MACHINE_SHARE * machine_bytes / places)
     own = PoolMachine(machine or socket.gethostname(), rack or "", places, workers, limit_bytes)
-    settings = AgentSettings(own, host, detaches)
+    settings = AgentSettings(own, host, detaches, lost_timeout_s)
     (pool := PoolFolder(address)).lay_out()
     own_folder = pool.processes / storage.file_name(settings.machine.name)
     storage.make_folders(own_folder)
@@ -209,13 +211,15 @@ class Attendant(threading.Thread):
         self._processes.end(0.0 if agent.is_stopped and agent.is_leaving else SILENT_S)
 
     def _turn(self, seat: MemberSeat, jobs: dict[str, PoolJob]) -> None:
-        machine, host, _ = self._agent.settings
+        machine, host, _, lost_timeout_s = self._agent.settings
         processes, may_start = self._processes, not self._agent.is_leaving
         running = processes.running()
         workers = {f"{WORKER}{number}" for number in range(seat.workers.count(machine.name))}
         if seat.home == machine.name:
             if self.home is None:
-                self.home = Home(self._agent.pool, self._key, self._folder, processes, host or "127.0.0.1")
+                self.home = Home(
+                    self._agent.pool, self._key, self._folder, processes, host or "127.0.0.1", lost_timeout_s
+                )
             self.home.turn(seat, jobs, may_start)
             if self.home.has_ended:
                 return

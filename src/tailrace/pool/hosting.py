@@ -27,9 +27,18 @@ PATIENCE_S = 5.0
 class Home:
     """All that it must remember is in files, since another machine's may take over at any moment."""
 
-    def __init__(self, pool: PoolFolder, key: str, cluster: Path, processes: Processes, host: str) -> None:
+    def __init__(
+        self,
+        pool: PoolFolder,
+        key: str,
+        cluster: Path,
+        processes: Processes,
+        host: str,
+        lost_timeout_s: float | None,
+    ) -> None:
         self._pool, self._files, self._processes, self._host = pool, pool.member(key), processes, host
         self._cluster, self._contact_file = cluster, cluster / "contact.json"
+        self._lost_timeout_s = lost_timeout_s
         self._given_file = cluster / "jobs.json"
         self._given = folder.read(self._given_file, dict[str, str]) or {}
         """By name: the id of each job that the pool has begun to submit to this cluster."""
@@ -54,7 +63,13 @@ class Home:
         except ClusterError:
             if may_start:  # It refuses to start while another scheduler answers.
                 storage.make_folders(self._cluster)
-                work = partial(roles.run_scheduler, self._contact_file, self._host, len(seat.workers))
+                work = partial(
+                    roles.run_scheduler,
+                    self._contact_file,
+                    self._host,
+                    len(seat.workers),
+                    self._lost_timeout_s,
+                )
                 self._processes.start(SCHEDULER, work)
             return
         if overview.is_learning or not self._description:

@@ -42,8 +42,8 @@ def main(label: str, detaches: bool, role: Callable[[], None], error_file: Path 
         sys.exit(1)
 
 
-def run_scheduler(contact_file: Path, host: str, workers: int) -> None:
-    scheduler.serve(host=host, contact_file=contact_file, all_workers=workers)
+def run_scheduler(contact_file: Path, host: str, workers: int, lost_timeout_s: float | None) -> None:
+    scheduler.serve(host=host, contact_file=contact_file, lost_timeout_s=lost_timeout_s, all_workers=workers)
 
 
 def run_worker(contact_file: Path, host: str | None, machine: PoolMachine) -> None:

@@ -94,7 +94,7 @@ class Scheduler(Machine):
         self.applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
-        self.absences.miss(claim.roster.members + claim.roster.benched)
+        self.absences.miss(claim.roster.holders)
         if claim.leader.is_left_over:  # They would have gone on, if this side were merely cut off.
             self.membership.able_stand_ins.update(host.id for host in claim.roster.stand_in_hosts)
 
@@ -586,13 +586,8 @@ class Scheduler(Machine):
             return
         has_ranks = bool(self.placement.run) and not self._run_state.vacated
         phase.look_for_the_missing(self.placement, self._rendezvous.machines(), has_ranks)
-        is_replacing = phase.has_outwaited_old_cluster(self.placement) and self._rendezvous.has_rival(None)
-        if is_replacing and (silent := self.absences.absent):
-            self.membership.news.append(f"a new cluster goes on without {name_workers(silent)}")
-            for member in silent:
-                self.absences.give_up(member.id)
         if phase.may_end(self.placement):
-            is_replacing |= self._restore_recipes(entry.epoch)
+            is_replacing = self._restore_recipes(entry.epoch) or phase.replaces_cluster(self.placement)
             before = self.balance.apply(self.placement, reports.values(), self.ticks)
             takeover.conclude(before, reports, phase)
             self._supervisor.origins.fall_back()

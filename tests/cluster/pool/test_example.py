@@ -13,7 +13,7 @@ import pytest
 
 import tailrace
 from tests.cluster.slurm import Slurm
-from tests.system import ROOT
+from tests.system import BIN, ROOT, eventually
 
 EXAMPLE = ROOT / "examples" / "scan"
 
@@ -50,3 +50,23 @@ def test_a_job_array_runs_the_scan(tmp_path):
         slurm.run("sbatch", "scan.sbatch", 0.6, 0.8, 1.0, cwd=tmp_path, INTERFACE="lo", MOST_STEPS="40")
         slurm.wait_for(*["COMPLETED"] * 4)
     assert results_in(tmp_path).status.values[:, -1].tolist() == ["ok"] * 3
+
+
+@pytest.mark.slow
+def test_the_job_gives_up_the_workers_of_a_node_that_slurm_has_lost(tmp_path):
+    """Killed workers refuse connections here, and need no giving up. So the test notes the commands."""
+    shutil.copytree(EXAMPLE, tmp_path, dirs_exist_ok=True)
+    (spy := tmp_path / "tailrace").write_text(f'#!/bin/sh\necho "$@" >>commands\nexec {BIN}/tailrace "$@"\n')
+    spy.chmod(0o755)
+    variables = {"INTERFACE": "lo", "WATCH_S": "1", "PATH": f"{tmp_path}:{BIN}:{os.environ['PATH']}"}
+
+    def given_up():
+        lines = (tmp_path / "commands").read_text().splitlines()
+        return {tuple(line.split()[1:3]) for line in lines if line.startswith("give-up")}
+
+    with tempfile.TemporaryDirectory() as folder, Slurm(Path(folder), 3) as slurm:
+        slurm.run("sbatch", "scan.sbatch", 1.0, cwd=tmp_path, **variables)
+        (contact_file,) = eventually(lambda: [*tmp_path.glob("pool-*/clusters/*/contact.json")])
+        slurm.lose("n2")
+        eventually(lambda: (str(contact_file), "n2") in given_up())
+        assert {node for _, node in given_up()} == {"n2"}

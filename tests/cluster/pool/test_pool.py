@@ -12,6 +12,8 @@ import tailrace
 from tailrace.net import loops
 from tailrace.pool.agent import LOOK_S
 from tailrace.pool.folder import PoolFolder
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.scheduler.leadership.folder import LogFolder
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
 from tests.cluster.manual.test_docs import blocks
@@ -129,6 +131,20 @@ def test_a_job_reaches_a_running_member_and_can_be_submitted_anew(pool):
         pool.cancel("job")
         pool.submit(totals, "job")
         eventually(lambda: serves("sum"))
+
+
+def test_a_members_scheduler_has_the_pools_lost_timeout(tmp_path):
+    folder = f"{tmp_path}/scan/"
+    with (
+        Command("pool", folder, "--memory-limit", "1GB", "--lost-timeout", 60),
+        tailrace.Pool(folder) as pool,
+    ):
+        pool.submit(totals, "job")
+        with bridge_at(folder, 0, simulation="a") as bridge:
+            put(bridge, range(1))
+            (contact_file,) = tmp_path.glob("scan/clusters/*/contact.json")
+            assert LogFolder(contact_file).read().leader.lost_timeout_ticks == round(60 / TICK_S)
+        assert Command("stop", folder).wait() == 0
 
 
 def test_a_member_outlives_the_pools_processes_and_a_machine(tmp_path):

@@ -98,6 +98,7 @@ class Combined(Campaign):
         time.sleep(site.chance.uniform(0, self._options.gap))
         say(f"the cluster is {end} before step {ranks.next_step}")
         old, saved, struck_at = [site.scheduler, *site.workers], self._last_save(), time.time()
+        names = [worker.name for worker in self._client.status().workers]
         if end == "retired":
             send(signal.SIGTERM, [pid for process in old for pid in process.pids])
             time.sleep(GRACE_S)
@@ -108,6 +109,9 @@ class Combined(Campaign):
         site.start_scheduler()
         for number in range(len(site.workers)):
             site.replace_worker(number)
+        if end == "silent":
+            for name in names:
+                self._client.give_up(name)
         newer = eventually(
             lambda: (own := self._client.job("safety").run) and own.partition("+")[0] != run.id and own
         )

@@ -11,6 +11,7 @@ from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.flow.rate import AHEAD_S
 from tailrace.scheduler.placement import memory_plan
+from tailrace.worker.state_machine import Store
 from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -202,19 +203,19 @@ def test_ranks_whose_workers_all_lose_power_form_a_run_on_the_next_cluster():
     assert world.run(10, lambda: cluster.scheduler.machine.placement.run)
 
 
-@pytest.mark.parametrize("is_given_up", [True, False])
-def test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_power(is_given_up):
+@pytest.mark.parametrize("consent", ["give-up", "--lost-timeout"])
+def test_a_new_cluster_serves_new_jobs_after_the_whole_of_the_old_one_has_lost_power(consent):
     story = Story()
     world, cluster = story.world, story.cluster
     old = list(cluster.workers)
     for node in cluster.scheduler, *old:
         world.lose_power(node)
     world.run(5)
-    cluster.restart_scheduler()
+    cluster.restart_scheduler(lost_timeout_ticks=160 if consent == "--lost-timeout" else None)
     for _ in old:
         cluster.add_worker()
     world.run(15)
-    give_up(story, old if is_given_up else [])
+    give_up(story, old if consent == "give-up" else [])
     world.run(LONG_S)
     results = story.submit(200, "total").reading.results
     assert world.run(LONG_S, lambda: any(got.status == "ok" for got in results))
@@ -231,36 +232,67 @@ def beside_a_paused_cluster(story):
     return old
 
 
-def test_a_new_cluster_that_no_simulation_has_come_to_gives_up_nothing():
-    story = Story()
-    story.simulation.pause()
-    old = beside_a_paused_cluster(story)
-    story.world.run(LONG_S)
-    assert not story.cluster.scheduler.machine.epochs
-    for node in old:
+def wake(story, nodes):
+    for node in nodes:
         story.world.resume(node)
         story.world.leave_old_schedulers(node)
-    story.simulation.go_on()
+
+
+@pytest.mark.parametrize("has_ranks", [False, True])
+def test_a_new_cluster_gives_up_no_paused_worker(has_ranks):
+    story = Story()
+    if not has_ranks:
+        story.simulation.pause()
+    old = beside_a_paused_cluster(story)
+    story.world.run(2 * LONG_S)
+    assert not story.cluster.scheduler.machine.epochs
+    wake(story, old)
+    if not has_ranks:
+        story.simulation.go_on()
+    assert flows(story, LONG_S)
     assert story.finish() == []
 
 
-def test_nor_does_one_whose_calls_an_old_worker_answers():
+@pytest.mark.parametrize("role", ["benched", "absent"])
+def test_a_new_cluster_waits_for_holders_that_no_longer_served(role):
+    """Two workers retire, and are paused before their successor has anything. It and the scheduler die."""
     story = Story()
-    world, old = story.world, beside_a_paused_cluster(story)
-    world.cuts |= both_ways(old, story.simulation.nodes)
-    with mock.patch.object(old[0].machine._scheduler_link, "dial_if_due"):
-        world.resume(old[0])
+    world, cluster, old = story.world, story.cluster, list(story.cluster.workers)
+    assert story.finish() == []
+    with mock.patch.object(Store, "may_leave", False):
+        for node in old:
+            cluster.retire(node)
+        world.run(1)
+        cluster.add_worker()
+
+        def pause_once_benched(_):
+            for node in old if story.scheduler.log.latest.roster.benched else ():
+                node.paused = True
+
+        world.check = pause_once_benched
+        assert world.run(LONG_S, lambda: old[0].paused)
+        world.check = lambda _: None
+        if role == "absent":
+            story.scheduler.seal()
+            assert world.run(LONG_S, lambda: not story.scheduler.log.latest.roster.benched)
+        for node in cluster.scheduler, cluster.workers[-1]:
+            world.kill(node)
+        cluster.restart_scheduler()
+        cluster.add_worker()
         world.run(LONG_S)
-    assert not story.cluster.scheduler.machine.log.latest.fence
+        assert not cluster.scheduler.machine.epochs
+        wake(story, old)
+        (late,) = cluster.read(100, ("total",), "late")
+        assert world.run(LONG_S, lambda: late.done)
+    assert [got.value for got in late.reading.results] == [got.value for got in story.results]
 
 
 def test_the_workers_of_a_fenced_cluster_are_dismissed_and_bring_no_job_back():
     story = Story()
     world, cluster, old = story.world, story.cluster, beside_a_paused_cluster(story)
+    give_up(story, old)
     assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)
-    for node in old:
-        world.resume(node)
-        world.leave_old_schedulers(node)
+    wake(story, old)
     assert world.run(LONG_S, lambda: not any(node.alive for node in old))
     assert not cluster.scheduler.machine.placement.jobs
     results = story.submit(200, "total").reading.results

@@ -60,6 +60,13 @@ class Roster(Struct, frozen=True, dict=True):
     benched: list[Member] = []
     standbys: list[int] = []
     run: str = ""
+    absent: list[Member] = []
+    """Only those whose copies had yet to be made again when the epoch began."""
+
+    @property
+    def holders(self) -> list[Member]:
+        """The workers that may hold the last copy of something."""
+        return self.members + self.benched + self.absent
 
     @cached_property
     def stand_in_hosts(self) -> list[Member]:
@@ -140,8 +147,15 @@ class Entry(Struct, frozen=True):
         return Entry(self.number + 1, cluster, leader, epoch, has_ended_another=True, first_epoch=epoch)
 
     def installing(self, placement: Placement, installed: Mapping[str, int]) -> "Entry":
+        former = {name for pair in placement.former_holders for name in pair}
+        absent = [member for member in placement.absent if member.id in former]
         roster = Roster(
-            placement.epoch, placement.members, placement.benched, placement.standbys, str(placement.run)
+            placement.epoch,
+            placement.members,
+            placement.benched,
+            placement.standbys,
+            str(placement.run),
+            absent,
         )
         return replace(self.next(), roster=roster, base=self.in_force(installed))
 

@@ -30,8 +30,6 @@ class AbsentWorkers:
         """Those whose machines have refused a probe since the last placement, believed or not."""
         self.believes_refusals = False
         """False while the refusals may come from a firewall that has cut this scheduler off."""
-        self.heard_at = 0
-        """The tick at which an absent worker last answered a probe."""
         self._machine, self._leader, self._epoch = machine, leader, epoch
         self._absent: dict[str, tuple[Member, int]] = {}
         """By member id, each absent worker and the tick at which it was first missed."""
@@ -126,8 +124,6 @@ class AbsentWorkers:
         if isinstance(message, m.WorkerStats) and message.member != member_id:
             # Another process has its port.
             self.give_up(member_id)
-        else:
-            self.heard_at = self._machine.ticks
 
     def closed(self, link: Link, ending: Ending) -> None:
         member_id = self._probes.pop(link)

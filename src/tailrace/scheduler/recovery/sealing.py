@@ -6,8 +6,8 @@ and if it went on, the simulation would stall with the other side. So it waits f
 the others can return or take the log first, unless its workers miss them too and it reaches a rank.
 A minority waits for `Timeouts.minority`, and until a rank or a new worker shows that it is not cut off.
 
-A scheduler that somebody has started with only empty workers is a new cluster. It waits as a minority does,
-and until a whole simulation has come to it. It then goes on from the disk, and the log fences the others.
+A scheduler that has only empty workers is a new cluster. It waits until each old worker that may hold a last
+copy is dead or given up, however long that takes. It then goes on from the disk, and the log fences the rest.
 """
 
 from collections.abc import Set
@@ -138,11 +138,9 @@ class Sealing:
             return False
         return bool(self._membership.reports()) and not self.awaited(placement)
 
-    def has_outwaited_old_cluster(self, placement: Placement) -> bool:
-        """Whether only empty workers have answered, for so long that any others would have taken the log."""
-        waited_ticks = min(self._waited_ticks, self._machine.ticks - self._absences.heard_at)
-        is_new = not (placement.epoch or self._log.latest.leader.is_stand_in) and self._membership.reports()
-        return bool(is_new) and not self._log.is_stalled and waited_ticks >= TIMEOUTS.minority
+    def replaces_cluster(self, placement: Placement) -> bool:
+        """Whether no report tells of a job or of the log's latest epoch, so that the next builds on none."""
+        return not placement.revision and bool(self._ahead_of(placement))
 
     def awaited(self, placement: Placement) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""
@@ -204,12 +202,12 @@ class Sealing:
         return self._missing([member for member in members if member.id in absent])
 
     def _ahead_of(self, placement: Placement) -> list[Member]:
-        """The workers of a later epoch that may have begun, if the log has one that no report tells of."""
+        """The holders in a later epoch that may have begun, if the log has one that no report tells of."""
         if self._log.latest.roster.epoch <= placement.epoch:
             return []
         installed = installed_epochs(self._membership.reports())
         roster = self._log.latest.in_force(installed)
-        return roster.members if roster.epoch > max([placement.epoch, *installed.values()]) else []
+        return roster.holders if roster.epoch > max([placement.epoch, *installed.values()]) else []
 
     def _may_be_walled_off(self, placement: Placement, rank_machines: Set[str]) -> bool:
         """Whether most machines are missing, and no link shows that any other can reach the remaining ones.
