@@ -79,6 +79,22 @@ def test_a_flapping_worker_returns_early_if_the_copies_need_it_unless_its_return
     }
 
 
+@pytest.mark.parametrize(
+    ("false_starts", "machines", "expected"),
+    [
+        (0, "xyyz", {"a": "retiring"}),
+        (2, "xyyz", {"d": "flapping"}),
+        (0, "wxyz", {"a": "retiring", "d": "flapping"}),
+        (0, "xyyy", {"a": "retiring", "d": "flapping"}),
+    ],
+)
+def test_a_retirement_leaves_two_machines_if_a_flapping_worker_is_the_second(
+    false_starts, machines, expected
+):
+    just_lost = {"d": Outage(99, 240, false_starts)}
+    assert benched(serving="abc", leaving="a", outages=just_lost, machines=machines) == expected
+
+
 class Sealed(Membership):
     """Workers a, b and c serve, and have answered a seal."""
 

@@ -2,7 +2,7 @@
 
 Every worker that answers the scheduler serves, unless one of three rules benches it.
 
-`retiring`: it wants to leave, and the jobs do not need its memory.
+`retiring`: it wants to leave, and the jobs do not need its memory, nor the second copies its place.
 `cut off`: it and a worker that goes on do not reach each other. `Standing` says which of the two goes on.
 `flapping`: it was lost only lately, and neither the second copies nor the jobs' memory need it.
 
@@ -81,6 +81,11 @@ def who_is_benched(
         needed = _needed(promising, last_copies, placement)
         needed |= {member.id for member in promising if is_memory_short}
         rested = {name for name in needed if ticks >= left[name].outage.began_at + TIMEOUTS.hold_down}
+        if "retiring" in benched.values() and (spare := _for_second_copies(left, held)):
+            # The retiring workers hand over to a spare one at once, or else serve on until its wait ends.
+            if not (takers := spare & {member.id for member in promising}):
+                return who_is_benched(candidates, cuts, holders, placement, ticks, is_memory_short=True)
+            rested |= takers
         bench({worker.member.id: "flapping" for worker in held if worker.member.id not in rested})
     return benched
 
@@ -132,6 +137,16 @@ def _sides(workers: Mapping[str, Candidate], opponents: Mapping[str, Set[str]]) 
                 larger |= smaller
                 sides |= dict.fromkeys(smaller, larger)
     return {id(side): side for side in sides.values()}.values()
+
+
+def _for_second_copies(workers: Mapping[str, Candidate], held: list[Candidate]) -> set[str]:
+    """Those of the held workers without which one fault could take all the others."""
+    groups = groups_by_id([worker.member for worker in workers.values()])
+    names = {worker.member.id for worker in held}
+    others = [group for name, group in groups.items() if name not in names]
+    if len(set(others)) > 1:
+        return set()
+    return {name for name in names if len(others) < 2 or groups[name] != others[0]}
 
 
 def _needed(others: list[Member], last_copies: list[set[str]], placement: Placement) -> set[str]:
