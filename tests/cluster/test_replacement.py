@@ -16,6 +16,9 @@ from tailrace.campaign import files
 from tailrace.dashboard.monitor import Monitor
 from tailrace.net import contact
 from tailrace.protocol.control.jobs import COORDINATOR
+from tailrace.protocol.control.status import LAST_COPIES
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
 from tests.cluster.commands import Command, run
 from tests.promises.harness.processes import paused, send
 from tests.system import PATIENCE_S, eventually
@@ -34,9 +37,9 @@ def analyses(arrays):
 class Allocation(ExitStack):
     """A scheduler and its workers."""
 
-    def __init__(self, path, workers=2):
+    def __init__(self, path, *options, workers=2):
         super().__init__()
-        self.scheduler = self.enter_context(Command("scheduler", "--contact-file", path))
+        self.scheduler = self.enter_context(Command("scheduler", "--contact-file", path, *options))
         self.scheduler.line("listening")
         self.workers = self.enter_context(Command("worker", path, "--count", workers))
 
@@ -177,7 +180,7 @@ def last_save(directory):
 
 
 @pytest.mark.slow
-def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster(stack, path, tmp_path):
+def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_given_up_cluster(stack, path, tmp_path):
     kept, cluster = tmp_path / "kept", stack.enter_context(Allocation(path))
     recorder = stack.enter_context(Command("submit", path, tmp_path / "edge.py", "--keep", kept))
     recorder.line("Recording job")
@@ -202,10 +205,11 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
         for runs, end in enumerate([Allocation.kill, lambda own: own.send(signal.SIGSTOP)], 3):
             live_step = len(simulation.receipts)
             eventually(lambda step=live_step: last_save(kept) > step)  # The ranks have then caught up.
-            end(powerless := cluster)
+            end(frozen := cluster)
             simulation.await_skip()
             replaced_at = max(simulation.steps("pending"))
-            cluster = stack.enter_context(Allocation(path))
+            consent = () if end is Allocation.kill else ("--lost-timeout", 16)
+            cluster = stack.enter_context(Allocation(path, *consent))
             assert end is Allocation.kill or eventually(
                 lambda: "`tailrace give-up`" in run("status", path)[1]
             )
@@ -215,8 +219,8 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
             assert first.step < replaced_at
             eventually(lambda first=first: first.step in simulation.steps("accepted"))
 
-        powerless.send(signal.SIGCONT)
-        powerless.workers.line("starts again, empty")
+        frozen.send(signal.SIGCONT)
+        frozen.workers.line("starts again, empty")
         eventually(lambda: len(client.status().workers) == 4)
         last = reader.await_values(runs=4, count=len(reader.values_by_run()[-1]) + 5)[-1]
         assert watch.line(f"step {last.step} ")
@@ -225,6 +229,29 @@ def test_a_simulation_runs_on_through_a_retired_a_killed_and_a_powerless_cluster
     assert len(reader.values_by_run()) == 4
     check_reader(reader)
     assert check_rows(kept).step == simulation.steps("accepted")[-1]
+
+
+@pytest.mark.slow
+def test_a_frozen_cluster_loses_nothing_to_a_new_one_that_has_no_consent(stack, path, tmp_path):
+    frozen, client = stack.enter_context(Allocation(path)), stack.enter_context(tailrace.Client(path))
+    assert run("submit", path, tmp_path / "edge.py")[0] == 0
+    with Simulation(path) as simulation:
+        reader = Reader(client.job("edge"), "counts")
+        reader.await_values(runs=1)
+        with paused([process.pid for process in frozen.workers.family()]):
+            frozen.scheduler.process.kill()
+            frozen.scheduler.process.wait()
+            stack.enter_context(Allocation(path))
+            # This is longer than any wait that a cluster ends by itself.
+            longest_s = (TIMEOUTS.minority + TIMEOUTS.rejoin) * TICK_S
+            with tailrace.Client(path) as other:
+                eventually(lambda: any(silence.seconds > longest_s for silence in other.status().silent))
+                assert other.status().waiting_for.endswith(LAST_COPIES)
+        woken_at = len(simulation.receipts)
+        eventually(lambda: reader.values_by_run()[-1][-1].step > woken_at)
+    eventually(lambda: reader.values_by_run()[-1][-1].step == simulation.steps("accepted")[-1])
+    assert len(reader.values_by_run()) == 1
+    assert check_reader(reader) == set(simulation.steps("accepted"))
 
 
 def test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_submit(stack, path, tmp_path):
