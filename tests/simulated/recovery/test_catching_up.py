@@ -14,7 +14,7 @@ def in_a_new_cluster(analysis="total"):
     world.run(5)
     for node in [cluster.scheduler, *cluster.workers]:
         world.lose_power(node)
-    cluster.restart_scheduler()
+    cluster.restart_scheduler(lost_timeout_ticks=160)
     cluster.add_worker()
     cluster.add_worker()
     assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)
