@@ -5,10 +5,11 @@ or never. That covers pauses, a scheduler's death, a stalled file system and cut
 arrives and its report does not. A scheduler may read any old entry of the log, as from a stale cache. A
 worker may crash and return empty. The model shares no code with the product.
 
-With `replaces`, an operator may give up awaited workers. A scheduler with only empty workers may begin a new
-cluster, which builds on nothing, once every holder that the log names is dead or given up. Its fence must
-erase no other worker of the latest epoch that has begun. Those that were given up may still publish in their
-own run, but no result of one cluster may pass into the other.
+With `replaces`, a scheduler that has only empty workers may at any time begin a new cluster, which builds on
+nothing. The old one may still publish in its own run, but no result of one may pass into the other.
+
+With `waits` too, it first waits until every holder that the log names is dead, or given up by an operator.
+Its fence must then erase no other worker of the latest epoch that has begun.
 
 `python -m tests.model.leadership MACHINES SCHEDULERS ENTRIES` checks a larger model than the tests do.
 """
@@ -29,7 +30,7 @@ class Roster(NamedTuple):
     benched: frozenset = frozenset()
     """The workers that have reported and do not serve."""
     absent: frozenset = frozenset()
-    """The members of the epoch before it that have not reported."""
+    """The workers of the epoch before it that have not reported."""
 
 
 class Entry(NamedTuple):
@@ -77,7 +78,7 @@ class State(NamedTuple):
     """
     given_up: frozenset = frozenset()
     begun: int = 0
-    """With `replaces`: the latest epoch that any worker has taken up."""
+    """With `waits`: the latest epoch that any worker has taken up."""
 
 
 def with_item(items, index, item):
@@ -92,6 +93,7 @@ class Model:
     results: int = 2
     crashes: int = 1
     replaces: bool = False
+    waits: bool = False
     error: str = ""
     """A mistake to plant."""
 
@@ -181,7 +183,7 @@ class Model:
             is_empty = max(reports).installed < 0 or self.error == "a new cluster takes a stale worker"
             if not (self.replaces and is_empty):
                 return
-            if awaited := self._awaited(state, in_force) - reporters:
+            if self.waits and (awaited := self._awaited(state, in_force) - reporters):
                 yield state._replace(given_up=state.given_up | awaited)
                 return
             in_force, fence = Roster(0, frozenset()), scheduler.place + 1
@@ -189,8 +191,9 @@ class Model:
         for size in (1, 2):
             for members in combinations(sorted(reporters), size):
                 roster = Roster(scheduler.place + 1, frozenset(members), fence)
-                if self.replaces:
-                    benched, absent = reporters - roster.members, in_force.members - reporters
+                if self.waits:
+                    benched = reporters - roster.members
+                    absent = (in_force.members | in_force.benched) - reporters
                     roster = roster._replace(benched=frozenset(benched), absent=absent)
                 plan = Entry(entry.leader, roster, in_force), newest.results
                 planning = scheduler._replace(reports=frozenset(), plan=plan)
@@ -224,16 +227,17 @@ class Model:
                 log=log,
                 schedulers=with_item(state.schedulers, number, after),
                 installs=installs,
-                is_broken=has_won and self._erases_a_holder(state, entry.roster),
+                is_broken=self.waits and has_won and self._erases_a_holder(state, entry.roster),
             )
 
     def _install(self, state, machine):
         worker = state.workers[machine]
         for roster, results in state.installs:
             is_due = worker.sealed == roster.epoch or self.error == "a late install undoes a seal"
+            is_due &= not self.waits or self._member(state, machine) in roster.members | roster.benched
             if is_due and worker.installed < roster.epoch:
                 installed = Worker(worker.restarts, roster.epoch, roster.epoch, results)
-                begun = max(state.begun, roster.epoch) if self.replaces else 0
+                begun = max(state.begun, roster.epoch) if self.waits else 0
                 yield state._replace(workers=with_item(state.workers, machine, installed), begun=begun)
 
     def _return_empty(self, state, machine):

@@ -38,24 +38,35 @@ def test_a_planted_error_is_caught(error, entries, crashes):
 
 
 @pytest.mark.parametrize("entries", [3, pytest.param(4, marks=pytest.mark.slow)])
-def test_a_fence_erases_no_holder_without_consent_and_lets_nothing_pass_into_the_new_cluster(entries):
+def test_nothing_passes_from_a_fenced_cluster_into_the_one_that_has_replaced_it(entries):
     states = list(Model(entries=entries, replaces=True).reachable())
     assert not any(state.is_broken for state in states)
     assert any(state.published == (0, state.log[-1].roster.fence) != (0, 0) for state in states)
 
 
-@pytest.mark.parametrize(
-    ("error", "entries"),
-    [
-        ("no fence", 3),
-        ("a new cluster takes a stale worker", 4),
-        ("silence gives a worker up", 3),
-        ("benched holders are not awaited", 4),
-        ("absent holders are not awaited", 4),
-    ],
-)
+@pytest.mark.parametrize(("error", "entries"), [("no fence", 3), ("a new cluster takes a stale worker", 4)])
 def test_a_planted_error_in_a_replacement_is_caught(error, entries):
     assert any(state.is_broken for state in Model(entries=entries, replaces=True, error=error).reachable())
+
+
+@pytest.mark.parametrize("entries", [3, pytest.param(4, marks=pytest.mark.slow)])
+def test_a_fence_erases_no_holder_without_evidence_or_consent(entries):
+    states = list(Model(entries=entries, results=0, replaces=True, waits=True).reachable())
+    assert not any(state.is_broken for state in states)
+    assert any(state.given_up and state.log[-1].roster.fence for state in states)
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        "silence gives a worker up",
+        "benched holders are not awaited",
+        "absent holders are not awaited",
+    ],
+)
+def test_a_planted_error_in_the_wait_is_caught(error):
+    model = Model(results=0, replaces=True, waits=True, error=error)
+    assert any(state.is_broken for state in model.reachable())
 
 
 def can_publish(model, state, side):
