@@ -76,7 +76,7 @@ That last case first took 3.74 s. A successor then waited the full 0.8 s for a w
 ## A job that kills each scheduler
 
 The log counts the crashes since the cluster last ran. From the fourth, each scheduler tries without one job, the newest first. An exception could name its job, but a scheduler that runs out of memory names nothing.
-A try that crashes after its install has cancelled an innocent job, since there is no state between running and cancelled. A job that kills each scheduler only after all copies are in place is never cancelled, and costs a takeover each time.
+At first that job was cancelled, which lost an innocent job's steps. It is now [set aside](bugs/8027-killed-schedulers-cancel-an-innocent-job.md). A job that kills each scheduler only after all copies are in place is never set aside, and costs a takeover each time.
 
 ## What the tests found
 

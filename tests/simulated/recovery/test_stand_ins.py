@@ -7,12 +7,14 @@ import pytest
 
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
+from tailrace.scheduler.recovery.suspect_jobs import CRASHES_BEFORE_SETTING_ASIDE, SET_ASIDE
 from tailrace.scheduler.state_machine import Running
 from tests.simulated.recovery.test_links import has_longer_timeouts
 from tests.simulated.recovery.test_takeover import flows, on_machine, serving
 from tests.simulated.scenario import LONG_S
-from tests.simulated.story import Story
+from tests.simulated.story import SIZE, Story
 from tests.simulated.unattended import WAYS, befall
+from tests.simulated.users import Simulation
 from tests.simulated.world import both_ways
 
 
@@ -200,21 +202,47 @@ def test_a_busy_scheduler_is_replaced_only_after_a_minute():
 
 
 @pytest.mark.parametrize("deadly", [200, 300])
-def test_a_job_that_kills_each_scheduler_is_cancelled_and_the_others_go_on(deadly):
+def test_a_job_that_kills_each_scheduler_is_set_aside_and_the_others_go_on(deadly):
     story = Story(workers=3, has_stand_ins=True)
     world, cluster, install = story.world, story.cluster, Admission.install
     for job in (200, 300):
         story.submit(job, "corner")
 
     def crash_over_the_job(admission, placement, budget):
-        if any(job.id == deadly for job in placement.running()):
+        if deadly in budget.reservations.demand.pipelines:
             world.kill(cluster.scheduler)
         return install(admission, placement, budget)
 
     with mock.patch.object(Admission, "install", crash_over_the_job):
         story.scheduler.seal()
         world.run(LONG_S)
-    assert {job.id for job in cluster.scheduler.machine.placement.running()} == {100, 200, 300} - {deadly}
+    assert cluster.scheduler.machine.registry.specs.keys() == {100, 200, 300} - {deadly}
+    assert flows(story, 5) and story.finish() == []
+
+
+@pytest.mark.parametrize("then", ["a scheduler is started", "the next run comes"])
+def test_a_job_that_is_set_aside_loses_no_accepted_step(then):
+    story = Story(workers=4, has_stand_ins=True, waits=True)
+    world, cluster = story.world, story.cluster
+    world.hung.add(100)
+    world.run(2)
+    with mock.patch.object(Admission, "absorb"):  # So no scheduler gets the cluster running.
+        for _ in range(CRASHES_BEFORE_SETTING_ASIDE):
+            world.kill(victim := cluster.scheduler)
+            assert world.run(LONG_S, lambda victim=victim: cluster.scheduler is not victim)
+            world.run(0.5)
+    assert world.run(LONG_S, cluster.is_repaired)
+    assert not cluster.scheduler.machine.registry.specs
+    if then == "a scheduler is started":
+        world.hung.clear()
+        assert world.run(LONG_S, lambda: story.results[-1].reason == SET_ASIDE)
+        cluster.restart_scheduler()
+        assert flows(story, LONG_S)
+    else:
+        story.simulation.last_step = story.simulation.position + 3
+        following = Simulation(world, SIZE, 0.2, name="next")
+        assert world.run(LONG_S, lambda: following.nodes[0].machine.connected)
+        world.hung.clear()
     assert story.finish() == []
 
 
@@ -233,7 +261,7 @@ def test_a_job_does_not_go_on_killing_schedulers_for_ever(recovers_first):
     def crash_over_the_job(node):
         if node is not cluster.scheduler or not node.alive or not isinstance(node.machine.phase, Running):
             return
-        has_job = any(job.id == 200 for job in node.machine.placement.running())
+        has_job = 200 in node.machine.registry.specs
         has_recovered = cluster.is_repaired() and not node.machine.log.latest.crashes
         if has_job and (has_recovered or not recovers_first):
             world.kill(node)

@@ -47,6 +47,9 @@ class EndReason(Struct, frozen=True, array_like=True, gc=False):
 
 
 NO_REASON = EndReason("closed")
+SET_ASIDE = EndReason(
+    "aborted", "the ranks redistributed their blocks while this job was set aside: submit it again"
+)
 LEFT_BEHIND = EndReason(
     "aborted",
     "the ranks redistributed their blocks while this job was on its way to the workers: submit it again",

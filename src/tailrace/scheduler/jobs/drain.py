@@ -5,6 +5,7 @@ Such a job gets no more steps. It keeps those that it has accepted, and finishes
 
 from collections.abc import Mapping
 
+import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Backlog, Draining, JobEntry
@@ -19,7 +20,8 @@ def start_draining(
 ) -> tuple[JobEntry, dict[int, Cursor]]:
     """The job and its cursors, with all that they need to know of a run that is about to be forgotten."""
     states = {claim.pipeline: claim.spec.state_bytes.total for claim in demand.claims}
-    pipelines, cursors, static_bytes = [], {}, int(demand.static[job.id].sum())
+    # The demand lacks a job that is set aside.
+    pipelines, cursors, static_bytes = [], {}, int(np.sum(demand.static.get(job.id, 0)))
     job_pieces = ledger.pieces_of([pipeline.id for pipeline in job.pipelines], run_state)
     run_pieces = ledger.pieces_of(demand.pipelines, run_state)
     for pipeline in job.pipelines:
@@ -27,7 +29,7 @@ def start_draining(
         # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.state_holders else 1
-        state_bytes = versions * states[pipeline.id]
+        state_bytes = versions * states.get(pipeline.id, 0)
         if not is_finished:  # The job's static arrays count once.
             state_bytes, static_bytes = state_bytes + static_bytes, 0
         backlog = Backlog(ledger.pieces_of([pipeline.id], run_state), job_pieces, run_pieces, state_bytes)

@@ -102,12 +102,18 @@ class JobRegistry:
             and not self.admission.has_loaded(self.jobs[job_id])
         )
 
-    def restore(self, placement: Placement, run_state: RunState, packed: Mapping[str, Payload]) -> None:
-        """Fills a new registry with an earlier scheduler's run and jobs, which takes long for many ranks."""
+    def restore(
+        self, placement: Placement, run_state: RunState, aside: Set[int], packed: Mapping[str, Payload]
+    ) -> None:
+        """Fills a new registry with an earlier scheduler's run and jobs, which takes long for many ranks.
+
+        The programs that are set `aside` are not opened, so no plan has them.
+        """
         self.documents = dict(packed)
         self.run = documents.unpack(packed[str(placement.run)], Run) if placement.run else None
         self.table = JobTable(placement)
-        self.specs = {job.id: documents.unpack(packed[job.document], JobSpec) for job in placement.fed()}
+        opened = (job for job in placement.fed() if job.id not in aside)
+        self.specs = {job.id: documents.unpack(packed[job.document], JobSpec) for job in opened}
         self.admission = Admission(run_state)
         if self.run:  # The next placement has to know what the ledger holds.
             self._enter(placement, self._plan(placement))

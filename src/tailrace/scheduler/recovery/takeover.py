@@ -6,6 +6,7 @@ The log says which epoch to build on, and which workers served in it. Their repo
 from collections.abc import Mapping, Set
 from concurrent.futures import Future
 
+from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link, Machine, Payload
@@ -25,10 +26,16 @@ from tailrace.scheduler.recovery.sealing import Sealing
 class _Restoration:
     """Opens an earlier scheduler's documents away from the event loop, into a registry of its own."""
 
-    def __init__(self, placement: Placement, run_state: RunState, packed: Mapping[str, Payload]) -> None:
+    def __init__(
+        self,
+        placement: Placement,
+        run_state: RunState,
+        packed: Mapping[str, Payload],
+        suspects: list[JobVersion],
+    ) -> None:
         self.version = placement.name, run_state.schedule.version
         self.outcome = Future[JobRegistry]()
-        self._arguments = placement, run_state, dict(packed)
+        self._arguments = *suspect_jobs.setting_aside(placement, run_state, suspects), dict(packed)
 
     def run(self) -> None:
         try:
@@ -87,23 +94,25 @@ class Takeover:
         if missing or not whole:
             return None
         suspects = suspect_jobs.suspects(whole, entry.crashes)
-        if not (restored := self._restored(suspect_jobs.without(whole, suspects), its_run_state)):
+        if not (restored := self._restored(whole, its_run_state, suspects)):
             return None
         self._is_inherited, self._restoration = True, None
         self._registry.take_over(restored)
         for job in suspects:
-            self._supervisor.cancel(job.id)
+            suspect_jobs.refuse_unstarted(self._registry, self._supervisor, job.name)
             self._membership.news.append(
-                f"job {job.name!r} is cancelled, since {entry.crashes} schedulers in turn have crashed"
+                f"job {job.name!r} is {suspect_jobs.SET_ASIDE}. Start a scheduler to try it again"
             )
         return whole, its_run_state
 
-    def _restored(self, placement: Placement, run_state: RunState) -> JobRegistry | None:
+    def _restored(
+        self, placement: Placement, run_state: RunState, suspects: list[JobVersion]
+    ) -> JobRegistry | None:
         """None while that is being worked on."""
         if not (
             self._restoration and self._restoration.version == (placement.name, run_state.schedule.version)
         ):
-            self._restoration = _Restoration(placement, run_state, self._registry.documents)
+            self._restoration = _Restoration(placement, run_state, self._registry.documents, suspects)
             self._machine.delegate(self._restoration.run)
         return self._restoration.outcome.result() if self._restoration.outcome.done() else None
 

@@ -18,7 +18,11 @@ def hand_over(registry: JobRegistry) -> None:
     assert run
     for job in registry.own_jobs():
         version, spec = table.versions[job.version], registry.specs.get(job.id)
-        if version.ending or not (version.is_one_program and spec and job.asks_from(end)) or job.is_peek:
+        if version.ending or not (version.is_one_program and job.asks_from(end)) or job.is_peek:
+            continue
+        if spec is None:
+            if job.state == "running":
+                registry.leave_behind(job, endings.SET_ASIDE)
             continue
         # Only a job that has started is known to have all of its fragments on two workers.
         if spec.transcript or (spec.transcript_fragments and registry.has_started(job)):
