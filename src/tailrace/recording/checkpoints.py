@@ -56,6 +56,10 @@ class Announcer:
             self._saved = saved
             self._await({*self._awaited, *new})
 
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._awaited)
+
     def announce(self, analyses: Sequence[RecordedSoFar]) -> list[str]:
         """Logs the checkpoints that are now saved, and returns a warning for each that is stuck.
 

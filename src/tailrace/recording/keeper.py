@@ -4,15 +4,17 @@ One loop watches the cluster, and starts a thread for each piece of work: record
 noting the runs, and saving the states. So nothing that hangs or waits for the disk holds up anything else.
 """
 
+import gc
 import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
-from threading import Event, Lock, Thread
-from typing import NamedTuple
+from functools import cached_property, partial
+from itertools import dropwhile, takewhile
+from threading import Event, Lock, Thread, current_thread
+from typing import NamedTuple, cast
 
 from tailrace import storage
 from tailrace.campaign import files
@@ -37,7 +39,7 @@ from tailrace.recording.captures import CaptureSaver
 from tailrace.recording.checkpoints import Announcer, RecordedSoFar
 from tailrace.recording.confirmations import Confirmer
 from tailrace.recording.manifest import STATES
-from tailrace.recording.recorder import Reading, Recorder
+from tailrace.recording.recorder import Reading, Recorder, RowSource
 from tailrace.recording.termination import Termination
 
 logger = logging.getLogger("tailrace")
@@ -87,7 +89,7 @@ class _Follower:
     def run(self) -> str:
         return str((self.gap or self.job).run)
 
-    @property
+    @cached_property
     def leg_of_job(self) -> Leg:
         return Leg.named(self.job.run)
 
@@ -170,6 +172,7 @@ class Keeper:
     def run(self) -> None:
         """Returns once the command is to end. If it fails instead, the cluster waits for the next one."""
         self._directory.caller.ends_with_cluster = True
+        gc.freeze()  # A full collection would otherwise walk all of Zarr and xarray, many times in each save.
         try:
             self._confirmer.begin(self._campaign.id, self._recipe_ids)
             with self._termination.on_sigterm():
@@ -370,6 +373,7 @@ class Keeper:
 
     def _start(self, follower: _Follower) -> None:
         job, analysis = follower.job, follower.pipeline.name
+        backlog = self._backlog(follower)
 
         def record() -> None:
             self._note()
@@ -377,13 +381,46 @@ class Keeper:
             if follower.gap:
                 if self._recorder.has_runs([follower.gap.run]):  # The cluster forgets old legs.
                     self._recorder.record(job, analysis, asked, follower.reading, follower.gap)
-                return
-            self._recorder.note_definitions(job)
-            with suppress(ClusterError):  # The results must not wait for a scheduler that is away.
-                self._recorder.note_arrays(loops.call(self._directory.run(follower.leg_of_job)))
-            self._recorder.record(job, analysis, asked, follower.reading)
+            elif len(backlog) < 2 or not self._catch_up(backlog):
+                self._note_job(follower)
+                self._recorder.record(job, analysis, asked, follower.reading)
 
         follower.task = _Background(lambda: self._persist(job, record))
+
+    def _backlog(self, first: _Follower) -> list[_Follower]:
+        """The follower and the next ones of its analysis, as far as they wait and their jobs are over."""
+
+        def has_all_results(follower: _Follower) -> bool:
+            program = self._programs.get(follower.job.id)
+            return follower.task is None and not follower.gap and program is not None and program.is_over
+
+        own = (other for other in self._followers if other.pipeline.name == first.pipeline.name)
+        return list(takewhile(has_all_results, dropwhile(lambda other: other is not first, own)))
+
+    def _catch_up(self, backlog: list[_Follower]) -> bool:
+        """Writes many legs at once, since a commit for each may take longer than the leg did.
+
+        Returns whether the first is recorded.
+        """
+
+        def source_of(follower: _Follower) -> RowSource:
+            job, analysis = follower.job, follower.pipeline.name
+            self._note_job(follower)
+            return RowSource(
+                job, analysis, job.spec.by_name()[analysis].steps, follower.reading, follower.run
+            )
+
+        written = self._recorder.catch_up(map(source_of, backlog))
+        with self._turn:
+            for follower, source in zip(backlog, written, strict=False):
+                if follower.reading is source.reading:  # Otherwise `_mend` has found its rows gone already.
+                    follower.task = follower.task or cast(_Background, current_thread())
+        return bool(written)
+
+    def _note_job(self, follower: _Follower) -> None:
+        self._recorder.note_definitions(follower.job)
+        with suppress(ClusterError):  # The results must not wait for a scheduler that is away.
+            self._recorder.note_arrays(loops.call(self._directory.run(follower.leg_of_job)))
 
     def _persist(self, job: Job, work: Callable[[], None]) -> None:
         """Tries again for as long as the job is listed. The loop ends the command if the cluster is gone."""
@@ -475,6 +512,8 @@ class Keeper:
         self._captures.mend({follower.job.id: follower.job for follower in followers})
 
     def _announce(self) -> None:
+        if not self._announcer.is_waiting:
+            return
         pipelines = {job: by_name for recipe in self._recipes for job, by_name in recipe.pipelines.items()}
         analyses = [
             RecordedSoFar(
@@ -546,7 +585,7 @@ class Keeper:
         runs = [run for recipe in self._recipes for run in recipe.compiled_runs]
         later = set(runs[runs.index(last_run) :]) - {last_run} if last_run and last_run in runs else set()
         own = [follower for follower in self._followers if follower.leg_of_job not in later]
-        for run in {follower.leg_of_job for follower in own}:
+        for run in {follower.leg_of_job for follower in own if follower.is_stalled}:
             self._name_stalled(run)
         has_open_gap = any(
             recipe.unserved_run.is_same_run(last_run) and recipe.programs_in(last_run)

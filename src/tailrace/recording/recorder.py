@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain, product
+from itertools import chain, islice, product
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -20,7 +20,7 @@ from tailrace.client.columns import fields_of
 from tailrace.client.feed.sections import Section
 from tailrace.client.job import Results
 from tailrace.client.streams import with_gaps
-from tailrace.errors import ResultsMissed
+from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.formats.recordings import FORMAT
 from tailrace.formats.versioned import DamagedError
 from tailrace.protocol.control.jobs import Steps
@@ -39,6 +39,8 @@ T = TypeVar("T")
 
 BATCH_ROWS = 4096
 BATCH_BYTES = 16 << 20
+CATCH_UP_TIMEOUT_S = 5.0
+"""A job whose results take longer to come is left out of a batch, so that it holds up no earlier one."""
 UNRECORDED = "its run or leg ended before this result was recorded"
 REPLACED = "its job was replaced before this result was recorded"
 NOT_BEGUN = "its job had not begun"
@@ -73,6 +75,20 @@ class Reading:
     def set_waiting(self, is_waiting: bool) -> None:
         with self._mutex:
             self.idle_polls = 0 if is_waiting else None
+
+
+class RowSource:
+    """One analysis of one job, as its rows are described."""
+
+    def __init__(self, job: Job, analysis: str, asked: Steps, reading: Reading, run: str) -> None:
+        self.job, self.analysis, self.asked, self.reading, self.run = job, analysis, asked, reading, run
+        self.labels, self.definition = job.labels(analysis), job.definition(analysis)
+        self.schema = job.schema(analysis)
+
+    def batches(self, start: int, timeout_s: float | None = None) -> Iterator[list[Result]]:
+        results = self.job.results(self.analysis, start=start, timeout=timeout_s)
+        results.is_strict = False
+        return _batches(results, self.run)
 
 
 class Recorder(Closable):
@@ -161,23 +177,28 @@ class Recorder(Closable):
 
     def note_definitions(self, job: Job) -> None:
         """Keeps the marks by which a later batch job knows the definitions of this job's rows again."""
-        named = {name: Named(job.definition(name), marks) for name, marks in job.spec.marks.items()}
+        analyses = job.spec.by_name()
+        named = {name: Named(analyses[name].definition, marks) for name, marks in job.spec.marks.items()}
 
         def write(lock: storage.WriterLock) -> None:
-            if (definitions := self.manifest.definitions | named) != self.manifest.definitions:
-                self._write_manifest(lock, replace(self.manifest, definitions=definitions))
+            self._write_manifest(lock, replace(self.manifest, definitions=self.manifest.definitions | named))
 
-        self._persist(write)
+        if not named.items() <= self.manifest.definitions.items():
+            self._persist(write)
 
     def note_arrays(self, run: Run) -> None:
         """Keeps what the ranks have declared, if this is the latest run."""
 
+        def is_due() -> bool:
+            return run.id != self._declared_in and [str(run.id)] == [n.id for n in self.manifest.runs[-1:]]
+
         def write(lock: storage.WriterLock) -> None:
-            if run.id != self._declared_in and str(run.id) in [last.id for last in self.manifest.runs[-1:]]:
+            if is_due():
                 declarations.write(lock, run)
                 self._declared_in = run.id
 
-        self._persist(write)
+        if is_due():
+            self._persist(write)
 
     def record(
         self, job: Job, analysis: str, asked: Steps, reading: Reading, gap: Section | None = None
@@ -188,25 +209,14 @@ class Recorder(Closable):
         missed, as far as that job asks for them. This fills those rows in, and adds the others.
         Given the `gap` of a leg that had no program, it adds that leg's steps as skipped instead.
         """
-        run, labels, definition = str((gap or job).run), job.labels(analysis), job.definition(analysis)
-        schema = job.schema(analysis)
+        source = RowSource(job, analysis, asked, reading, run := str((gap or job).run))
 
         def add(lock: storage.WriterLock, batch: list[Result]) -> None:
-            archive = self._archive(lock, analysis)
-            if batch and self._may_have_idle_runs(archive):
-                self._write_runs(lock, self.manifest.runs, batch)
-            if batch or archive.is_open_for(run):
-                archive.note_schema(schema)
-            if archive.is_open_for(run):
-                last = archive.steps.last(run)
-                new = [result for result in batch if last is None or result.step > last]
-                if rows := self._gap(archive, analysis, run, asked, new[0].step if new else None) + new:
-                    archive.append(rows, labels, definition)
-            archive.add_late(batch, labels, definition)
+            self._add(lock, archive := self._archive(lock, analysis), source, batch)
+            archive.commit()
 
         def begin(lock: storage.WriterLock) -> int:
             """Returns the first of the analysis' steps in this run whose result is not on disk."""
-            self._followed.add((analysis, run))
             add(lock, [])
             recorded = self._archive(lock, analysis).steps
             last = recorded.last(run)
@@ -222,18 +232,14 @@ class Recorder(Closable):
             if self._has_lost_rows(lock, analysis, run, reading):
                 return False
             add(lock, batch)
-            recorded = self._open_archives(lock)[analysis].steps
-            written = (result.step for result in batch if recorded.has_result(run, result.step))
-            reading.last_result = max(written, default=reading.last_result)
+            _note_written(self._open_archives(lock)[analysis], source, batch)
             return True
 
         def follow() -> bool:
             """Returns whether it has come to the end of the results."""
             reading.reach(self._persist(begin))
-            results = job.results(analysis, start=reading.next_step)
-            results.is_strict = False
             reading.set_waiting(True)
-            for batch in _batches(results, run):
+            for batch in source.batches(reading.next_step):
                 reading.set_waiting(False)
                 if not self._persist(partial(go_on, batch=batch)):
                     return False
@@ -249,6 +255,55 @@ class Recorder(Closable):
             return
         while not follow():
             pass
+
+    def catch_up(self, sources: Iterable[RowSource]) -> list[RowSource]:
+        """Records one analysis of several finished jobs with one commit. Returns those that it has taken.
+
+        It stops before the first whose results do not fit in the batch, or that has rows already.
+        """
+        fetched: list[tuple[RowSource, list[Result]]] = []
+        size_bytes = 0
+        with suppress(ClusterError, TimeoutError):  # Whoever records that job by itself deals with this.
+            for source in sources:
+                known = (self._archives or {}).get(source.analysis)
+                if size_bytes >= BATCH_BYTES or not known or known.steps.last(source.run) is not None:
+                    break
+                batches = list(islice(source.batches(0, CATCH_UP_TIMEOUT_S), 2))
+                if len(batches) > 1:
+                    break
+                fetched.append((source, batch := batches[0] if batches else []))
+                size_bytes += sum(map(_size_bytes, batch))
+
+        def write(lock: storage.WriterLock) -> None:
+            archive = self._archive(lock, fetched[0][0].analysis)
+            for source, batch in fetched:
+                self._add(lock, archive, source, batch)
+            archive.commit()
+            for source, batch in fetched:
+                _note_written(archive, source, batch)
+
+        if fetched:
+            self._persist(write)
+        for source, batch in fetched:
+            source.reading.reach(batch[-1].step + 1 if batch else 0)
+        return [source for source, _ in fetched]
+
+    def _add(
+        self, lock: storage.WriterLock, archive: Archive, source: RowSource, batch: list[Result]
+    ) -> None:
+        """Appends the batch after the rows for any gap before it. The caller commits them."""
+        analysis, run = source.analysis, source.run
+        self._followed.add((analysis, run))
+        if batch and self._may_have_idle_runs(archive):
+            self._write_runs(lock, self.manifest.runs, batch)
+        if batch or archive.is_open_for(run):
+            archive.note_schema(source.schema)
+        if archive.is_open_for(run):
+            last = archive.steps.last(run)
+            new = [result for result in batch if last is None or result.step > last]
+            if rows := self._gap(archive, analysis, run, source.asked, new[0].step if new else None) + new:
+                archive.append(rows, source.labels, source.definition)
+        archive.add_late(batch, source.labels, source.definition)
 
     def has_lost_rows(self, analysis: str, run: str, reading: Reading) -> bool:
         """Whether recorded rows have gone, as when an older copy has taken the directory's place.
@@ -412,13 +467,21 @@ def _batches(results: Results, run: str) -> Iterator[list[Result]]:
                 batch += _missed(item.steps, "no longer retained", run)
             else:
                 batch.append(item)
-                with suppress(Exception):  # The archive says what is wrong with such a value.
-                    size_bytes += sum(
-                        getattr(field.value, "nbytes", 0) for field in fields_of(item.value, {})
-                    )
+                size_bytes += _size_bytes(item)
             if len(batch) >= BATCH_ROWS or size_bytes >= BATCH_BYTES:
                 break
         yield batch
+
+
+def _size_bytes(result: Result) -> int:
+    with suppress(Exception):  # The archive says what is wrong with such a value.
+        return sum(getattr(field.value, "nbytes", 0) for field in fields_of(result.value, {}))
+    return 0
+
+
+def _note_written(archive: Archive, source: RowSource, batch: list[Result]) -> None:
+    written = (result.step for result in batch if archive.steps.has_result(source.run, result.step))
+    source.reading.last_result = max(written, default=source.reading.last_result)
 
 
 def _so_far(results: Results) -> Iterator[Result | ResultsMissed]:

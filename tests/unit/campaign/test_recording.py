@@ -13,7 +13,6 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-import zarr
 from numpy.testing import assert_array_equal
 from zarr.buffer.cpu import Buffer
 
@@ -27,7 +26,7 @@ from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.protocol.state.snapshots import Segment
-from tailrace.recording.recorder import LOCK, Reading, Recorder
+from tailrace.recording.recorder import LOCK, Reading, Recorder, RowSource
 from tailrace.recording.store import archive, shards
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -60,7 +59,7 @@ class Job:
     def schema(self, analysis):
         return ResultSchema(self._labels, self._origin)
 
-    def results(self, analysis, start):
+    def results(self, analysis, start, timeout=None):
         items = [
             item if isinstance(item, Exception) else replace(item, run=self.run)
             for item in self.analyses[analysis]
@@ -334,7 +333,12 @@ def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, fil
 
 @pytest.mark.parametrize(
     "paused_in",
-    [(shards, "Zstd"), (zarr.Array, "resize"), (archive.Archive, "_write"), (archive.Archive, "_commit")],
+    [
+        (shards, "Zstd"),
+        (archive.Archive, "_grow"),
+        (archive.Archive, "_write"),
+        (archive.Archive, "_write_description"),
+    ],
 )
 def test_a_recorder_that_wakes_after_it_was_replaced_changes_no_row(tmp_path, monkeypatch, paused_in):
     def rows(first, stop, offset=0):
@@ -689,3 +693,41 @@ def test_zarrs_synchronous_writes_are_fenced_too(tmp_path, change):
     with pytest.raises(OSError):
         getattr(store, change)("chunk", *[Buffer.from_bytes(b"stale")] * (change == "set_sync"))
     assert file.read_bytes() == b"committed"
+
+
+def backlog(recorder, legs):
+    """Notes a run with legs of three steps, records the first, and returns the sources of the others."""
+    names = [str(Leg("a", number)) for number in range(legs)]
+    recorder.note_runs(
+        [Segment(Leg("a", n), 3 * n, 3 * n, Leg("a", n - 1) if n else Leg("")) for n in range(legs)]
+    )
+    jobs = [Job(name, {"x": ok(range(3 * n, 3 * n + 3), 3 * n)}) for n, name in enumerate(names)]
+    recorder.record(jobs[0], "x", Steps(), Reading())
+    return [RowSource(job, "x", Steps(), Reading(), job.run) for job in jobs[1:]]
+
+
+def test_a_backlog_of_many_legs_takes_as_few_writes_as_one_leg(tmp_path, monkeypatch):
+    syncs, fsync, counts = [], os.fsync, []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: syncs.append(fsync(descriptor)))
+    for legs in (2, 30):
+        with Recorder(kept := tmp_path / str(legs)) as recorder:
+            sources = backlog(recorder, legs)
+            syncs.clear()
+            assert recorder.catch_up(sources) == sources
+            counts.append(len(syncs))
+        data = tailrace.open_results(kept)["x"]
+        assert data.step.values.tolist() == data.value.values.tolist() == list(range(3 * legs))
+        assert [source.reading.next_step for source in sources] == list(range(6, 3 * legs + 1, 3))
+    assert counts[0] == counts[1]
+
+
+@pytest.mark.parametrize("error", [tailrace.ClusterError("away"), TimeoutError()])
+def test_a_leg_that_cannot_be_read_holds_up_no_earlier_one_and_loses_no_row(tmp_path, error):
+    with Recorder(tmp_path) as recorder:
+        sources = backlog(recorder, 5)
+        sources[2].job.analyses["x"].insert(1, error)
+        assert recorder.catch_up(sources) == sources[:2]
+        assert sources[2].reading.next_step == 0
+        sources[2].job.analyses["x"].remove(error)
+        assert recorder.catch_up(sources[2:]) == sources[2:]
+    assert tailrace.open_results(tmp_path)["x"].value.values.tolist() == list(range(15))

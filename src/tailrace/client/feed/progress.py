@@ -82,7 +82,8 @@ class RunProgress:
         run_state = self._run_state
         watermark, end = run_state.watermark_of(pipeline), run_state.end_of(pipeline)
         cursor = run_state.cursors.get(pipeline.id)
-        has_open_steps = any(watermark.step <= step < end for step in run_state.steps_of(pipeline.id))
+        held = run_state.steps_of(pipeline.id) if watermark.step < end else ()
+        has_open_steps = any(watermark.step <= step < end for step in held)
         is_suspended = cursor is not None and cursor.suspended
         return Headway(run_state.first_of(pipeline), end, watermark, is_suspended, has_open_steps)
 

@@ -9,6 +9,7 @@ import hashlib
 import json
 import logging
 from collections.abc import Container, Iterable, Mapping, Sequence
+from functools import lru_cache
 from itertools import takewhile
 from math import prod
 from pathlib import Path
@@ -19,7 +20,6 @@ import numpy as np
 import zarr
 from numpy.typing import NDArray
 from zarr.abc.buffer import Buffer
-from zarr.buffer import default_buffer_prototype
 from zarr.codecs import ZstdCodec
 from zarr.storage import LocalStore, WrapperStore
 
@@ -57,7 +57,7 @@ from tailrace.recording.manifest import (
     SUPERSEDED,
     RecordedRun,
 )
-from tailrace.recording.store import checked, checksums, shards
+from tailrace.recording.store import checked, checksums, chunks, shards
 from tailrace.recording.store.checked import Array, CheckedStore, dims_of
 from tailrace.recording.store.steps import RecordedSteps
 from tailrace.recording.stores import Commit
@@ -97,9 +97,12 @@ class _FencedStore(WrapperStore[LocalStore]):
         self.set_sync(key, value)
 
     def set_sync(self, key: str, value: Buffer) -> None:
-        for folder in reversed(Path(key).parents[:-1]):  # A store that is gone is not made again.
+        self.write(Path(key), value.to_bytes())
+
+    def write(self, key: Path, contents: bytes) -> None:
+        for folder in reversed(key.parents[:-1]):  # A store that is gone is not made again.
             self._lock.make_folder(self._path / folder)
-        self._lock.replace_file(self._path / key, value.to_bytes())
+        self._lock.replace_file(self._path / key, contents)
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         if not storage.exists(self._path / key):
@@ -128,6 +131,10 @@ class Archive:
             name: checked.open_array(self._store, key, self._members[key]) for name, key in keys.items()
         }
         self.rows = found.rows
+        """How many are committed."""
+        self._staged: list[Result] = []
+        self._staged_cells: dict[str, dict[int, NDArray[Any]]] = {}
+        """The rows that wait for `commit`, and their cells as `_stored_cells` gives them."""
         self._damaged_rows = found.damaged_rows()
         if found.damage:  # Readers look for damage only at the end, and new rows will come after these.
             spans = {keys[name]: _with_rows([], sorted(rows)) for name, rows in found.damage.items()}
@@ -136,7 +143,7 @@ class Archive:
         for name in lacking:
             self._add_rows(name, np.dtype(_LABEL_TYPES[name]), (), [], {})
         if lacking or found.damage:
-            self._commit()
+            self._write_description()
         for file in self._undecodable_chunks(self.rows - 1, self.rows) if self.rows else ():
             stores.set_aside(file)
         self._definition: str | None = None
@@ -179,19 +186,23 @@ class Archive:
     def has_committed(self, results: Iterable[tuple[str, int]]) -> bool:
         """Whether the store on disk has these runs' steps. Another thread may be appending meanwhile."""
         has_all = all(self.steps.has_result(run, step) for run, step in results)
-        rows = self.rows  # Both grow only after a commit.
+        rows = self.rows  # It grows only after a commit.
         return has_all and bool(stores.read_commit(self._path).members["step"]["shape"][0] >= rows)
 
     def note_schema(self, schema: ResultSchema) -> None:
         if schema != self._schema:
-            schemas.note(self._lock, self._path, self.rows, schema)
+            schemas.note(self._lock, self._path, self.rows + len(self._staged), schema)
             self._schema = schema
 
     def supersede(self, runs: list[RecordedRun]) -> None:
         """Flags each row that a later run has gone back over, and does the same for the rows to come."""
         if runs == self._runs:
             return
-        histories = list(manifest.histories(runs).values())
+        histories = _histories_of(tuple(runs))
+        if self._shows_the_same_rows(histories):
+            self._runs, self._histories = runs, histories
+            return
+        self.commit()
         flags = manifest.places_of(histories, self._read("run"), self._read("step")) < 0
         flags[list(self._damaged_rows)] = True  # That hides them from readers who check nothing.
         stored, is_broken = checked.load(self._path, self._arrays[SUPERSEDED], np.arange(self.rows))
@@ -200,26 +211,53 @@ class Archive:
             self._lock.sync()
         self._runs, self._histories, self._definition = runs, histories, None
 
+    def _shows_the_same_rows(self, histories: list[dict[str, int]]) -> bool:
+        """Whether the histories have changed only beyond the rows, as they do with each new leg."""
+        return 0 < len(histories) == len(self._histories) and all(
+            (last := self.steps.last(run)) is None or last < min(old.get(run, 0), new.get(run, 0))
+            for old, new in zip(self._histories, histories, strict=True)
+            for run, _ in old.items() ^ new.items()
+        )
+
     def is_open_for(self, run: str) -> bool:
         """Whether no later run has a row, so that the rows of this one can be appended in order."""
         later = takewhile(lambda other: other.id != run, reversed(self._runs))
         return all(self.steps.last(other.id) is None for other in later)
 
     def append(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
-        rows = range(self.rows, self.rows + len(results))
-        cells = self._stored_cells(rows, self._cells(results, labels, definition))
-        for array in self._along_rows().values():
-            array.resize((rows.stop, *array.shape[1:]))
-            self._write(array, rows, cells.get(array.path, {}))
-        self._write_checksums(rows, cells)
-        self._commit()
-        self.rows = rows.stop
+        """Adds rows, which reach the disk with the next `commit`."""
+        first = self.rows + len(self._staged)
+        rows = range(first, first + len(results))
+        for key, cells in self._stored_cells(rows, self._cells(results, labels, definition)).items():
+            self._staged_cells.setdefault(key, {}).update(cells)
+        self._staged += results
         for row, result in zip(rows, results, strict=True):
             self._note_row(row, result.run, result.step, result.status)
+
+    def commit(self) -> None:
+        """Writes the appended rows. That takes about as long for a thousand small ones as for one."""
+        results, cells = self._staged, self._staged_cells
+        if not results:
+            return
+        rows = range(self.rows, self.rows + len(results))
+        for name in self._along_rows():
+            array = self._grow(name, rows.stop)
+            self._write(array, rows, cells.get(array.path, {}))
+        self._write_checksums(rows, cells)
+        self._write_description()
+        self.rows, self._staged, self._staged_cells = rows.stop, [], {}
         if missed := [result for result in results if result.status == MISSED]:
             first, last = missed[0], missed[-1]
             message = "%s: %d steps from %d to %d are recorded as missed: %s"
             logger.warning(message, self._path, len(missed), first.step, last.step, first.reason)
+
+    def _grow(self, name: str, rows: int) -> Array:
+        """Does what Zarr's `resize` does, without a trip through its event loop."""
+        old = self._arrays[name]
+        described = _described(old) | {"shape": [rows, *old.shape[1:]]}
+        self._store.write(Path(old.path, stores.METADATA), json.dumps(described).encode())
+        array = self._arrays[name] = checked.open_array(self._store, old.path, described)
+        return array
 
     def add_late(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
         """Records results that later ones have overtaken, unless they are recorded already.
@@ -235,6 +273,7 @@ class Archive:
                 others.append(result)
         if not (by_row or others):
             return
+        self.commit()
         self._definition = definition  # No late row is the first of another definition.
         for start, stop in _with_rows([], sorted(by_row)):
             own = [by_row[row] for row in range(start, stop)]
@@ -244,6 +283,7 @@ class Archive:
                 self._fill_in(range(start, stop), own, labels, definition)
         if others:
             self.append(others, labels, definition)
+            self.commit()
         self._definition = None
 
     def _fill_in(
@@ -258,7 +298,7 @@ class Archive:
             if array.path in cells and array is not status:
                 self._write(array, rows, cells[array.path])
         self._write_checksums(rows, cells)
-        self._commit()
+        self._write_description()
         self._write(status, rows, cells[status.path])
         self._lock.sync()
         for result in results:
@@ -363,10 +403,9 @@ class Archive:
             self._definition = "".join(checked.load(self._path, self._arrays[DEFINITION], last)[0].tolist())
         return self._definition
 
-    def _commit(self) -> None:
+    def _write_description(self) -> None:
         for array in self._arrays.values():
-            described = array.metadata.to_buffer_dict(default_buffer_prototype())[stores.METADATA]
-            self._members[array.path] = json.loads(described.to_bytes())
+            self._members[array.path] = _described(array)
         labels = " ".join(
             self._arrays[name].path for name in (*_LABEL_TYPES, *self._shifts_variables().values())
         )
@@ -461,21 +500,28 @@ class Archive:
         file_rows = (array.shards or array.chunks)[0]
         for first in range(rows.start - rows.start % file_rows, rows.stop, file_rows):
             own = range(max(first, rows.start), min(first + file_rows, rows.stop))
-            given, file = (
-                {row: cells[row] for row in own if row in cells},
+            given = {row - first: cells[row] for row in own if row in cells}
+            file, places = (
                 checked.file_of(self._path, array, first),
+                range(own.start - first, own.stop - first),
             )
             if array.shards:
-                by_place = {row - first: cell for row, cell in given.items()}
-                places = range(own.start - first, own.stop - first)
-                shards.append(self._lock, file, places, by_place, self.rows - first)
-            elif given or file_rows > 1:
-                block = np.full((len(own), *array.shape[1:]), array.fill_value, array.dtype)
-                for row, cell in given.items():
-                    block[row - own.start, ...] = cell
-                array[own.start : own.stop] = block
+                shards.append(self._lock, file, places, given, self.rows - first)
+            elif (given or file_rows > 1) and all(array.shape[1:]):
+                self._store.write(file.relative_to(self._path), chunks.with_rows(array, file, places, given))
             else:  # A row that has a file to itself is missing if the file is.
                 self._lock.remove(file)
+
+
+def _described(array: Array) -> dict[str, Any]:
+    """Its metadata, as a reader of the JSON gets it."""
+    return dict(json.loads(json.dumps(array.metadata.to_dict())))
+
+
+@lru_cache(maxsize=1)
+def _histories_of(runs: tuple[RecordedRun, ...]) -> list[dict[str, int]]:
+    """All stores of a recording share the answer."""
+    return list(manifest.histories(runs).values())
 
 
 def _note_blank_rows(array: Array, cells: Mapping[int, Any]) -> None:
