@@ -76,7 +76,7 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
 
 
 def _before_first_times(history: History) -> list[Snapshot]:
-    """The states that runs of the latest's ancestry would have gone on from, had their first steps fitted.
+    """The states that the latest's restarts would have gone on from, had their first steps fitted.
 
     Such a state is the parent's last checkpoint before the run's first time, if the run gave a first step
     that lies before that checkpoint or after the parent's end. It stays, so that the step can be corrected.
@@ -84,7 +84,7 @@ def _before_first_times(history: History) -> list[Snapshot]:
     stops, found = snapshots.surviving(history.segments), []
     ends = {segment.run: segment.end for segment in history.segments}
     marked = snapshots.ascending(s for s in history.snapshots if s.is_checkpoint and s.times.last is not None)
-    for run in (run for run in history.segments if run.run in stops and run.clock.times):
+    for run in (run for run in parents.starts(history.segments) if run.run in stops and run.clock.times):
         first = run.clock.times[0]
         last = {s.analysis: s for s in marked if s.run == run.follows and (s.times.last or 0) <= first.time}
         found += [

@@ -15,12 +15,13 @@ from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import asdict, replace
 
 from tailrace.formats import versioned
+from tailrace.formats.false_marks import without_false_marks
 from tailrace.formats.padded_states import with_kept_elements
 from tailrace.protocol import paths
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.coverage import Coverage, Gap
+from tailrace.protocol.state.coverage import MOST_GAPS, Coverage, Gap
 from tailrace.protocol.state.fresh_copies import Copies, Watched
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import (
@@ -35,7 +36,7 @@ from tailrace.protocol.state.snapshots import (
 
 S = TypeVar("S", bound=Struct)
 
-FORMAT = 7
+FORMAT = 8
 _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
 """The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
@@ -135,6 +136,8 @@ class _StoredState(Struct):
     size_bytes: int = 0
     times: tuple[float | None, float | None] = (None, None)
     gaps: tuple[tuple[int, int], ...] = ()
+    is_first_gap_partial: bool | None = None
+    """Up to format 7 this is not recorded, and any full list of gaps may begin with such a one."""
     failed: tuple[int, ...] | None = None
     went_back: int | None = None
     stray: int | None = None
@@ -218,7 +221,8 @@ def encode_history(history: History) -> bytes:
             run=str(state.run),
             signature=_stored(_Identity, state.signature, coverage=""),
             folder=Path(state.folder).name,
-            gaps=state.coverage.gaps,
+            gaps=tuple((gap.first, gap.last) for gap in state.coverage.gaps),
+            is_first_gap_partial=any(gap.is_partial for gap in state.coverage.gaps),
             failed=state.coverage.failed,
             went_back=state.coverage.went_back,
             stray=None,
@@ -255,12 +259,22 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
     listed = [state for state in manifest.history.snapshots if state.stray != state.state_version]
     states = [
         Snapshot(
-            **_fields_of(state, "run", "signature", "times", "folder", "remark", "stray", *Coverage._fields),
+            **_fields_of(
+                state,
+                "run",
+                "signature",
+                "times",
+                "folder",
+                "remark",
+                "stray",
+                "is_first_gap_partial",
+                *Coverage._fields,
+            ),
             run=Leg.named(state.run),
             signature=_signature(state.signature),
             times=Times(*state.times),
             remark=_remark(state),
-            coverage=Coverage(tuple(map(Gap._make, state.gaps)), state.failed, state.went_back),
+            coverage=Coverage(_gaps(state), state.failed, state.went_back),
             held=False,
             folder=paths.text_of(path.parent / Path(state.folder).name),
         )
@@ -269,6 +283,8 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
     history = History(segments, states)
     if manifest.format == 1:
         history = _from_format_1(history)
+    if manifest.format < 8:
+        history = without_false_marks(history)
 
     def read_map(folder: str) -> StateMap | None:
         # Only the state's own analysis is to suffer, when it resumes.
@@ -294,6 +310,13 @@ def _clock(run: _Run) -> Clock:
     listed = (step for step, time in run.times[-1:] if (step, time) in (run.extras or ()))
     irregular_step = next(listed, run.irregular_step)
     return Clock(run.checkpoints, tuple(map(Moment._make, run.times)), irregular_step=irregular_step)
+
+
+def _gaps(state: _StoredState) -> tuple[Gap, ...]:
+    is_partial = state.is_first_gap_partial
+    if is_partial is None:
+        is_partial = len(state.gaps) == MOST_GAPS
+    return tuple(Gap(*ends, is_partial and not place) for place, ends in enumerate(state.gaps))
 
 
 def _remark(state: _StoredState) -> str:

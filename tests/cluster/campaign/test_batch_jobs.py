@@ -9,9 +9,10 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.campaign import files
+from tailrace.campaign import files, retention
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, run
+from tests.cluster.outliving import outlive_two_clusters
 from tests.promises.harness.processes import paused
 from tests.system import ROOT, eventually
 
@@ -60,7 +61,7 @@ def sums(stop):
     return dict(enumerate(np.cumsum(range(stop))))
 
 
-@pytest.mark.parametrize(("release", "since"), [("0.4.0", 2), ("0.5.0", 0), ("0.6.0", 0)])
+@pytest.mark.parametrize(("release", "since"), [("0.4.0", 2), ("0.5.0", 0), ("0.6.0", 0), ("0.8.0", 0)])
 def test_a_directory_of_each_release_opens_whole_and_goes_on(batch_job, tmp_path, release, since):
     """In 0.4.0 the rollback found no state, so that sample's sum began again at step 2."""
     kept = shutil.copytree(ROOT / "tests/unit/samples" / f"kept-{release}", tmp_path / "kept")
@@ -84,6 +85,35 @@ def test_a_blow_up_does_not_come_back_after_a_batch_job_that_no_cluster_saw(batc
     assert values(kept := tmp_path / "kept") == {6: 6}
     assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 9
     assert "could adopt" in str(tailrace.open_results(kept)["sum"].reason[-1].item())
+
+
+def test_a_restart_that_names_a_batch_job_which_no_cluster_saw_goes_on_and_names_the_gap(batch_job, tmp_path):
+    batch_job(range(4))
+    batch_job(range(8, 10), follows="unseen")
+    assert values(tmp_path / "kept") == sums(4) | {8: 14, 9: 23}
+    assert "lacks steps from 4 to 7" in tailrace.open_results(tmp_path / "kept")["sum"].reason[-1].item()
+
+
+def marked_steps(kept):
+    history = files.read_history(kept / "states")
+    marks = {step for segment in history.segments for step in segment.clock.checkpoints}
+    return marks | {state.step for state in history.snapshots if state.is_checkpoint}
+
+
+@pytest.mark.parametrize("writer", ["0.8.0"])
+def test_replaced_clusters_leave_no_checkpoints_in_place_of_the_true_ones(batch_job, tmp_path, writer):
+    """The sample has two marks that its simulation never made."""
+    kept = tmp_path / "kept"
+    if writer == "0.8.0":
+        shutil.unpack_archive(ROOT / "tests/unit/samples/outlived-0.8.0.tar.xz", tmp_path, filter="data")
+    else:
+        outlive_two_clusters(tmp_path, "--keep-states=1")
+    history = files.read_history(kept / "states")
+    assert len(history.segments) == 3 and marked_steps(kept) == {2, 4}
+    lines = {state.line for state in history.snapshots}
+    assert {state.step for state in retention.to_keep(history, lines, 1) if state.is_checkpoint} == {2, 4}
+    batch_job(range(4, 8))
+    assert values(kept) == sums(8)
 
 
 def sample_of_0_7(story, folder):

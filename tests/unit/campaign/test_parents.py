@@ -173,6 +173,14 @@ def test_an_unknown_id_is_not_taken_for_the_only_candidate():
     assert parent([PRODUCTION], 40, 40, stated_parent="id-x") == ""
 
 
+@pytest.mark.parametrize(
+    ("runs", "time", "follows"),
+    [([PRODUCTION], 60, "a"), ([KILLED], 60, "a"), (LEGS, 60, "a+1"), ([PRODUCTION], 0, ""), (SCAN, 60, "")],
+)
+def test_naming_a_run_that_nobody_saw_costs_no_earlier_state(runs, time, follows):
+    assert parent(runs, 60, time, stated_parent="id-x") == parent(runs, 60, time) == follows
+
+
 @pytest.mark.parametrize(("first_step", "follows"), [(0, ""), (10, "a"), (12, "a"), (20, "a+1")])
 @pytest.mark.parametrize("stated", ["id-a", "a", "a+1"])
 def test_an_id_stands_for_all_legs(first_step, follows, stated):
@@ -254,7 +262,7 @@ def test_a_run_stays_forgotten_whichever_list_says_so():
         ),
         ([PRODUCTION], {}, 0, ["time does not go on", "run a (steps 0 to 39)"]),
         (LEGS, {}, 0, ["run a (steps 0 to 24), restart"]),
-        (LEGS, {"stated_parent": "id-x"}, 40, ["run a (steps 0 to 24), restart"]),
+        (LEGS, {"stated_parent": "id-x"}, 0, ["run a (steps 0 to 24), restart"]),
         ([PRODUCTION], {"simulation": "new"}, 40, ["has the name 'new'", "run a ("]),
         (SCAN[:1], {}, 40, ["has no name", "of simulation 'A'"]),
         ([PRODUCTION], {"stated_parent": "id-x"}, 40, ["it follows 'id-x'", "run a ("]),

@@ -18,9 +18,13 @@ class Gap(NamedTuple):
 
     first: int
     last: int
+    is_partial: bool = False
+    """It stands for several gaps, and the state has the steps between those."""
 
     def __str__(self) -> str:
-        return f"step {self.first}" if self.first == self.last else f"steps from {self.first} to {self.last}"
+        if self.first == self.last:
+            return f"step {self.first}"
+        return f"{'some of the ' if self.is_partial else ''}steps from {self.first} to {self.last}"
 
 
 class Coverage(NamedTuple):
@@ -49,12 +53,12 @@ class Coverage(NamedTuple):
             return self
         gaps = [*self.gaps, Gap(steps[0], steps[-1])]
         if len(gaps) > MOST_GAPS:
-            gaps[:2] = [Gap(gaps[0].first, gaps[1].last)]
+            gaps[:2] = [Gap(gaps[0].first, gaps[1].last, is_partial=True)]
         return self._replace(gaps=tuple(gaps))
 
     def before(self, step: int) -> "Coverage":
         """Forgets the steps that a restart at this one supersedes."""
-        gaps = (Gap(gap.first, min(gap.last, step - 1)) for gap in self.gaps if gap.first < step)
+        gaps = (gap._replace(last=min(gap.last, step - 1)) for gap in self.gaps if gap.first < step)
         failed = self.failed and tuple(earlier for earlier in self.failed if earlier < step)
         went_back = self.went_back if (self.went_back or 0) < step else None
         return self._replace(gaps=tuple(gaps), failed=failed, went_back=went_back)
@@ -65,7 +69,7 @@ class Coverage(NamedTuple):
 
     def with_last_gap_up_to(self, step: int) -> "Coverage":
         *earlier, last = self.gaps
-        return self._replace(gaps=(*earlier, Gap(last.first, step)))
+        return self._replace(gaps=(*earlier, last._replace(last=step)))
 
     @property
     def remarks(self) -> list[str]:

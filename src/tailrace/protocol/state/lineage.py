@@ -116,7 +116,7 @@ def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
     merged: list[Segment] = []
     for run in interleaved(list(known), [segment.run for segment in newer]):
         segment = by_run[run]
-        is_unlinked = segment.unserved and not segment.follows
+        is_unlinked = segment.unserved and (segment.stated_parent or not segment.follows)
         merged.append(_linked(History(merged, older.snapshots), segment) if is_unlinked else segment)
     return merged
 
@@ -210,8 +210,9 @@ def _is_empty(history: History, segment: Segment) -> bool:
 
 
 def possible_parents(earlier: Sequence[Segment], new: Segment) -> list[Leg]:
-    """As `parents.candidates`. Unless the run names its parent, strangers do not count."""
-    return parents.candidates(earlier if new.stated_parent else without_strangers(earlier, new.arrays), new)
+    """As `parents.candidates`. Unless the run names a known parent, strangers do not count."""
+    is_named = bool(parents.parts_named(earlier, new.stated_parent))
+    return parents.candidates(earlier if is_named else without_strangers(earlier, new.arrays), new)
 
 
 def _linked(before: History, new: Segment) -> Segment:
@@ -227,7 +228,7 @@ def _linked(before: History, new: Segment) -> Segment:
         follows = found[0] if len(found) == 1 else NO_LEG
         is_orphan = not follows and any(run.first_step < new.first_step for run in before.segments)
         is_unconfirmed = bool(follows)
-    awaits_time = is_unconfirmed and not new.stated_parent
+    awaits_time = is_unconfirmed and not parents.parts_named(before.segments, new.stated_parent)
     new = replace(new, follows=follows, is_orphan=is_orphan, awaits_time=awaits_time)
     if not new.clock.times:
         return new

@@ -1,7 +1,7 @@
 """Which run a restart goes on from. These functions change nothing.
 
-A restart names its parent, or else follows the only run that can have written its checkpoint. With none or
-several such runs it is an orphan, and its analyses start afresh. `run_times` may still veto a sole candidate.
+A restart names a known parent, or else follows the only run that can have written its checkpoint. With none
+or several it is an orphan, and its analyses start afresh. `run_times` may still veto a sole candidate.
 
 All parts of one start of the simulation count as one run here. Those are its legs, and the runs that its
 ranks formed on later clusters.
@@ -20,9 +20,8 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[Leg]:
     step = new.first_step
     if not step:
         return []
-    if new.stated_parent:
-        named = parts_named(earlier, new.stated_parent)
-        return [_part_before(named, step)] if named else []
+    if named := parts_named(earlier, new.stated_parent):
+        return [_part_before(named, step)]
     limits = inherited_steps(earlier, lambda run: run.simulation == new.simulation and not run.is_forgotten)
     relevant = [
         run for run in _whole_runs(earlier) if step <= limits[run.parts[0].run] and not run.has_put_nothing
@@ -52,6 +51,9 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[Leg]:
     followed = {run.parts[0].follows.whole_run for run in restarts}
     found = found or last_ones
     found += [run for run in runs if any(part.run.whole_run in followed for part in run.parts)]
+    # It names a run that nobody saw. That may have gone on from a candidate, but is none of them itself.
+    if new.stated_parent and any(step <= run.end for run in found):
+        return []
     return [_part_before(run.parts, step) for run in runs if run in found]
 
 
@@ -60,6 +62,11 @@ def parts_named(segments: Sequence[Segment], name: str) -> list[Segment]:
     named = (run for run in segments if name and (name == run.launch or whole_run(name) == run.run.whole_run))
     start = next(map(_start_of, named), None)
     return [run for run in segments if _start_of(run) == start]
+
+
+def starts(segments: Sequence[Segment]) -> list[Segment]:
+    """The first part of each start of the simulation. The others go on within their launch."""
+    return [run.parts[0] for run in _whole_runs(segments)]
 
 
 def inherited_steps(segments: Sequence[Segment], counts: Callable[[Segment], bool]) -> dict[Leg, int]:
@@ -119,6 +126,6 @@ def marking_runs(segments: Sequence[Segment]) -> set[Leg]:
     A restart leaves a mark in its parent too, which shows nothing of the simulation's habits.
     """
     root_of = roots(segments)
-    restarts = {run.first_step for run in segments if not run.run.is_later}
+    restarts = {run.first_step for run in starts(segments)}
     marking = {root_of[run.run] for run in segments if not restarts.issuperset(run.clock.checkpoints)}
     return {run for run, root in root_of.items() if root in marking}

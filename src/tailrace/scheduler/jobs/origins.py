@@ -4,7 +4,7 @@ A pipeline may have to wait for its origin: for the job that it replaces, for a 
 run's first time, or for its own first step. `restore_sources` makes the choice itself, and words it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -12,10 +12,17 @@ from tailrace.protocol.control import job_records
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import RECALLING, RESUMED, JobEntry, Pipeline, Watermark
-from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.state import lineage, parents, snapshots
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.legs import Leg
-from tailrace.protocol.state.snapshots import FIRST_STEP, FIRST_TIME, History, RestoreSource, Snapshot
+from tailrace.protocol.state.snapshots import (
+    FIRST_STEP,
+    FIRST_TIME,
+    History,
+    RestoreSource,
+    Segment,
+    Snapshot,
+)
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Recalled
 from tailrace.scheduler.jobs import restore_sources
@@ -23,12 +30,17 @@ from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
 
 
-def restart_points(pasts: Iterable[RestoreSource | None], run: Leg, first_step: int) -> list[Snapshot]:
-    """The origins as checkpoints, since the simulation has restarted here and may have to again."""
-    if run.is_later:  # That is no restart, and must not push the true checkpoints out of memory.
-        return []
+def restart_points(
+    pasts: Iterable[RestoreSource | None], run: Leg, first_step: int, segments: Sequence[Segment] = ()
+) -> list[Snapshot]:
+    """The origins as checkpoints, since the simulation has restarted here and may have to again.
+
+    A new leg or a new cluster is no restart, so a state of the run's own launch gets no mark.
+    """
+    own = {run.whole_run, *(part.run.whole_run for part in parents.parts_named(segments, run.whole_run))}
     origins = [past.origin for past in pasts if past and past.origin and not past.awaits]
-    return [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins if s.run != run]
+    others = (state for state in origins if state.run.whole_run not in own)
+    return [replace(state, step=min(state.step, first_step), is_checkpoint=True) for state in others]
 
 
 def _begins_at(pipeline: Pipeline, analysis: AnalysisSpec, due: int) -> int:
@@ -232,7 +244,7 @@ class Origins:
         if own.awaits_time and own is segments[-1]:
             return None
         chosen = orphaned if own.is_orphan else confirmed
-        self._registry.table.keep_states(version, restart_points([chosen], job.run, own.first_step))
+        self._registry.table.keep_states(version, restart_points([chosen], job.run, own.first_step, segments))
         return chosen
 
     def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:
@@ -267,7 +279,9 @@ class Origins:
         first_step = _begins_at(pipeline, analysis, due)
         resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, first_step)
         if self._registry.table.latest_version(version.id) and job.due_from is not None:
-            self._registry.table.keep_states(version, restart_points([resumed], job.run, job.due_from))
+            self._registry.table.keep_states(
+                version, restart_points([resumed], job.run, job.due_from, segments)
+            )
         return resumed
 
     def _analysis(self, job: JobEntry, pipeline: Pipeline) -> AnalysisSpec:
