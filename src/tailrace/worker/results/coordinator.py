@@ -82,6 +82,7 @@ class Coordinator:
         self._has_scans = bool(self._has_state and analysis.spec.states.slots)
         self._states, self._fixed_axes = analysis.spec.states, analysis.spec.fixed_axes
         self._follows_clock = self._has_scans and analysis.spec.states.follows_clock
+        self._remark = analysis.spec.remark
         self._written = self._pipeline.resume
         self._unsent: deque[tuple[m.Record, Payload]] = deque()
         """The records that are written, and that have yet to be stored and sent to the standby."""
@@ -250,7 +251,7 @@ class Coordinator:
         if self._past and state_version == step:
             watermark = _with_reads(watermark, self._past, ended.reads)
         if ended.status == "ok":
-            watermark, reason = watermark.after_value(reason)
+            watermark, reason = watermark.after_value("; ".join(filter(None, [reason, self._remark])))
         watermark = replace(
             watermark, step=step + 1, capture_index=capture_index, turns=self._turns(step, cursor)
         )
