@@ -57,14 +57,21 @@ class Simulation(threading.Thread):
     def __init__(self, path):
         super().__init__()
         self.receipts, self._has_ended = [], threading.Event()
-        blocks = (tailrace.Block((RANKS, MOST_STEPS), (n, 0), (1, MOST_STEPS), "int32") for n in range(RANKS))
+        self.must_redistribute = False
+        self._blocks = [
+            tailrace.Block((RANKS, MOST_STEPS), (n, 0), (1, MOST_STEPS), "int32") for n in range(RANKS)
+        ]
         self.bridges = [
             tailrace.Bridge(path, rank=rank, size=RANKS, arrays={"u": block})
-            for rank, block in enumerate(blocks)
+            for rank, block in enumerate(self._blocks)
         ]
 
     def run(self):
         while not self._has_ended.wait(0.1):
+            if self.must_redistribute:
+                self.must_redistribute = False
+                for bridge, own in zip(self.bridges, self._blocks, strict=True):
+                    bridge.redistribute({"u": own})
             step = len(self.receipts)
             block, is_marked = (
                 np.int32(np.arange(MOST_STEPS) == step)[None],
@@ -373,6 +380,38 @@ def test_a_batch_script_repeats_its_submit_after_the_recorder_was_killed_too(
     last = check_rows(kept)
     assert (last.since, last.value[0, saved], last.step) == (0, 1, simulation.steps("accepted")[-1])
     assert tailrace.open_results(kept)["counts"].status.sel(step=first.step) == "ok"
+
+
+@pytest.mark.parametrize("misses_a_leg", [False, True])
+def test_a_lower_recipe_that_is_late_on_the_new_cluster_skips_the_steps_that_a_higher_one_gets(
+    stack, path, tmp_path, misses_a_leg
+):
+    (tmp_path / "late.py").write_text(
+        "import os, time\n"
+        "def analyses(arrays):\n"
+        f"    while os.path.exists({str(hold := tmp_path / 'hold')!r}):\n"
+        "        time.sleep(0.05)\n"
+        "    return {'at': arrays['u'].sum(axis=1)}\n"
+    )
+    cluster, client = stack.enter_context(Allocation(path)), stack.enter_context(tailrace.Client(path))
+    assert run("submit", path, tmp_path / "edge.py", "--priority", 1)[0] == 0
+    assert run("submit", path, tmp_path / "late.py")[0] == 0
+    with Simulation(path) as simulation:
+        higher, lower = (Reader(client.job(name), "at") for name in ("edge", "late"))
+        lower.await_values(runs=1)
+        eventually(lambda: has_recipes(path))
+        cluster.kill()
+        hold.touch()
+        simulation.await_skip()
+        stack.enter_context(Allocation(path))
+        first, *_, last = higher.await_values(runs=2, count=10)
+        if misses_a_leg:
+            simulation.must_redistribute = True
+            higher.await_values(runs=3)
+        hold.unlink()
+        lower.await_values(runs=2)
+    statuses = {result.step: result.status for result in lower.results}
+    assert {statuses.get(step) for step in range(first.step, last.step + 1)} == {"skipped"}
 
 
 def test_a_recorder_ends_with_a_simulation_that_closes_before_the_new_cluster_has_compiled_its_recipe(

@@ -88,10 +88,6 @@ class Combined(Campaign):
         lines = "".join(self._recorder.out + self._recorder.err)
         return int([-1, *re.findall(r"Saved the states after step (\d+)", lines)][-1])
 
-    def _first_step(self, job: str, run: str) -> int:
-        results = next(reading.results for reading in self._record.readings if reading.source == job)
-        return eventually(lambda: [got.step for got in results if got.run == run], f"a result of {job}")[0]
-
     def _replace_cluster(self, end: str, ranks: Simulation) -> None:
         site, run, live_step = self._site, ranks.run, ranks.next_step
         eventually(lambda: live_step <= self._last_save() < ranks.next_step, "a save of this run")
@@ -119,8 +115,6 @@ class Combined(Campaign):
         say(f"the new cluster has the run before step {ranks.next_step}")
         if end != "retired":
             run.at_risk |= {*range(saved + 1, ranks.next_step)}
-        # The lower job may be ready later than the alert, and begins then.
-        run.at_risk |= {*range(self._first_step("safety", run.id), self._first_step("main", run.id))}
         send(signal.SIGKILL, pids if end == "silent" else [])
         self._record.faults.append((f"cluster-{end}", struck_at, time.time()))
         self._await_repair(ranks)

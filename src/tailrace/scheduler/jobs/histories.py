@@ -45,11 +45,9 @@ class Histories:
         run, admission = self._registry.run, self._registry.admission
         if run and not run.is_sequel:
             return run.first_step
-        return (
-            admission.run_state.schedule.reached
-            if admission.progress and admission.progress.present
-            else None
-        )
+        if not (admission.progress and admission.progress.present):
+            return None
+        return self._registry.first_owed(admission.run_state.schedule.reached)
 
     def entrance(self, version: JobVersion, saved: History) -> Entrance:
         run, first_step = self._registry.run, self.first_step()

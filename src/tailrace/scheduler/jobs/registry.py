@@ -81,6 +81,19 @@ class JobRegistry:
     def has_started(self, job: JobEntry) -> bool:
         return self.admission.run_state.has_started(job)
 
+    def first_owed(self, at_most: int) -> int:
+        """The first step for which any job owes a result in the present leg.
+
+        That is where a run begins whose ranks have outlived a cluster.
+        """
+        assert self.run
+        firsts = (
+            self.admission.run_state.first_of(job.pipelines[0]) if job.due_from is None else job.due_from
+            for job in self.jobs.values()
+            if job.run == self.run.id and (job.has_served or not job.is_over)
+        )
+        return min([at_most, *(first for first in firsts if first is not None)])
+
     def has_predecessor(self, job_id: int, version_id: int) -> bool:
         """Whether the program's version has had another program."""
         version = self.table.versions.get(version_id)

@@ -59,8 +59,9 @@ def _present(
         return span
     if program is None:
         end = min([span.end, *_taken_over_at(registry, record, version)])
-        owes_nothing = version.joined == run.id or run.is_sequel or _is_served_for(record, version, run.id)
-        return replace(span, first=end if owes_nothing else min(span.first, end), end=end)
+        owes_nothing = version.joined == run.id or _is_served_for(record, version, run.id)
+        first = registry.first_owed(end) if run.is_sequel else min(span.first, end)
+        return replace(span, first=end if owes_nothing else first, end=end)
     end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_stopped else span.end
     first = max(run.first_step, min(run_state.first_of(pipeline) or 0 for pipeline in program.pipelines))
     ran_from = tuple(
