@@ -407,6 +407,8 @@ class Store(Machine):
         match differences.decode(encoded):
             case m.Install() as install if install.placement.epoch == self._sealed:
                 self._encoded_placement, self._for_peers = encoded, {difference.name: (difference, payload)}
+                if not difference.base:  # It has missed the placement before this one.
+                    self._peers.drop_spares()
                 self._install(install)
             case m.Amend(placement) if self.running and placement.epoch == self.view.epoch:
                 self._encoded_placement = encoded

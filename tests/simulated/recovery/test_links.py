@@ -310,3 +310,29 @@ def test_a_failover_ends_although_its_placement_takes_seconds_to_install(
     world.run(15)
     assert story.scheduler.epochs == epochs + 1
     assert story.finish() == []
+
+
+def test_a_worker_that_has_missed_an_epoch_dials_anew_in_place_of_links_that_may_have_backed_off():
+    story = Story(workers=3)
+    world, away = story.world, story.cluster.workers[0]
+    story.scheduler.seal()
+    world.flush(story.cluster.scheduler)
+
+    def cut_once_sealed(node):
+        if node is away and away.machine.view.is_sealed and not world.cuts:
+            world.cuts |= both_ways([away], set(world.nodes.values()) - {away, *away.executors})
+
+    world.check = cut_once_sealed
+    world.run(18)
+    world.check = lambda _: None
+    old_links = [end for end in away.ends.values() if end.other.node in story.cluster.workers]
+    assert old_links
+    for end in old_links:
+        world.silence(end)
+    world.heal(both_ways([away], story.cluster.workers))  # So it reports no cut, and serves at once.
+    world.run(5)
+    world.heal(set(world.cuts))
+    assert world.run(20, lambda: len(story.scheduler.placement.members) == 3)
+    world.run(10)
+    assert story.scheduler.membership.evictions == 1
+    assert story.finish() == []

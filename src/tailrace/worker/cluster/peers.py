@@ -59,6 +59,10 @@ class Peers:
         if link < 0:
             self._spares[peer] = link, self._view.epoch
 
+    def drop_spares(self) -> None:
+        """For a worker that was away. Its peers have closed those links, and TCP may be slow to find out."""
+        self._drop_fenced(link for link, _ in self._spares.values())
+
     def install(self, view: View) -> None:
         self._view = view
         self._reachability.install(view)
