@@ -156,8 +156,11 @@ class Scheduler(Machine):
         elif self.absences.owns(link):
             self.absences.closed(link, ending)
         elif link in self.membership.workers:
-            self.membership.departed.add(self.membership.remove(link).member.id)
-            self.seal()
+            self.membership.departed.add((worker := self.membership.remove(link)).member.id)
+            # A seal would begin the other handovers again, so one epoch ends after the last of them.
+            is_drained = isinstance(self.phase, Running) and worker.drained_in == self._epoch
+            if not (is_drained and self.membership.is_any_retiring(self.placement)):
+                self.seal()
 
     def watch(self, heard: Set[Link]) -> None:
         self.absences.watch()
@@ -338,6 +341,7 @@ class Scheduler(Machine):
                 for machine in machines:
                     self.membership.detours.add(self.placement, machine, primary, witness, self.ticks)
             case m.Drained() as drained, _:
+                worker.drained_in = drained.epoch
                 self.absences.drained(name)
                 self._release(worker.link, drained)
             case m.Stalled(self._epoch), Running() as running:

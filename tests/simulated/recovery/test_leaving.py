@@ -278,3 +278,19 @@ def test_it_leaves_two_copies_though_the_second_holder_was_lost_a_moment_ago(mac
     world.kill(doomed)
     assert story.finish() == []
     assert_results_kept(story)
+
+
+def test_workers_that_retire_together_cost_two_epochs_however_far_apart_they_leave():
+    story = Story(workers=8)
+    world, leaving, epochs = story.world, story.cluster.workers[:5], story.scheduler.epochs
+    for node in leaving:
+        node.machine.leave()
+        world.flush(node)
+    assert world.run(10, lambda: all(node.machine.may_leave for node in leaving))
+    benched_in = story.scheduler.epochs
+    for node in leaving:
+        assert story.scheduler.epochs == benched_in
+        world.kill(node)
+        world.run(2)
+    assert (story.scheduler.epochs - epochs, story.scheduler.placement.benched) == (2, [])
+    assert story.finish() == []

@@ -41,6 +41,8 @@ class Worker:
     """For how many of the ticks since then it, or a peer that it misses, was too busy to end a silence."""
     answered_at: int = -FOREVER
     """The tick of its latest echo or report, or the first that its latest excuse stood for."""
+    drained_in: int = 0
+    """The latest epoch in which it was on the bench, and had handed everything over."""
 
 
 class Membership:
@@ -70,6 +72,12 @@ class Membership:
     @property
     def are_all_leaving(self) -> bool:
         return all(worker.leaving for worker in self.workers.values())
+
+    def is_any_retiring(self, placement: Placement) -> bool:
+        """Whether a worker on the bench has yet to leave."""
+        return any(
+            worker.leaving for worker in filter(None, (self.find(own.id) for own in placement.benched))
+        )
 
     def add(self, worker: Worker) -> None:
         self.workers[worker.link] = self._by_id[worker.member.id] = worker
@@ -192,7 +200,7 @@ class Membership:
         benched = self.benched(
             placed, self.cuts(placement, ticks, TIMEOUTS.suspect), holders, placement, ticks
         )
-        return benched.keys() != {member.id for member in placement.benched}
+        return benched.keys() != {member.id for member in placement.benched} - self.departed
 
     def benched(
         self,

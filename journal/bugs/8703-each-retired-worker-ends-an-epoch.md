@@ -1,0 +1,23 @@
+# 8703: Each retired worker ends another epoch
+
+State: fixed. Harm: stops. Found by the tester of the limits, a model.
+
+## How it showed
+
+Retiring a rack of 64 workers took 15 to 40 epochs, and silenced an alert for 8 to 61 s.
+
+## Cause
+
+The scheduler sealed whenever a worker's link closed, even if that worker had handed everything over. Each seal began the other handovers again.
+
+## Fix
+
+A drained worker's leaving ends no epoch while another on the bench is still retiring. One epoch ends after the last.
+
+## Test
+
+`test_workers_that_retire_together_cost_two_epochs_however_far_apart_they_leave` in `tests/simulated/recovery/test_leaving.py`.
+
+## Cost
+
+The status lists a worker that has left until the last of its group has.
