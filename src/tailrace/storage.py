@@ -35,6 +35,8 @@ Any other is a fault of the disk, since every network file system has numbers of
 """
 FOLDER_MODE, FILE_MODE = 0o775, 0o664
 """The most that is allowed, whatever the umask, so that what Tailrace makes passes `check_guarded`."""
+PRIVATE_MODE = 0o600
+"""That of a submitted recipe, which holds the analyst's variables and runs as code."""
 RETRY_S = 1.0
 LEASE_S = 10.0
 """How long a writer on another machine must have been silent before its directory is taken over."""
@@ -73,6 +75,13 @@ def check_guarded(*paths: Path) -> None:
                 raise _unguarded(path.parent)
 
 
+def check_private(file: BinaryIO) -> None:
+    """Raises ValueError unless only this user can have written the open file, whose contents run as code."""
+    found = os.fstat(file.fileno())
+    if found.st_uid != os.getuid() or found.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+        raise ValueError(f"another user may have written {file.name}, and it would run as code")
+
+
 def _unguarded(path: Path) -> ValueError:
     return ValueError(
         f"everybody may write to {path}, and resuming would run what it holds as code: "
@@ -102,12 +111,24 @@ def unit_attributes(units: str | None) -> dict[str, str]:
 
 
 @contextmanager
-def durable(path: Path) -> Iterator[BinaryIO]:
+def durable(path: Path, mode: int = FILE_MODE) -> Iterator[BinaryIO]:
     """Opens a new file, whose contents are on disk once the context has ended."""
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, FILE_MODE)) as file:
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         yield file
         file.flush()
         os.fsync(file.fileno())
+
+
+def write_whole(path: Path, contents: bytes, mode: int = FILE_MODE) -> None:
+    """Replaces a file that has no `WriterLock`. Readers see the old contents or the new, whatever fails."""
+    draft = path.with_name(f".draft-{secrets.token_hex(8)}")
+    try:
+        with durable(draft, mode) as file:
+            file.write(contents)
+        draft.replace(path)
+    finally:
+        _discard(draft)
+    sync(path.parent)
 
 
 def sync(path: Path) -> None:
@@ -213,6 +234,12 @@ class WriterLock:
         owner = self._lease.owner
         has_lease = owner.token == self._lease.token if owner else exists(self._path)
         return has_lease and not self._lease.compromise and exists(self._drafts)
+
+    def has_successor(self) -> bool:
+        """Whether another process is known to have taken the directory over. A failing disk proves none."""
+        with suppress(OSError):
+            return not exists(self._drafts)
+        return False
 
     def new_draft(self) -> Path:
         """An unused path, at which a file or a folder can be made and then be renamed into the directory."""

@@ -44,7 +44,8 @@ class MemberFiles(NamedTuple):
 
     @classmethod
     def named(cls, pool: Path, name: str) -> "MemberFiles":
-        return cls(pool, storage.file_name(name))
+        """The name is UTF-8 on disk, whatever this process' locale."""
+        return cls(pool, os.fsdecode(storage.file_name(name).encode()))
 
     @property
     def folder(self) -> Path:

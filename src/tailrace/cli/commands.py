@@ -401,7 +401,7 @@ def submit(
                 "a pool takes no --replace, --adopt or --until. To change its job, cancel it and submit again"
             )
         scan.submit(
-            load_recipe(file),
+            load_recipe(file, keep),
             name := name or file.stem,
             members=members or "*",
             keep=keep,

@@ -160,6 +160,16 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes).run()
 
 
+def record_rest(client: Client, keep: Keep) -> None:
+    """Writes what the cluster still has of the directory's job, which has been cancelled."""
+    from tailrace.recording.keeper import Keeper
+    from tailrace.recording.recorder import Recorder
+
+    with Recorder(directory := keep.directory.expanduser().resolve()) as recorder:
+        if jobs := _jobs_of_recording(client, recorder.manifest, (directory / STATES).resolve()):
+            Keeper(recorder, jobs, [], keep.until, keep.states_bytes, keep.captures_bytes).run()
+
+
 def _agreed_runs(recorder: "Recorder", states: Path) -> list[Segment]:
     """Returns the runs in the list of states, after entering any rollback that only the recording knows."""
     with saving.take_directory(states) as lock:

@@ -155,7 +155,8 @@ class RecordedScan:
             members, monitors = self._pool.members(), self._watch_clusters()
             kept = [job.keep for job in PoolFolder(self._directory).jobs().values() if job.keep]
         else:
-            described = MemberRecordings(self._directory).members()
+            recorded = MemberRecordings(self._directory).members()
+            described = [own.in_run(next(reversed(own.runs), "")) for own in recorded]
             members = [PoolMember(own.name, "ended", own.parameters, [], None, "", None) for own in described]
             monitors, kept = {}, [str(self._directory)]
         sources: dict[str, Monitor | Path] = {}

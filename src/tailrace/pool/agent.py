@@ -11,7 +11,6 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -22,12 +21,13 @@ from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.system import limits
-from tailrace.pool import folder, roles
+from tailrace.pool import roles
 from tailrace.pool.folder import POLL_S, SILENT_S, PoolFolder, PoolJob
 from tailrace.pool.hosting import JOB, SCHEDULER, Home
 from tailrace.pool.processes import Processes
 from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan, next_plan
 from tailrace.preload import ONE_THREAD
+from tailrace.recording.members import JSON_FILES
 from tailrace.scheduler.placement.assignment import MACHINE_SHARE
 from tailrace.worker.execution import executors
 
@@ -76,7 +76,7 @@ def serve(
         loops.raise_file_limit()
         os.environ.update(ONE_THREAD)
         executors.prepare("tailrace.pool.preloaded")
-        Agent(pool, settings, own_folder).run()
+        Agent(pool, settings, lock).run()
 
 
 def _despite_errors(turn: Callable[[], None], said: set[str]) -> None:
@@ -91,33 +91,41 @@ def _despite_errors(turn: Callable[[], None], said: set[str]) -> None:
 
 
 class Agent:
-    def __init__(self, pool: PoolFolder, settings: AgentSettings, own_folder: Path) -> None:
-        self.pool, self.settings, self.own_folder = pool, settings, own_folder
+    def __init__(self, pool: PoolFolder, settings: AgentSettings, lock: storage.WriterLock) -> None:
+        self.pool, self.settings, self._lock = pool, settings, lock
         self.plan, self.jobs = pool.plan(), pool.jobs()
         self.is_leaving = self.is_stopped = False
         self._attendants: dict[str, Attendant] = {}
         """By cluster."""
-        self._idle: list[str] = []
         self._file = pool.machine_file(settings.machine.name)
         self._announced: PoolMachine | None = None
         self._renewed_at = self._swept_at = 0.0
-        self._earlier_stop = folder.read(pool.stop_file, str)
+        self._earlier_stop = pool.last_stop()
 
     def run(self) -> None:
         for number in signal.SIGTERM, signal.SIGINT:
             signal.signal(number, self._leave)
         self._announce()
-        for path in self.own_folder.glob("*.json"):  # An earlier agent has left these.
+        for path in self._lock.directory.glob(JSON_FILES):  # An earlier agent has left these.
             self._attend(path.stem)
         (planner := threading.Thread(target=self._plan_when_chosen, daemon=True)).start()
         logger.info("serving the pool %s with %d places", self.pool.path, self.settings.machine.places)
         said: set[str] = set()
         while self._attendants or not (self.is_leaving or self.is_stopped):
+            if self.is_replaced:
+                raise ClusterError(
+                    f"another `tailrace pool` has taken over as {self.settings.machine.name!r}"
+                )
             _despite_errors(self._turn, said)
             time.sleep(POLL_S)
         self.is_stopped = True
         planner.join(2 * POLL_S)
         self._file.unlink(missing_ok=True)
+
+    @property
+    def is_replaced(self) -> bool:
+        """Whether a successor has taken the machine's lease and processes, while this agent was paused."""
+        return self._lock.has_successor()
 
     def _leave(self, *_: object) -> None:
         self.is_stopped, self.is_leaving = self.is_leaving, True
@@ -126,7 +134,7 @@ class Agent:
 
     def _turn(self) -> None:
         self._attendants = {cluster: own for cluster, own in self._attendants.items() if own.is_alive()}
-        self.is_stopped |= folder.read(self.pool.stop_file, str) != self._earlier_stop
+        self.is_stopped |= self.pool.last_stop() != self._earlier_stop
         plan, self.jobs = self.pool.plan(), self.pool.jobs()  # A job from before a member's request is seen.
         self.plan, name = plan, self.settings.machine.name
         for seat in plan.seats.values():
@@ -141,10 +149,9 @@ class Agent:
 
     def _announce(self) -> None:
         homes = {cluster: thread.home for cluster, thread in self._attendants.items() if thread.home}
-        idle = {cluster for cluster, home in homes.items() if home.is_idle}
-        self._idle = [cluster for cluster in dict.fromkeys([*self._idle, *idle]) if cluster in idle]
+        idle = [cluster for cluster, home in homes.items() if home.is_idle]
         ended = [cluster for cluster, home in homes.items() if home.has_ended]
-        machine = replace(self.settings.machine, is_leaving=self.is_leaving, idle=self._idle, ended=ended)
+        machine = replace(self.settings.machine, is_leaving=self.is_leaving, idle=idle, ended=ended)
         if machine != self._announced or time.monotonic() >= self._renewed_at + storage.RENEWAL_S:
             contact.write(self._file, machine)
             self._announced, self._renewed_at = machine, time.monotonic()
@@ -163,10 +170,12 @@ class Agent:
                 if time.monotonic() >= self._swept_at + storage.RENEWAL_S:
                     self._sweep(plan, now)
                 machines = self.pool.machines(now)
-                following = next_plan(plan, machines, self.pool.requests(), partial(secrets.token_hex, 8))
+                known = {*plan.seats, *plan.queue}
+                requests = {key for key in self.pool.requests() if key in known or self.pool.description(key)}
+                following = next_plan(plan, machines, requests, partial(secrets.token_hex, 8))
                 if following != plan:
                     lock.replace_file(self.pool.plan_file, msgspec.json.encode(following))
-                    for key in {*plan.seats, *plan.queue} - {*following.seats, *following.queue}:
+                    for key in known - {*following.seats, *following.queue}:
                         self.pool.forget_launches(key)
                 time.sleep(POLL_S)
 
@@ -192,13 +201,16 @@ class Attendant(threading.Thread):
         super().__init__(daemon=True)
         self._agent, self._cluster, self._folder = agent, cluster, agent.pool.clusters / cluster
         self._key = next((key for key, seat in agent.plan.seats.items() if seat.cluster == cluster), "")
-        self._processes = Processes(agent.own_folder / f"{cluster}.json", self._key, agent.settings.detaches)
+        machine, detaches = agent.settings.machine.name, agent.settings.detaches
+        self._processes = Processes(agent.pool, machine, cluster, self._key, detaches)
         self.home: Home | None = None
         self._is_needed = True
 
     def run(self) -> None:
         agent, said = self._agent, set[str]()
         while self._is_needed and not agent.is_stopped:
+            if agent.is_replaced:
+                return
             seat = agent.plan.seats.get(self._key)
             if seat is None or seat.cluster != self._cluster:
                 break
@@ -212,7 +224,7 @@ class Attendant(threading.Thread):
 
     def _turn(self, seat: MemberSeat, jobs: dict[str, PoolJob]) -> None:
         machine, host, _, lost_timeout_s = self._agent.settings
-        processes, may_start = self._processes, not self._agent.is_leaving
+        processes, is_leaving = self._processes, self._agent.is_leaving
         running = processes.running()
         workers = {f"{WORKER}{number}" for number in range(seat.workers.count(machine.name))}
         if seat.home == machine.name:
@@ -220,25 +232,25 @@ class Attendant(threading.Thread):
                 self.home = Home(
                     self._agent.pool, self._key, self._folder, processes, host or "127.0.0.1", lost_timeout_s
                 )
-            self.home.turn(seat, jobs, may_start)
+            self.home.turn(seat, jobs, is_leaving)
             if self.home.has_ended:
                 return
         else:
-            self._leave_home(running)
+            self._leave_home(running, seat.home)
         for role in running - workers:
             if role.startswith(WORKER):
                 processes.retire(role)
         work = partial(roles.run_worker, self._folder / "contact.json", host, machine)
-        for role in workers if may_start else ():
+        for role in () if is_leaving else workers:
             processes.start(role, work)
         self._is_needed = bool(self.home or workers or running)
 
-    def _leave_home(self, running: set[str]) -> None:
-        """The cluster keeps a killed recorder's backlog for the next, and a stand-in takes over the lead."""
+    def _leave_home(self, running: set[str], home: str) -> None:
+        """A stand-in takes over the lead. A recorder goes on until the new home has started its successor."""
         if self.home:
             self.home.close()
             self.home = None
         self._processes.retire(SCHEDULER)
-        for role in running:
+        for role in running & self._processes.started_on(home):
             if role.startswith(JOB):
-                self._processes.kill(role)
+                self._processes.retire(role, roles.HAND_OVER)

@@ -93,15 +93,21 @@ class Pool(Closable):
         elif not isinstance(recipe, RecipeFile):
             raise TypeError("a pool takes a recipe: a function from the arrays to a dict of analyses")
         directory = None if keep is None else os.fspath(Path(keep).expanduser().resolve())
-        for other in self.jobs().values():
-            if other.name == name or (directory and other.keep == directory):
+        last_stop, jobs = self._folder.last_stop(), self.jobs().values()
+        rivals = [other for other in jobs if other.name == name or (directory and other.keep == directory)]
+        for other in rivals:
+            if other.last_stop == last_stop:  # A job from before a stop gives way.
                 clash = "runs" if other.name == name else f"is kept in {directory}"
                 raise ValueError(f"the job {other.name!r} {clash} already: cancel it first")
         if directory:
             require_tables("keep")
+            if Path(directory) == self._folder.path:
+                raise ValueError(f"{directory} is the pool's folder: name another directory for the results")
             MemberRecordings(directory).make()
+        for other in rivals:
+            self.cancel(other.name)
         job = PoolJob(job_id, name, members, index(priority), directory, keep_states, keep_captures)
-        self._folder.add_job(job, recipe)
+        self._folder.add_job(replace(job, last_stop=last_stop), recipe)
 
     def cancel(self, name: str) -> None:
         """Ends the job in all members. What it has recorded stays readable."""
@@ -222,9 +228,13 @@ class Pool(Closable):
             if not member.status:
                 gone.append(member.name)
                 continue
-            with suppress(KeyError), self.client(member.name) as client:
-                data = client.job(job.name).results(analysis).to_xarray(wait=False)
-                held.append((Description(member.name, member.parameters), data))
+            files = MemberFiles.named(self._folder.path, member.name)
+            try:
+                with suppress(KeyError), Client(files.contact_file, self._timeout_s) as client:
+                    data = client.job(job.name).results(analysis).to_xarray(wait=False)
+                    held.append((Description(member.name, member.parameters), data))
+            except ClusterError as error:
+                logger.warning("The table lacks the member %r: %s", member.name, error)
         if gone:
             logger.warning(
                 "The table lacks %d members, such as %r, whose clusters are gone. `keep` would save them.",

@@ -13,6 +13,7 @@ watchers/ID.json    how far a `tailrace watch` has read, which it keeps fresh
 import os
 import pickle
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -27,9 +28,10 @@ from tailrace.cli.recipe_file import RecipeFile
 from tailrace.executor import bytecode
 from tailrace.net import contact
 from tailrace.pool.seating import PoolMachine, SeatingPlan
+from tailrace.protocol import paths
 from tailrace.protocol.control.status import RunStatus
 from tailrace.recording import manifest
-from tailrace.recording.members import MemberRecordings
+from tailrace.recording.members import JSON_FILES, MemberRecordings
 
 T = TypeVar("T")
 
@@ -51,6 +53,8 @@ class PoolJob(Struct, frozen=True):
     states_bytes: int | None
     captures_bytes: int
     is_cancelled: bool = False
+    last_stop: str | None = None
+    """The id of the pool's latest stop before the submit, if it had had one."""
 
     def is_for(self, member: str) -> bool:
         return member == self.members or fnmatchcase(member, self.members)
@@ -65,6 +69,8 @@ class MemberReport(Struct, frozen=True):
     """Why it keeps its place although its run has ended."""
     errors: dict[str, str] = {}
     """By job: why that is not served or not recorded."""
+    saved: dict[str, str] = {}
+    """By the id of a job that is not kept: where the analyst has saved its states."""
 
 
 class PoolWatcher(Struct, frozen=True):
@@ -76,11 +82,21 @@ class PoolWatcher(Struct, frozen=True):
 def read(path: Path, kind: type[T]) -> T | None:
     """None if there is no such file."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=kind)
+        with path.open("rb") as file:
+            if kind is PoolJob:  # It names the recipe and the states that are to run.
+                storage.check_private(file)
+            return msgspec.json.decode(file.read(), type=kind)
     except FileNotFoundError:
         return None
     except msgspec.DecodeError as error:
         raise ValueError(f"{path} is damaged: {error}") from None
+
+
+def _names(folder: Path, is_kind: Callable[[os.DirEntry[str]], bool]) -> set[str]:
+    """Leaves out what `storage.file_name` cannot have made, such as the hidden files of other programs."""
+    with os.scandir(folder) as entries:
+        names = (entry.name for entry in entries if is_kind(entry))
+        return {name for name in names if name.isprintable() and not name.startswith(".")}
 
 
 class PoolFolder:
@@ -113,7 +129,23 @@ class PoolFolder:
             raise FileNotFoundError(f"{self.path} is no pool's folder: start `tailrace pool` there first")
 
     def plan(self) -> SeatingPlan:
-        return read(self.plan_file, SeatingPlan) or SeatingPlan()
+        """That of another folder, from which this one was copied, counts for nothing."""
+        plan = read(self.plan_file, SeatingPlan)
+        return (
+            plan
+            if plan and not self.is_copy_of(plan.folder)
+            else SeatingPlan(folder=paths.text_of(self.path))
+        )
+
+    def is_copy_of(self, folder: str) -> bool:
+        """Machines may mount one folder under different paths, so only one that is there can be another."""
+        original = paths.path_of(folder)
+        return (
+            bool(folder) and original != self.path and original.is_dir() and not original.samefile(self.path)
+        )
+
+    def last_stop(self) -> str | None:
+        return read(self.stop_file, str)
 
     def machine_file(self, name: str) -> Path:
         return self.machines_folder / f"{storage.file_name(name)}.json"
@@ -121,23 +153,23 @@ class PoolFolder:
     def machines(self, now: float | None = None) -> list[PoolMachine]:
         """The machines that are alive. `now` is best the date of a fresh file here, since clocks differ."""
         found, now = [], now or time.time()
-        for path in sorted(self.machines_folder.glob("*.json")):
+        for path in sorted(self.machines_folder.glob(JSON_FILES)):
             with suppress(FileNotFoundError), path.open("rb") as file:  # On NFS, opening refreshes the age.
                 if os.fstat(file.fileno()).st_mtime > now - SILENT_S:
                     found.append(msgspec.json.decode(file.read(), type=PoolMachine))
         return found
 
     def watchers(self) -> list[PoolWatcher]:
-        return list(filter(None, (read(path, PoolWatcher) for path in self.watchers_folder.glob("*.json"))))
+        return list(filter(None, (read(path, PoolWatcher) for path in self.watchers_folder.glob(JSON_FILES))))
 
     def requests(self) -> set[str]:
-        return set(os.listdir(self.path / QUEUE))
+        return _names(self.path / QUEUE, os.DirEntry.is_file)
 
     def member(self, key: str) -> MemberFiles:
         return MemberFiles(self.path, key)
 
     def member_keys(self) -> list[str]:
-        return sorted(os.listdir(self.path / MEMBERS))
+        return sorted(_names(self.path / MEMBERS, os.DirEntry.is_dir))
 
     def description_file(self, key: str) -> Path:
         return self.member(key).folder / "member.json"
@@ -170,7 +202,7 @@ class PoolFolder:
         return self.jobs_folder / f"{storage.file_name(name)}.json"
 
     def jobs(self) -> dict[str, PoolJob]:
-        found = (read(path, PoolJob) for path in sorted(self.jobs_folder.glob("*.json")))
+        found = (read(path, PoolJob) for path in sorted(self.jobs_folder.glob(JSON_FILES)))
         return {job.name: job for job in found if job}
 
     def recipe_file(self, job: PoolJob) -> Path:
@@ -178,11 +210,11 @@ class PoolFolder:
 
     def add_job(self, job: PoolJob, recipe: RecipeFile) -> None:
         """The recipe is a copy, so members that come later get it as it is now."""
-        with storage.durable(self.recipe_file(job)) as file:
-            file.write(bytecode.dumps(recipe))
+        storage.write_whole(self.recipe_file(job), bytecode.dumps(recipe), storage.PRIVATE_MODE)
         contact.write(self.job_file(job.name), job)
 
     def recipe(self, job: PoolJob) -> RecipeFile:
-        storage.check_guarded(self.jobs_folder, path := self.recipe_file(job))
-        recipe: RecipeFile = pickle.loads(path.read_bytes())
+        with self.recipe_file(job).open("rb") as file:
+            storage.check_private(file)
+            recipe: RecipeFile = pickle.load(file)
         return recipe

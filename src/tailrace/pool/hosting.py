@@ -4,7 +4,10 @@ import secrets
 import time
 from collections.abc import Mapping
 from functools import partial
+from math import inf
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from tailrace import storage
 from tailrace.client import Client
@@ -17,6 +20,7 @@ from tailrace.pool.folder import MemberReport, PoolFolder, PoolJob
 from tailrace.pool.processes import Processes
 from tailrace.pool.seating import MemberSeat
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state.legs import Leg
 from tailrace.recording.members import MemberRecordings
 from tailrace.worker.cluster.departure import irreplaceable_data
 
@@ -40,28 +44,34 @@ class Home:
         self._cluster, self._contact_file = cluster, cluster / "contact.json"
         self._lost_timeout_s = lost_timeout_s
         self._given_file = cluster / "jobs.json"
-        self._given = folder.read(self._given_file, dict[str, str]) or {}
-        """By name: the id of each job that the pool has begun to submit to this cluster."""
+        self._given = folder.read(self._given_file, dict[str, PoolJob]) or {}
+        """By name: each job that the pool has begun to submit to this cluster, and has not finished with."""
         self._description = pool.description(key)
-        self._described: set[str] = set()
-        """The jobs whose directories have the member's present description."""
+        self._described: set[tuple[str, str]] = set()
+        """The jobs whose directories have the member's description for a run, each with that run."""
         self._report = pool.report(key)
         self._client: Client | None = None
         self.is_open = self._files.cluster.resolve() == cluster
         self.is_idle = False
         """Whether the cluster only stays for results that are in its memory alone."""
         self.has_ended = False
+        self._offered_at: float | None = None
+        """When the jobs were first given to the cluster."""
         self._due_at: float | None = None
         """Since when the cluster could be stopped. A watch that is stuck holds its place only for a while."""
 
-    def turn(self, seat: MemberSeat, jobs: Mapping[str, PoolJob], may_start: bool) -> None:
-        self.is_idle = False
+    def turn(self, seat: MemberSeat, jobs: Mapping[str, PoolJob], is_leaving: bool) -> None:
+        """A machine that is leaving starts no scheduler, but its cluster keeps its jobs and recorders."""
+        if is_leaving and not self.is_open:  # No rank has seen the cluster, so the member may get another.
+            self.has_ended = True
+            return
         is_requested = storage.exists(self._files.request)  # A rank takes this back once its run is open.
         try:
             client = self._connected()
             overview = loops.call(client.directory.describe_once())
         except ClusterError:
-            if may_start:  # It refuses to start while another scheduler answers.
+            self.is_idle = False
+            if not is_leaving:  # It refuses to start while another scheduler answers.
                 storage.make_folders(self._cluster)
                 work = partial(
                     roles.run_scheduler,
@@ -77,21 +87,21 @@ class Home:
         placement, name = client.directory.placement, self._description.name
         wanted = {job.name: job for job in jobs.values() if not job.is_cancelled and job.is_for(name)}
         active = {listing.name: listing for listing in listings.submitted(placement) if listing.is_active}
+        errors = self._serve_jobs(client, wanted, active)
         if placement.run:
-            self._describe(loops.call(client.directory.run(placement.run)).launch, wanted)
-        errors = self._serve_jobs(client, wanted, active, may_start)
-        has_workers = len(placement.members) >= max(1, len(seat.workers))
-        ready = {
-            name for name, job in wanted.items() if name in active and (active[name].recorder or not job.keep)
+            errors = self._describe(client, placement.run, wanted) | errors
+        if not self.is_open and len(placement.members) >= max(1, len(seat.workers)):
+            self._open_if_ready(wanted, active, errors)
+        is_over = not (overview.open_run or is_requested)
+        holding = self._unsaved(placement, wanted) if is_over else ""
+        in_memory = (listing for listing in listings.submitted(placement) if not listing.recorded)
+        self.is_idle = is_over and not holding and any(in_memory)
+        saved = {
+            job.id: active[name].saved for name, job in wanted.items() if name in active and not job.keep
         }
-        if not self.is_open and has_workers and wanted.keys() <= ready | errors.keys():
-            self._open()
-        holding = ""
-        if not (overview.open_run or is_requested):
-            holding = _unsaved(placement, wanted)
-            self.is_idle = not holding and any(not listing.saved for listing in listings.submitted(placement))
-        self._note(MemberReport(self._report.run, holding, errors))
-        if not (overview.open_run or is_requested or holding) and (seat.is_wanted_back or not self.is_idle):
+        saved = self._report.saved | {job: directory for job, directory in saved.items() if directory}
+        self._note(MemberReport(self._report.run, holding, errors, saved))
+        if is_over and not holding and (seat.is_wanted_back or not self.is_idle):
             self._due_at = self._due_at or time.monotonic()
             if time.monotonic() >= self._due_at + folder.SILENT_S or not self._is_being_read(
                 placement, active
@@ -105,7 +115,7 @@ class Home:
         return any(
             watcher.finished_runs.get(self._cluster.name) != str(placement.run)
             for watcher in self._pool.watchers()
-            if (job := active.get(watcher.job)) and not job.saved and job.programs_in(placement.run)
+            if (job := active.get(watcher.job)) and not job.recorded and job.programs_in(placement.run)
         )
 
     def close(self) -> None:
@@ -118,48 +128,77 @@ class Home:
             self._client = Client(self._contact_file, timeout=PATIENCE_S)
         return self._client
 
-    def _describe(self, launch: str, wanted: Mapping[str, PoolJob]) -> None:
-        """A launch's parameters count once it has become a run, so they never label another's results."""
-        if storage.exists(given := self._files.launch(launch)):
+    def _describe(self, client: Client, leg: Leg, wanted: Mapping[str, PoolJob]) -> dict[str, str]:
+        """A launch's parameters count once it has become a run. Returns the errors by job."""
+        if storage.exists(given := self._files.launch(loops.call(client.directory.run(leg)).launch)):
             given.replace(self._pool.description_file(self._files.key))
-            self._description, self._described = self._pool.description(self._files.key), set()
+            self._description = self._pool.description(self._files.key)
+        errors = {}
         for job in wanted.values():
-            if self._description and job.keep and job.id not in self._described:
-                MemberRecordings(job.keep).describe(self._description)
-                self._described.add(job.id)
+            if self._description and job.keep and (job.id, leg.whole_run) not in self._described:
+                try:
+                    MemberRecordings(job.keep).describe(self._description, leg.whole_run)
+                    self._described.add((job.id, leg.whole_run))
+                except (OSError, ValueError) as error:
+                    errors[job.name] = f"the member's parameters cannot be recorded: {error}"
+        return errors
 
     def _serve_jobs(
-        self, client: Client, wanted: Mapping[str, PoolJob], active: Mapping[str, Listing], may_start: bool
+        self, client: Client, wanted: Mapping[str, PoolJob], active: Mapping[str, Listing]
     ) -> dict[str, str]:
         """Returns the errors by job. One that somebody has submitted to the member itself is left alone."""
         assert self._description
         given, running, errors = dict(self._given), self._processes.running(), {}
-        for name, job_id in self._given.items():
-            if name in wanted and wanted[name].id == job_id:
+        member = self._pool.path, self._contact_file, self._description.name
+        for name, job in self._given.items():
+            if name in wanted and wanted[name].id == job.id:
                 continue
             if name in active:
                 client.job(name).cancel()
-            elif JOB + name not in running:  # Its recorder has written the rest.
+            if JOB + name in running:
+                continue
+            if job.keep and not storage.exists(roles.written_file(self._contact_file, job)):
+                work = partial(roles.finish_job, self._contact_file, job, self._description.name)
+                self._processes.start(JOB + name, work, self._error_file(job))
+                if error := folder.read(self._error_file(job), str):
+                    errors[name] = error
+            elif name not in active:
                 del given[name]
-        given = {name: job.id for name, job in wanted.items()} | given
+        given = dict(wanted) | given
         if given != self._given:
             contact.write(self._given_file, given)
             self._given = given
         for name, job in wanted.items():
-            error_file = self._cluster / f"error-{job.id}.json"
             is_served = name in active and (job.keep is None or JOB + name in running)
-            if not is_served and may_start and given[name] == job.id:
-                work = partial(
-                    roles.run_job, self._pool.path, self._contact_file, job, self._description.name
-                )
-                self._processes.start(JOB + name, work, error_file)
+            if not is_served and given[name].id == job.id:
+                work = partial(roles.run_job, *member, job, self._report.saved.get(job.id))
+                self._processes.start(JOB + name, work, self._error_file(job))
             if is_served and (refusal := active[name].refusal):
                 errors[name] = refusal.reason
-            elif not is_served and (error := folder.read(error_file, str)):
+            elif not is_served and (error := folder.read(self._error_file(job), str)):
                 errors[name] = error
+            elif name not in active and self.is_open:
+                errors.setdefault(name, "it has yet to start")
         return errors
 
-    def _open(self) -> None:
+    def _error_file(self, job: PoolJob) -> Path:
+        return self._cluster / f"error-{job.id}.json"
+
+    def _open_if_ready(
+        self, wanted: Mapping[str, PoolJob], active: Mapping[str, Listing], errors: dict[str, str]
+    ) -> None:
+        """All jobs should get the first step. But one that stays silent holds up no higher priority."""
+        self._offered_at = self._offered_at or time.monotonic()
+        ready = {
+            name for name, job in wanted.items() if name in active and (active[name].recorder or not job.keep)
+        }
+        awaited = [job for name, job in wanted.items() if name not in ready and name not in errors]
+        if time.monotonic() >= self._offered_at + folder.SILENT_S:
+            errors |= {job.name: "it has yet to start" for job in awaited}
+            highest = max((wanted[name].priority for name in ready), default=-inf)
+            awaited = [job for job in awaited if job.priority >= highest]
+        if awaited:
+            return
         draft = self._files.cluster.with_name(f"draft-{secrets.token_hex(8)}")
         draft.symlink_to(Path("..", "..", self._cluster.relative_to(self._pool.path)))
         draft.replace(self._files.cluster)
@@ -172,21 +211,21 @@ class Home:
 
     def _stop(self, client: Client, placement: Placement) -> None:
         """The scheduler refuses if a run or a job has come since `placement`, so nothing accepted is lost."""
-        self._note(MemberReport(client.status().run or self._report.run, "", self._report.errors))
+        self._note(replace(self._report, run=client.status().run or self._report.run))
         if loops.call(client.directory.stop_cluster(placement.version)):
             self.has_ended = True
             self._files.cluster.unlink(missing_ok=True)
 
-
-def _unsaved(placement: Placement, wanted: Mapping[str, PoolJob]) -> str:
-    """Names what stopping the cluster would lose."""
-    to_keep = {name for name, job in wanted.items() if job.keep}
-    kept = (
-        listing
-        for listing in listings.submitted(placement)
-        if listing.recorder or (listing.is_active and listing.name in to_keep)
-    )
-    recorded = {
-        own.id for listing in kept for program in listing.programs.values() for own in program.pipelines
-    }
-    return irreplaceable_data(placement, recorded)
+    def _unsaved(self, placement: Placement, wanted: Mapping[str, PoolJob]) -> str:
+        """Names what stopping the cluster would lose."""
+        for name, job in self._given.items():
+            is_cancelled = name not in wanted or wanted[name].id != job.id
+            if job.keep and is_cancelled:
+                return f"results of the cancelled job {name!r} that its recorder has yet to write"
+            if job.keep and placement.run and (job.id, placement.run.whole_run) not in self._described:
+                return f"its parameters, which the directory of job {name!r} lacks"
+        to_keep = {name for name, job in wanted.items() if job.keep}
+        kept = (own for own in listings.submitted(placement) if own.is_active and own.name in to_keep)
+        pipelines = (own for listing in kept for job in listing.programs.values() for own in job.pipelines)
+        recorded = {*placement.recorded_pipelines(frozenset()), *(pipeline.id for pipeline in pipelines)}
+        return irreplaceable_data(placement, recorded, with_lags=False)

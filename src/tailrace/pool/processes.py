@@ -1,5 +1,6 @@
 """One cluster's processes on one machine. They are listed in a file, so that a new agent takes them over."""
 
+import signal
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -8,8 +9,11 @@ from pathlib import Path
 import psutil
 from msgspec import Struct
 
+from tailrace import storage
 from tailrace.net import contact
 from tailrace.pool import folder, roles
+from tailrace.pool.folder import PoolFolder
+from tailrace.protocol import paths
 from tailrace.worker.execution import starting
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 30.0
@@ -20,6 +24,8 @@ class _Started(Struct):
     pid: int
     born: int
     """In clock ticks since the machine started, so that a step of the clock does not change it."""
+    pool: str = ""
+    """The folder that it serves. A copy of that folder lists it too, and must leave it alone."""
     is_retiring: bool = False
     """A worker stops at once on a second signal, so it must get only one."""
 
@@ -39,11 +45,16 @@ def _born(pid: int) -> int | None:
 
 
 class Processes:
-    def __init__(self, path: Path, label: str, detaches: bool) -> None:
-        self._path, self._label, self._detaches = path, label, detaches
-        self._by_role = folder.read(path, dict[str, _Started]) or {}
+    def __init__(self, pool: PoolFolder, machine: str, cluster: str, label: str, detaches: bool) -> None:
+        self._pool, self._cluster, self._label, self._detaches = pool, cluster, label, detaches
+        self._path = self._file_of(machine)
+        self._by_role = self._listed_by(machine)
         self._last_starts: dict[str, tuple[float, float]] = {}
         """By role: when it was last started, and the pause until it may be again."""
+
+    def started_on(self, machine: str) -> set[str]:
+        """The roles that another machine has started for the cluster."""
+        return set(self._listed_by(machine))
 
     def running(self) -> set[str]:
         self._by_role = {role: started for role, started in self._by_role.items() if started.is_alive}
@@ -60,15 +71,15 @@ class Processes:
         arguments = f"{self._label} {role}", self._detaches, work, error_file
         pid = starting.start_unwatched(starting.context.Process(target=roles.main, args=arguments))
         if (born := _born(pid)) is not None:
-            self._by_role[role] = _Started(pid, born)
+            self._by_role[role] = _Started(pid, born, paths.text_of(self._pool.path))
             contact.write(self._path, self._by_role)
 
-    def retire(self, role: str) -> None:
+    def retire(self, role: str, request: int = signal.SIGTERM) -> None:
         if (started := self._by_role.get(role)) and not started.is_retiring and started.is_alive:
             started.is_retiring = True
             contact.write(self._path, self._by_role)
             with suppress(psutil.Error):
-                psutil.Process(started.pid).terminate()
+                psutil.Process(started.pid).send_signal(request)
 
     def kill(self, role: str) -> None:
         if (started := self._by_role.get(role)) and started.is_alive:
@@ -86,3 +97,10 @@ class Processes:
         for role in self.running():
             self.kill(role)
         self._path.unlink(missing_ok=True)
+
+    def _file_of(self, machine: str) -> Path:
+        return self._pool.processes / storage.file_name(machine) / f"{self._cluster}.json"
+
+    def _listed_by(self, machine: str) -> dict[str, _Started]:
+        listed = folder.read(self._file_of(machine), dict[str, _Started]) or {}
+        return {role: started for role, started in listed.items() if not self._pool.is_copy_of(started.pool)}

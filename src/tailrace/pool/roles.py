@@ -9,6 +9,7 @@ import signal
 import socket
 import sys
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from tailrace import scheduler, worker
@@ -19,10 +20,14 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.pool.folder import PoolFolder, PoolJob
 from tailrace.pool.seating import PoolMachine
+from tailrace.protocol import paths
 from tailrace.protocol.control.placement import Member
 from tailrace.recording.members import MemberRecordings
 from tailrace.scheduler.process import stand_in_for
 from tailrace.worker.execution import starting
+
+HAND_OVER = signal.SIGRTMIN
+"""Tells a job's process that another machine has started one in its place. No batch system sends it."""
 
 
 def main(label: str, detaches: bool, role: Callable[[], None], error_file: Path | None) -> None:
@@ -68,13 +73,33 @@ def _stand_in(link: socket.socket, member: Member, host: str, contact_files: lis
     stand_in_for(member, link.detach(), host, contact_files)
 
 
-def run_job(pool: Path, contact_file: Path, job: PoolJob, member: str) -> None:
-    """Does what `tailrace submit` does. With `keep`, it records until the job or the cluster ends."""
+def run_job(pool: Path, contact_file: Path, member: str, job: PoolJob, saved: str | None) -> None:
+    """Does what `tailrace submit` does. With `keep`, it records until the job or the cluster ends.
+
+    Without, the job goes on from the states that the analyst has `saved`, if there are any.
+    """
     wanted = submit.Submission(PoolFolder(pool).recipe(job), job.name, job.priority, False, {})
     with Client(contact_file) as client:
         if job.keep is None:
-            submit.submit(client, wanted)
+            submit.submit(client, wanted, paths.path_of(saved) if saved else None)
         else:
-            directory = MemberRecordings(job.keep).recording(member)
-            keep = submit.Keep(directory, "cancelled", job.states_bytes, job.captures_bytes)
-            submit.submit_and_keep(client, wanted, keep)
+            _record(partial(submit.submit_and_keep, client, wanted), job, member)
+
+
+def finish_job(contact_file: Path, job: PoolJob, member: str) -> None:
+    """Records what is left of a kept job that has been cancelled, and leaves word that it has."""
+    with Client(contact_file) as client:
+        _record(partial(submit.record_rest, client), job, member)
+    written_file(contact_file, job).touch()
+
+
+def written_file(contact_file: Path, job: PoolJob) -> Path:
+    return contact_file.with_name(f"written-{job.id}")
+
+
+def _record(recorder: Callable[[submit.Keep], None], job: PoolJob, member: str) -> None:
+    """On `HAND_OVER` the recorder frees its directory at once, and the cluster waits for the next one."""
+    assert job.keep
+    signal.signal(HAND_OVER, lambda *_: sys.exit())
+    directory = MemberRecordings(job.keep).recording(member)
+    recorder(submit.Keep(directory, "cancelled", job.states_bytes, job.captures_bytes))

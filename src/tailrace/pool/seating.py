@@ -20,7 +20,7 @@ class PoolMachine(Struct, frozen=True):
     """Each worker's."""
     is_leaving: bool = False
     idle: list[str] = []
-    """The clusters that it is home to, which are only kept for their results in memory. Oldest first."""
+    """The clusters that it is home to, which are only kept for their results in memory."""
     ended: list[str] = []
     """The clusters that it has stopped, and that the plan may still name."""
 
@@ -40,7 +40,7 @@ class MemberSeat(Struct, frozen=True):
     workers: list[str]
     """The machine of each."""
     is_wanted_back: bool = False
-    """It is idle, and another member waits for its place."""
+    """It is idle, and another member waits for its place, or all its machines are leaving."""
 
 
 class SeatingPlan(Struct, frozen=True):
@@ -48,6 +48,10 @@ class SeatingPlan(Struct, frozen=True):
 
     seats: dict[str, MemberSeat] = {}
     queue: list[str] = []
+    idle: list[str] = []
+    """The members whose clusters are idle, in the order in which they became so."""
+    folder: str = ""
+    """The pool's own, so that a copy of the folder does not pass for it."""
 
 
 def next_plan(
@@ -58,19 +62,21 @@ def next_plan(
     ended = {cluster for machine in machines for cluster in machine.ended}
     seats = {member: seat for member, seat in plan.seats.items() if seat.cluster not in ended}
     room = _Room(by_name, seats.values())
-    seats = {member: room.mended(seat) for member, seat in seats.items()}
+    idle_clusters = {cluster for machine in machines for cluster in machine.idle}
+    seats = {member: room.mended(seat, seat.cluster in idle_clusters) for member, seat in seats.items()}
 
     waiting = dict.fromkeys([*plan.queue, *sorted(requests)])
     queue = [member for member in waiting if member in requests and member not in seats]
     while queue and (workers := room.for_newcomer()):
         seats[queue.pop(0)] = MemberSeat(new_id(), workers[0], workers)
 
-    idle = [cluster for machine in machines for cluster in machine.idle]
-    leaving = [cluster for machine in machines if machine.is_leaving for cluster in machine.idle]
-    wanted = {*idle[: len(queue)], *leaving}
-    return SeatingPlan(
-        {key: replace(seat, is_wanted_back=seat.cluster in wanted) for key, seat in seats.items()}, queue
-    )
+    # Their order stands, so a cluster that is being stopped for a waiting member keeps counting for it.
+    idle = [member for member in dict.fromkeys([*plan.idle, *seats]) if member in seats]
+    idle = [member for member in idle if seats[member].cluster in idle_clusters]
+    stranded = [member for member in idle if by_name[seats[member].home].is_leaving]
+    wanted = {*[member for member in idle if member not in stranded][: len(queue)], *stranded}
+    seats = {member: replace(seat, is_wanted_back=member in wanted) for member, seat in seats.items()}
+    return replace(plan, seats=seats, queue=queue, idle=idle)
 
 
 class _Room:
@@ -92,16 +98,19 @@ class _Room:
         self._free.update(workers)
         return []
 
-    def mended(self, seat: MemberSeat) -> MemberSeat:
-        """Makes up for lost and leaving machines as far as there is room, and spreads a crowded seat."""
+    def mended(self, seat: MemberSeat, is_idle: bool) -> MemberSeat:
+        """Makes up for lost and leaving machines as far as there is room, and spreads a crowded seat.
+
+        An idle cluster would keep a leaving machine for good, so it makes do with its other workers.
+        """
         alive = [name for name in seat.workers if name in self._machines]
         workers = [name for name in alive if not self._machines[name].is_leaving]
         if len(workers) == self._size and self._groups(workers) < self._least_groups:
             self._free[workers.pop()] += 1  # It goes back there if no other group has room.
         self._fill(workers)
-        workers += [name for name in alive if self._machines[name].is_leaving][
-            : max(0, self._size - len(workers))
-        ]
+        if not (is_idle and workers):
+            leaving = [name for name in alive if self._machines[name].is_leaving]
+            workers += leaving[: max(0, self._size - len(workers))]
         home = seat.home if seat.home in workers else next(iter([*workers, *self._machines]))
         return replace(seat, home=home, workers=workers)
 

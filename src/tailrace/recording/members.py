@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 
 from tailrace import storage
-from tailrace.bridge.pool_member import Description
+from tailrace.bridge.pool_member import Description, Parameters
 from tailrace.client import tables
 from tailrace.client.columns import EXACT_IN_FLOATS, exceeds_floats
-from tailrace.net import contact
+from tailrace.protocol.state import legs
 from tailrace.recording import manifest
 
 if TYPE_CHECKING:
@@ -23,7 +23,19 @@ logger = logging.getLogger("tailrace")
 
 DESCRIPTIONS = ".members"
 """The folder with each member's name and parameters. No member's own folder begins with a dot."""
+JSON_FILES = "[!.]*.json"
+"""The pattern leaves out hidden files, such as those that macOS puts beside others."""
 MEMBER, STEP = "member", "step"
+
+
+class RecordedMember(Description, frozen=True):
+    """Its `parameters` are those of any run that is not listed."""
+
+    runs: dict[str, Parameters] = {}
+    """The parameters of each whole run, in the order of the runs."""
+
+    def in_run(self, run: str) -> Description:
+        return Description(self.name, self.runs.get(legs.whole_run(run), self.parameters))
 
 
 class MemberRecordings:
@@ -42,15 +54,23 @@ class MemberRecordings:
     def recording(self, member: str) -> Path:
         return self.directory / storage.file_name(member)
 
-    def describe(self, member: Description) -> None:
-        contact.write(self.directory / DESCRIPTIONS / f"{storage.file_name(member.name)}.json", member)
+    def describe(self, member: Description, run: str) -> None:
+        """Notes the parameters of one whole run. The directory may have been moved away since the submit."""
+        self.make()
+        path = self.directory / DESCRIPTIONS / f"{storage.file_name(member.name)}.json"
+        known = _read(path) if storage.exists(path) else RecordedMember(member.name, member.parameters)
+        runs = known.runs | {run: member.parameters}
+        storage.write_whole(path, msgspec.json.encode(RecordedMember(known.name, known.parameters, runs)))
 
-    def members(self) -> list[Description]:
+    def members(self) -> list[RecordedMember]:
         """The members that have a recording, sorted by name."""
-        paths = (self.directory / DESCRIPTIONS).glob("*.json")
-        found = (msgspec.json.decode(path.read_bytes(), type=Description) for path in paths)
+        found = map(_read, (self.directory / DESCRIPTIONS).glob(JSON_FILES))
         recorded = (own for own in found if storage.exists(self.recording(own.name) / manifest.FILE_NAME))
         return sorted(recorded, key=lambda member: member.name)
+
+
+def _read(path: Path) -> RecordedMember:
+    return msgspec.json.decode(path.read_bytes(), type=RecordedMember)
 
 
 def joined(analysis: str, members: Sequence[tuple[Description, "xr.Dataset"]]) -> "xr.Dataset":

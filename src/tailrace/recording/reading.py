@@ -59,11 +59,15 @@ def open_results(
 def of_members(
     directory: str | os.PathLike[str], only: str | None = None
 ) -> defaultdict[str, list[tuple[Description, "xr.Dataset"]]]:
-    """By analysis: each member's results in the directory of a pool's job."""
+    """By analysis: each member's results in the directory of a pool's job.
+
+    A member has the parameters of its last row's run, so a run that adds no row relabels none.
+    """
     recordings, found = MemberRecordings(directory), defaultdict(list)
     for member in recordings.members():
         for analysis, data in _of_one(recordings.recording(member.name), False, None, only).items():
-            found[analysis].append((member, data))
+            last_run = str(data["run"].values[-1]) if data["run"].size else ""
+            found[analysis].append((member.in_run(last_run), data))
     return found
 
 

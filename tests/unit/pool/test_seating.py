@@ -57,8 +57,26 @@ def test_a_leaving_machine_keeps_what_no_other_has_room_for():
 
 def test_only_as_many_idle_members_are_ended_as_wait():
     plan = planned(SeatingPlan(), [machine("m", 6)], "a", "b", "c")
-    plan = planned(plan, [machine("m", 6, idle=[plan.seats[name].cluster for name in "cb"])], "d")
-    assert [name for name, seat in plan.seats.items() if seat.is_wanted_back] == ["c"]
+    for idle in "c", "cb", "abc":  # The one that has been idle longest goes, whatever their machine's order.
+        plan = planned(plan, [machine("m", 6, idle=[plan.seats[name].cluster for name in idle])], "d")
+        assert [name for name, seat in plan.seats.items() if seat.is_wanted_back] == ["c"]
+
+
+def test_the_end_of_an_idle_member_satisfies_the_one_that_waits():
+    plan = planned(SeatingPlan(), [machine("m", 4)], "a", "b")
+    a, b = (seat.cluster for seat in plan.seats.values())
+    plan = planned(
+        planned(plan, [machine("m", 4, idle=[a, b])], "c"), [machine("m", 4, idle=[a, b], ended=[a])], "c"
+    )
+    assert {name: seat.is_wanted_back for name, seat in plan.seats.items()} == {"b": False, "c": False}
+
+
+@pytest.mark.parametrize(("places", "kept"), [(2, ["b", "b"]), (1, ["b"]), (0, None)])
+def test_a_leaving_machine_ends_an_idle_member_only_if_no_other_can_hold_it(places, kept):
+    plan = planned(SeatingPlan(), [machine("a")], "x")
+    leaving = machine("a", is_leaving=True, idle=[plan.seats["x"].cluster])
+    seat = planned(plan, [leaving, machine("b", places)]).seats["x"]
+    assert (None if seat.is_wanted_back else seat.workers) == kept
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -96,7 +96,7 @@ def test_a_file_that_another_user_may_have_written_is_left_out_with_a_warning(fi
         path.chmod(mode)
     with mock.patch("os.getuid", return_value=path.stat().st_uid + isinstance(mode, str)):
         assert files(2).read() == KeptRecipes()
-    assert "submit them again: another user may have written them" in caplog.text
+    assert "submit them again: another user may have written" in caplog.text
 
 
 def test_the_same_recipe_is_another_one_on_another_python():

@@ -9,8 +9,6 @@ Every call here may block for as long as the file system stalls.
 
 import logging
 import os
-import stat
-import tempfile
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -62,9 +60,7 @@ class RecipeFiles:
                     heading = msgspec.json.decode(file.readline(), type=_Heading)
                     if heading.cluster != self._cluster or not heading.records_bytes:
                         break
-                    found = os.fstat(file.fileno())
-                    if found.st_uid != os.getuid() or found.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
-                        raise ValueError("another user may have written them, and they would run as code")
+                    storage.check_private(file)
                     if heading.release != __version__:
                         raise ValueError(f"Tailrace {heading.release} has written them")
                     records = msgspec.msgpack.decode(file.read(heading.records_bytes), type=list[JobRecord])
@@ -98,15 +94,8 @@ class RecipeFiles:
         if not (records == self._written and own.exists()):
             sizes = {name: len(document) for name, document in kept.documents.items()}
             heading = _Heading(__version__, self._cluster, len(records), sizes)
-            with tempfile.TemporaryDirectory(dir=self._folder, prefix="draft-") as drafts:
-                with open(
-                    os.open(draft := Path(drafts, own.name), os.O_CREAT | os.O_WRONLY, 0o600), "wb"
-                ) as file:
-                    file.writelines([msgspec.json.encode(heading), b"\n", records, *kept.documents.values()])
-                    file.flush()
-                    os.fsync(file.fileno())
-                draft.replace(own)
-            storage.sync(self._folder)
+            contents = [msgspec.json.encode(heading), b"\n", records, *kept.documents.values()]
+            storage.write_whole(own, b"".join(contents), storage.PRIVATE_MODE)
         self._remove_before(self._epoch)
         self._written = records
 

@@ -15,8 +15,11 @@ from tailrace.protocol.wire.messages import Probe, WorkerStats
 from tailrace.worker.view import View
 
 
-def irreplaceable_data(placement: Placement, followed: Container[int]) -> str:
-    """Names what would be lost if all workers left now. `followed` has the pipelines with a recorder."""
+def irreplaceable_data(placement: Placement, followed: Container[int], *, with_lags: bool = True) -> str:
+    """Names what would be lost if all workers left now. `followed` has the pipelines with a recorder.
+
+    Unless `with_lags`, it leaves out the lags and windows that a restart could only have spared a warm-up.
+    """
     for job in placement.jobs:
         version = placement.job_version(job.version)
         has_next_leg = version and version.may_get_more_of(job.run)
@@ -28,7 +31,7 @@ def irreplaceable_data(placement: Placement, followed: Container[int]) -> str:
             return f"steps of stream {job.name!r} that are yet to be read"
     for record in placement.records:
         for version in record.living:
-            states = record.history(version).snapshots
+            states = [own for own in record.history(version).snapshots if with_lags or own.signature.shapes]
             if any(state.held and state.id not in version.saved_states for state in states):
                 return f"an unsaved state of job {record.name!r}"
     return ""

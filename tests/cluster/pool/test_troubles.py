@@ -1,0 +1,230 @@
+"""A scan amid signals, cancels, stray files and slips. No result is lost, and the queue moves on."""
+
+import os
+import shutil
+import stat
+import subprocess
+import sys
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+import tailrace
+from tailrace.pool.folder import PoolFolder
+from tests.cluster.batch_jobs import RECIPE, bridge_at, put
+from tests.cluster.commands import Command, run
+from tests.cluster.pool.test_pool import await_end, latest, simulate, states, sums, totals
+from tests.promises.harness.processes import paused
+from tests.system import eventually
+
+
+@pytest.fixture
+def pool():
+    with tailrace.LocalPool(members=1, memory_limit="1GB") as local, tailrace.Pool(local.address) as pool:
+        yield pool
+
+
+def agent(folder, machine):
+    return Command("pool", folder, "--machine", machine, "--places", 2, "--memory-limit", "1GB")
+
+
+@contextmanager
+def two_machines(folder):
+    """The first makes the plan, and is home to the first member."""
+    with agent(folder, "m1") as m1, tailrace.Pool(folder) as pool:
+        eventually((folder / "plan.lease").exists)
+        with agent(folder, "m2") as m2:
+            eventually(lambda: len(pool.machines()) == 2)
+            yield pool, m1, m2
+
+
+def recorded(kept):
+    return tailrace.open_results(kept, simulation="a")["sum"].value.values.tolist()
+
+
+def test_a_member_keeps_its_recorder_when_its_new_home_is_leaving_too(tmp_path):
+    with two_machines(tmp_path / "scan") as (pool, m1, m2):
+        pool.submit(totals, "flux", keep=tmp_path / "kept")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            with paused([m2.process.pid]):
+                m1.process.terminate()
+                eventually(lambda: PoolFolder(pool.address).plan().seats["a"].home == "m2")
+                m2.process.terminate()
+            put(bridge, range(2, 6))
+        assert m1.wait() == m2.wait() == 0
+    assert recorded(tmp_path / "kept") == sums(6)
+
+
+def test_a_cancelled_job_is_recorded_to_its_end_without_its_home_and_then_frees_the_place(tmp_path):
+    with two_machines(tmp_path / "scan") as (pool, m1, _):
+        pool.submit(totals, "flux", keep=tmp_path / "kept")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            m1.__exit__()
+            put(bridge, range(2, 5))
+            with pool.client("a") as client:
+                next(client.job("flux").results("sum", start=4))
+            pool.cancel("flux")
+        await_end(pool, "a")
+    assert recorded(tmp_path / "kept") == sums(5)
+
+
+def test_a_cancel_under_a_running_member_does_not_hold_its_place(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path)
+    with bridge_at(pool.address, 0, simulation="a") as bridge:
+        put(bridge, range(2))
+        client = pool.client("a")
+        next(client.job("flux").results("sum", start=1))
+        pool.cancel("flux")
+        eventually(lambda: client.status().jobs[-1].state == "cancelled")
+    await_end(pool, "a")
+    assert recorded(tmp_path) == sums(2)
+
+
+def test_a_state_that_is_saved_by_hand_costs_no_result_and_comes_back(pool, tmp_path):
+    pool.submit(totals, "flux")
+    simulate(pool.address, "a", range(3))
+    eventually(lambda: "unsaved state" in pool.members()[0].remark)
+    pool.client("a").job("flux").save(tmp_path / "states")
+    eventually(lambda: PoolFolder(pool.address).plan().idle == ["a"])
+    assert pool.table("flux", "sum").value.values.tolist() == [sums(3)]
+    with bridge_at(pool.address, 0, simulation="b") as other:
+        put(other, range(1))
+    pool.client("b").job("flux").save(tmp_path / "other")
+    simulate(pool.address, "a", range(3, 5))
+    eventually(lambda: pool.table("flux", "sum").value.sel(member="a").values.tolist() == sums(5)[3:])
+
+
+def test_a_derivative_holds_no_place_and_a_refused_member_hides_no_other(caplog):
+    def change(arrays):
+        assert arrays["u"].shape[1] == 2
+        return {"change": tailrace.derivative(arrays["u"][:, 0])}
+
+    block = tailrace.Block((3,), (0,), (3,), "float64")
+    with tailrace.LocalPool(members=2, memory_limit="1GB") as local, tailrace.Pool(local.address) as pool:
+        pool.submit(change, "job")
+        for name in "abc":
+            simulate(pool.address, name, range(3))
+        with tailrace.Bridge(pool.address, rank=0, size=1, arrays={"u": block}, simulation="odd"):
+            eventually(lambda: "AssertionError" in pool.members()[-1].remark)
+            assert pool.table("job", "change").member.values.tolist() == ["c"]
+    assert "lacks the member 'odd'" in caplog.text
+
+
+def test_a_launch_without_a_step_does_not_relabel_the_rows(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path)
+    simulate(pool.address, "a", range(3), drive=1)
+    await_end(pool, "a")
+    with bridge_at(pool.address, 3, simulation="a", parameters={"drive": 2}) as bridge:
+        assert bridge.wait_for_analysis(60)
+    eventually(lambda: (pool.members()[0].state, pool.members()[0].parameters) == ("ended", {"drive": 2}))
+    assert pool.table("flux", "sum").drive.values.tolist() == [1]
+
+
+def test_renamed_results_stray_files_and_another_locale_stop_nobody(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path / "kept")
+    (tmp_path / "kept").rename(tmp_path / "first-batch")
+    for name in "queue/.DS_Store", "queue/notes", "members/.DS_Store", "members/notes", "jobs/._flux.json":
+        Path(pool.address, name).write_text("stray")
+    program = f"import {simulate.__module__} as own; own.simulate({pool.address!r}, '\\xb5', range(2))"
+    ascii_only = {"LC_ALL": "C", "PYTHONCOERCECLOCALE": "0", "PYTHONUTF8": "0"}
+    subprocess.run([sys.executable, "-c", program], env=os.environ | ascii_only, check=True, timeout=120)
+    await_end(pool, "µ")
+    assert states(pool) == {"µ": "ended"}
+    assert pool.table("flux", "sum").value.values.tolist() == [sums(2)]
+
+
+@pytest.mark.slow
+def test_a_lower_job_that_waits_for_its_directory_keeps_no_higher_one_out(pool, tmp_path):
+    pool.submit(latest, "safety", priority=1)
+    pool.submit(totals, "flux", keep=tmp_path)
+    (tmp_path / "a").mkdir()
+    os.mkfifo(tmp_path / "a" / "recording.json")  # Reading it blocks, as on a file system that hangs.
+    with bridge_at(pool.address, 0, simulation="a") as bridge:
+        put(bridge, range(2))
+        assert "job 'flux': it has yet to start" in pool.members()[0].remark
+
+
+@pytest.mark.slow
+def test_a_paused_agent_gives_way_to_its_successor(tmp_path):
+    with agent(tmp_path, "m") as first, ExitStack() as stack:
+        first.line("serving the pool")
+        with paused([first.process.pid]):
+            stack.enter_context(agent(tmp_path, "m")).line("serving the pool")
+        assert first.wait() == 1 and "has taken over" in first.err[-1]
+
+
+def test_a_copy_of_the_folder_leaves_the_originals_members_alone(pool, tmp_path):
+    pool.submit(totals, "flux")
+    simulate(pool.address, "a", range(3))
+    eventually(lambda: "unsaved state" in pool.members()[0].remark)
+    shutil.copytree(
+        pool.address,
+        copy := tmp_path / "copy",
+        symlinks=True,
+        ignore=shutil.ignore_patterns("*.lease*", "pymp-*"),
+    )
+    with Command("pool", copy, "--places", 2, "--memory-limit", "1GB") as second:
+        second.line("serving the pool")
+        assert run("stop", copy)[0] == second.wait() == 0
+    assert pool.table("flux", "sum").value.values.tolist() == [sums(3)]
+
+
+def test_a_submit_replaces_a_job_from_before_a_stop_and_keeps_out_of_the_pools_folder(tmp_path):
+    with tailrace.Pool(tmp_path) as pool:
+        with pytest.raises(ValueError, match="is the pool's folder"):
+            pool.submit(totals, "flux", keep=tmp_path)
+        pool.submit(totals, "flux", members="old")
+        pool.stop()
+        pool.submit(totals, "flux", members="new")
+        assert [job.members for job in pool.jobs().values()] == ["new"]
+
+
+@pytest.fixture
+def open_umask():
+    before = os.umask(0o002)
+    yield
+    os.umask(before)
+
+
+def test_recipes_are_private_and_recordings_follow_the_umask(open_umask, tmp_path):
+    def modes(folder):
+        files = (path for path in Path(folder).rglob("*") if path.is_file())
+        return {str(path): stat.S_IMODE(path.stat().st_mode) for path in files if ".lease" not in str(path)}
+
+    (recipe := tmp_path / "flux.py").write_text(RECIPE)
+    with agent(folder := tmp_path / "scan", "m"), tailrace.Pool(folder) as pool:
+        assert run("submit", f"{folder}/", recipe, "--keep", tmp_path / "kept")[0] == 0
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            eventually(lambda: list(folder.rglob("recipes-*")))
+            secret = modes(folder / "jobs") | {
+                path: mode
+                for path, mode in modes(folder / "clusters").items()
+                if "recipes-" in path or path.endswith("contact.json")
+            }
+            assert set(secret.values()) == {0o600} and len(secret) >= 4
+        await_end(pool, "a")
+        assert {path: mode for path, mode in modes(tmp_path / "kept").items() if mode != 0o664} == {}
+        (job,) = pool.jobs().values()
+    files = PoolFolder(folder)
+    for path, read in (
+        (files.recipe_file(job), lambda: files.recipe(job)),
+        (files.job_file("flux"), files.jobs),
+    ):
+        path.chmod(0o664)
+        with pytest.raises(ValueError, match="another user may have written"):
+            read()
+
+
+def test_a_submit_judges_an_edit_by_the_texts_that_the_members_have_had(pool, tmp_path):
+    (recipe := tmp_path / "flux.py").write_text(RECIPE)
+    assert run("submit", pool.address, recipe, "--keep", tmp_path / "kept")[0] == 0
+    simulate(pool.address, "a", range(2))
+    await_end(pool, "a")
+    pool.cancel("flux")
+    recipe.write_text(RECIPE + "\nLEVEL = 5\n")
+    assert run("submit", pool.address, recipe, "--keep", tmp_path / "kept")[0] == 0
+    assert len(PoolFolder(pool.address).recipe(pool.jobs()["flux"]).recipe.before_edit) == 1
