@@ -230,10 +230,10 @@ class Pool(Closable):
                 continue
             files = MemberFiles.named(self._folder.path, member.name)
             try:
-                with suppress(KeyError), Client(files.contact_file, self._timeout_s) as client:
+                with Client(files.contact_file, self._timeout_s) as client:
                     data = client.job(job.name).results(analysis).to_xarray(wait=False)
                     held.append((Description(member.name, member.parameters), data))
-            except ClusterError as error:
+            except (ClusterError, KeyError) as error:
                 logger.warning("The table lacks the member %r: %s", member.name, error)
         if gone:
             logger.warning(

@@ -24,7 +24,7 @@ from tailrace.protocol.state.legs import Leg
 from tailrace.recording.members import MemberRecordings
 from tailrace.worker.cluster.departure import irreplaceable_data
 
-SCHEDULER, JOB = "scheduler", "job "
+SCHEDULER, JOB, CANCEL = "scheduler", "job ", "cancel "
 PATIENCE_S = 5.0
 
 
@@ -153,22 +153,29 @@ class Home:
         for name, job in self._given.items():
             if name in wanted and wanted[name].id == job.id:
                 continue
-            if name in active:
+            if name in active and job.keep:
+                work = partial(roles.cancel_job, self._contact_file, job, self._description.name)
+                self._processes.start(CANCEL + name, work)
+            elif name in active:
                 client.job(name).cancel()
-            if JOB + name in running:
+            if name in active or not running.isdisjoint([JOB + name, CANCEL + name]):
                 continue
-            if job.keep and not storage.exists(roles.written_file(self._contact_file, job)):
+            if job.keep and not self._is_done(job):
                 work = partial(roles.finish_job, self._contact_file, job, self._description.name)
                 self._processes.start(JOB + name, work, self._error_file(job))
                 if error := folder.read(self._error_file(job), str):
                     errors[name] = error
-            elif name not in active:
+            else:
                 del given[name]
         given = dict(wanted) | given
         if given != self._given:
             contact.write(self._given_file, given)
             self._given = given
+        listed = {listing.name for listing in listings.submitted(client.directory.placement)}
         for name, job in wanted.items():
+            if name in listed and name not in active and self._is_done(job):
+                errors[name] = "it was cancelled in this member"
+                continue
             is_served = name in active and (job.keep is None or JOB + name in running)
             if not is_served and given[name].id == job.id:
                 work = partial(roles.run_job, *member, job, self._report.saved.get(job.id))
@@ -180,6 +187,9 @@ class Home:
             elif name not in active and self.is_open:
                 errors.setdefault(name, "it has yet to start")
         return errors
+
+    def _is_done(self, job: PoolJob) -> bool:
+        return storage.exists(roles.done_file(self._contact_file, job))
 
     def _error_file(self, job: PoolJob) -> Path:
         return self._cluster / f"error-{job.id}.json"

@@ -16,12 +16,14 @@ from tailrace import scheduler, worker
 from tailrace.cli import submit
 from tailrace.cli.text import log_as
 from tailrace.client import Client
+from tailrace.client.recipes.job import RecipeJob
 from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.pool.folder import PoolFolder, PoolJob
 from tailrace.pool.seating import PoolMachine
 from tailrace.protocol import paths
 from tailrace.protocol.control.placement import Member
+from tailrace.recording import manifest
 from tailrace.recording.members import MemberRecordings
 from tailrace.scheduler.process import stand_in_for
 from tailrace.worker.execution import starting
@@ -84,17 +86,31 @@ def run_job(pool: Path, contact_file: Path, member: str, job: PoolJob, saved: st
             submit.submit(client, wanted, paths.path_of(saved) if saved else None)
         else:
             _record(partial(submit.submit_and_keep, client, wanted), job, member)
+    done_file(contact_file, job).touch()
+
+
+def cancel_job(contact_file: Path, job: PoolJob, member: str) -> None:
+    """A cancel drops a job's states, so a kept one's are saved first, for the job that may take its place."""
+    assert job.keep
+    with Client(contact_file) as client:
+        own = client.job(job.name)
+        assert isinstance(own, RecipeJob)
+        try:
+            own.save(MemberRecordings(job.keep).recording(member) / manifest.STATES, job.states_bytes)
+        finally:
+            own.cancel()
 
 
 def finish_job(contact_file: Path, job: PoolJob, member: str) -> None:
-    """Records what is left of a kept job that has been cancelled, and leaves word that it has."""
+    """Records what is left of a kept job that has been cancelled."""
     with Client(contact_file) as client:
         _record(partial(submit.record_rest, client), job, member)
-    written_file(contact_file, job).touch()
+    done_file(contact_file, job).touch()
 
 
-def written_file(contact_file: Path, job: PoolJob) -> Path:
-    return contact_file.with_name(f"written-{job.id}")
+def done_file(contact_file: Path, job: PoolJob) -> Path:
+    """It says that the job has been submitted, and if it is kept, that it is recorded to its end."""
+    return contact_file.with_name(f"done-{job.id}")
 
 
 def _record(recorder: Callable[[submit.Keep], None], job: PoolJob, member: str) -> None:

@@ -14,7 +14,7 @@ from tailrace.bridge.pool_member import Description, Parameters
 from tailrace.client import tables
 from tailrace.client.columns import EXACT_IN_FLOATS, exceeds_floats
 from tailrace.protocol.state import legs
-from tailrace.recording import manifest
+from tailrace.recording import manifest, stores
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -67,6 +67,11 @@ class MemberRecordings:
         found = map(_read, (self.directory / DESCRIPTIONS).glob(JSON_FILES))
         recorded = (own for own in found if storage.exists(self.recording(own.name) / manifest.FILE_NAME))
         return sorted(recorded, key=lambda member: member.name)
+
+    def left_out(self, members: Sequence[Description]) -> list[Path]:
+        """The folders that have results, and belong to none of these members."""
+        folders = {store.parent for store in self.directory.glob(f"[!.]*/*{stores.ENDING}")}
+        return sorted(folders - {self.recording(member.name) for member in members})
 
 
 def _read(path: Path) -> RecordedMember:

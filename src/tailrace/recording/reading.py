@@ -22,7 +22,7 @@ from tailrace.recording.manifest import (
     SUPERSEDED,
     RecordedRun,
 )
-from tailrace.recording.members import MemberRecordings, joined
+from tailrace.recording.members import DESCRIPTIONS, MemberRecordings, joined
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -64,7 +64,12 @@ def of_members(
     A member has the parameters of its last row's run, so a run that adds no row relabels none.
     """
     recordings, found = MemberRecordings(directory), defaultdict(list)
-    for member in recordings.members():
+    for folder in recordings.left_out(members := recordings.members()):
+        logger.warning(
+            "The table lacks the results in %s, whose %s or description in %s is missing.",
+            *(folder, manifest.FILE_NAME, DESCRIPTIONS),
+        )
+    for member in members:
         for analysis, data in _of_one(recordings.recording(member.name), False, None, only).items():
             last_run = str(data["run"].values[-1]) if data["run"].size else ""
             found[analysis].append((member.in_run(last_run), data))

@@ -8,6 +8,7 @@ import sys
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import tailrace
@@ -228,3 +229,40 @@ def test_a_submit_judges_an_edit_by_the_texts_that_the_members_have_had(pool, tm
     recipe.write_text(RECIPE + "\nLEVEL = 5\n")
     assert run("submit", pool.address, recipe, "--keep", tmp_path / "kept")[0] == 0
     assert len(PoolFolder(pool.address).recipe(pool.jobs()["flux"]).recipe.before_edit) == 1
+
+
+def test_a_job_that_is_changed_goes_on_from_its_state_at_the_cancel(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path)
+    with bridge_at(pool.address, 0, simulation="a") as bridge:
+        for step in range(6):  # None is a checkpoint.
+            assert bridge.wait_for_analysis(60)
+            assert bridge.put({"u": np.full(2, float(step))}).wait(60) == "accepted"
+        client = pool.client("a")
+        next((old := client.job("flux")).results("sum", start=5))
+        pool.cancel("flux")
+        pool.submit(totals, "flux", keep=tmp_path)
+        eventually(lambda: client.job("flux").id != old.id and client.job("flux").analyses)
+        put(bridge, range(6, 16))
+    await_end(pool, "a")
+    last = tailrace.open_results(tmp_path, simulation="a")["sum"].dropna("step", subset=["value"])
+    assert last.value.values[-1] == last.step.values.sum()
+
+
+def test_a_job_that_is_cancelled_in_one_member_stays_so_and_keeps_its_results(pool):
+    pool.submit(latest, "job")
+    simulate(pool.address, "a", range(3))
+    (job := pool.client("a").job("job")).cancel()
+    eventually(lambda: "was cancelled in this member" in pool.members()[0].remark)
+    assert pool.client("a").job("job").id == job.id
+    assert pool.table("job", "u").value.values.tolist() == [[0, 1, 2]]
+
+
+def test_a_table_names_the_results_that_it_leaves_out(pool, tmp_path, caplog):
+    pool.submit(totals, "flux", keep=tmp_path)
+    for name in "abc":
+        simulate(pool.address, name, range(2))
+    await_end(pool, *"abc")
+    (tmp_path / "a" / "recording.json").unlink()
+    (tmp_path / ".members" / "b.json").unlink()
+    assert tailrace.open_results(tmp_path)["sum"].member.values.tolist() == ["c"]
+    assert all(f"lacks the results in {tmp_path / name}," in caplog.text for name in "ab")
