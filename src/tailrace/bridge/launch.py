@@ -8,6 +8,7 @@ the two is the inner one. So the ids of all launchers count. One too many can on
 apart, which they are told, whereas one too few could join two simulations.
 """
 
+import multiprocessing
 import os
 import secrets
 import socket
@@ -97,16 +98,17 @@ def _launchers() -> list[Launcher]:
     if SRUN not in present or not of_mpi:
         return present
     present.remove(SRUN)
-    is_srun_inner = of_mpi <= _variables_of_slurm_task()
-    return [SRUN, *present] if is_srun_inner else present
+    if (of_task := _variables_of_slurm_task()) is None:  # Nothing shows that the step only carries daemons.
+        return [*present, SRUN]
+    return [SRUN, *present] if of_mpi <= of_task else present
 
 
-def _variables_of_slurm_task() -> set[str]:
-    """The variables with which Slurm started the step's task. A container may hide that process."""
+def _variables_of_slurm_task() -> set[str] | None:
+    """The variables with which Slurm started the step's task. None if a container hides that process."""
     with suppress(psutil.Error):
         if pid := _number_in("SLURM_TASK_PID"):
             return set(psutil.Process(pid).environ())
-    return set()
+    return None
 
 
 def _id_of(launcher: Launcher) -> str:
@@ -124,6 +126,9 @@ def _place_among(launchers: list[Launcher], rank: int, size: int, comm: object) 
     """Tells apart the simulations that one launch may hold."""
     if _number_in("PMI_SPAWNED") and any(not launcher.ids for launcher in launchers):
         # Each world that MPICH spawns numbers its processes from 0, and all of them share the launch's id.
+        return ProcessPlace(is_ambiguous=True)
+    if multiprocessing.parent_process():
+        # The launcher has started only its parent, and each such parent may hold a simulation of its own.
         return ProcessPlace(is_ambiguous=True)
     if (processes := _processes_of(comm)) is not None:
         return ProcessPlace.of_communicator(processes) if processes else ProcessPlace()

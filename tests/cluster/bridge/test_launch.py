@@ -107,6 +107,7 @@ def pals(launch, process, size=2):
 
 
 LAUNCHERS = [open_mpi, prterun, intel_mpi, jsrun, flux, srun, pals]
+HIDDEN = object()
 
 
 @pytest.fixture
@@ -114,10 +115,11 @@ def found(monkeypatch):
     """Gives the launch id and place of a rank of two, which has only these variables."""
 
     def found(variables, rank=0, task=None):
-        """`task` has the variables of the process that Slurm has started."""
+        """`task` has the variables of the process that Slurm has started, unless that is `HIDDEN`."""
         with monkeypatch.context() as patch:
             patch.setattr(os, "environ", {name: str(value) for name, value in variables.items()})
-            patch.setattr("tailrace.bridge.launch._variables_of_slurm_task", lambda: set(task or ()))
+            if task is not HIDDEN:
+                patch.setattr("tailrace.bridge.launch._variables_of_slurm_task", lambda: set(task or ()))
             return find_launch(stated_names(None, None, None), rank, 2, None)
 
     return found
@@ -143,6 +145,72 @@ def test_each_launch_has_one_id_of_its_own_whatever_has_started_its_launcher(fou
 def test_the_slurm_steps_that_carry_the_daemons_of_an_mpi_launch_do_not_split_it(found, mpi):
     carriers = [{}, srun("1", 0), srun("2", 1)]
     assert len({found(carrier | mpi("launch", 0), task=carrier)[0] for carrier in carriers}) == 1
+
+
+@pytest.mark.parametrize("mpi", [open_mpi, intel_mpi])
+def test_slurm_steps_within_an_mpi_launch_stay_apart_in_containers(found, mpi):
+    ids = [found(mpi("outer", 0) | srun(step, rank), rank, HIDDEN)[0] for step in "12" for rank in range(2)]
+    assert ids[0] == ids[1] != ids[2] == ids[3]
+
+
+@pytest.mark.parametrize("mpi", [open_mpi, intel_mpi])
+def test_containers_do_not_split_an_mpi_launch_whose_daemons_slurm_has_started(found, mpi):
+    """One step has all the daemons, or the steps have fewer tasks than there are ranks."""
+    for carriers in [srun("1", 0), srun("1", 1)], [{}, srun("1", 0, 1)], [srun("1", 0, 1), srun("2", 0, 1)]:
+        ranks = [found(own | mpi("launch", rank), rank, HIDDEN) for rank, own in enumerate(carriers)]
+        assert ranks[0][0] == ranks[1][0] and not any(place.is_ambiguous for _, place in ranks)
+
+
+SAY_PLACE = """
+import multiprocessing, subprocess, sys
+from tailrace.bridge.launch import find_launch
+from tailrace.bridge.names import Names
+
+def say():
+    launch_id, place = find_launch(Names("", "", ""), int(sys.argv[2]), 2, None)
+    print("refused" if place.is_ambiguous else launch_id)
+
+if sys.argv[1] == "multiprocessing":
+    multiprocessing.get_context("fork").Process(target=say).start()
+elif sys.argv[1] == "subprocess":
+    subprocess.run([sys.executable, sys.argv[0], "rank", sys.argv[2]])
+else:
+    say()
+"""
+
+
+@pytest.mark.parametrize(
+    "starter",
+    [
+        "multiprocessing",
+        pytest.param(
+            "subprocess", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 6321")
+        ),
+    ],
+)
+def test_ranks_of_simulations_that_the_tasks_of_one_launch_have_started_do_not_mix(tmp_path, starter):
+    """The first task's rank 0 and the second task's rank 1 come before their other halves."""
+    (script := tmp_path / "task.py").write_text(SAY_PLACE)
+
+    def said(task):
+        variables = os.environ | {name: str(value) for name, value in srun("1", task).items()}
+        return subprocess.check_output([sys.executable, script, starter, str(task)], env=variables, text=True)
+
+    first, second = said(0), said(1)
+    assert first != second or first == "refused\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8016")
+def test_halves_of_two_unnamed_simulations_in_one_process_form_no_run(cluster, client):
+    job = client.submit(lambda arrays: {"u": arrays["u"]}, name="halves")
+    try:
+        with (
+            tailrace.Bridge(cluster.address, rank=0, size=2, arrays=BLOCKS[0]) as of_one,
+            tailrace.Bridge(cluster.address, rank=1, size=2, arrays=BLOCKS[1]) as of_another,
+        ):
+            assert not (of_one.wait_for_analysis(PATIENCE_S) and of_another.wait_for_analysis(PATIENCE_S))
+    finally:
+        job.cancel()
 
 
 @pytest.mark.parametrize("variable", ["SLURM_JOB_ID", "SLURM_RESTART_COUNT"])
