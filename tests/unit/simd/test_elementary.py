@@ -80,6 +80,15 @@ def test_a_sum_of_powers_has_numpys_infinities_and_nans(exponent):
     np.testing.assert_allclose(sim.values((sim["x"] ** exponent).sum(axis=2)), right, 1e-15)
 
 
+@pytest.mark.parametrize("exponent", [0.5, -0.5, 1.5, -1.5])
+def test_a_sum_of_np_power_has_numpys_values_at_the_ends_of_the_range(exponent):
+    steps = np.broadcast_to(np.array([-np.inf, -0.0, 1e206, 1e-206, 1.7e308])[:, None], (1, 5, 400))
+    sim = Simulation({"x": steps})
+    with np.errstate(all="ignore"):
+        right = np.power(steps, exponent).sum(axis=2)
+    np.testing.assert_allclose(sim.values(np.power(sim["x"], exponent).sum(axis=2)), right, 1e-13)
+
+
 def test_a_sum_keeps_its_bits_beside_a_maximum_of_the_same_exponential_which_has_numpys():
     steps = np.random.default_rng(0).normal(size=(2, 800, 2))
     x = (sim := Simulation({"x": steps}))["x"]

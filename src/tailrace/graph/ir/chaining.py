@@ -140,6 +140,8 @@ def _quicker(x: Elementwise) -> tuple[Any, Sequence[Any]]:
         if x.function is not np.power:
             return _ELEMENTARY.get(x.function, x.function), x.operands
         if type(last) in (int, float) and 0 < abs(last) <= MOST_EXPONENT and first.dtype == x.dtype:
+            if last == 0.5:  # NumPy takes the root too, which is NaN for minus infinity.
+                return np.sqrt, [first]
             if abs(last) == 1.5:
                 return _three_halves(first, is_inverse=last < 0)
             if x.dtype.type(last) % 1:
@@ -153,10 +155,10 @@ def _three_halves(base: Expression, *, is_inverse: bool) -> tuple[Any, Sequence[
     """The commonest power needs no logarithm. NumPy's is infinite for minus infinity too."""
     is_lowest = Elementwise(np.equal, [Elementwise(np.negative, [base], base.dtype), np.inf], _BOOL)
     root = Elementwise(np.sqrt, [Elementwise(np.where, [is_lowest, np.inf, base], base.dtype)], base.dtype)
-    cube = [Elementwise(np.square, [root], base.dtype), Elementwise(np.absolute, [root], base.dtype)]
-    return (
-        (np.divide, [1.0, Elementwise(np.multiply, cube, base.dtype)]) if is_inverse else (np.multiply, cube)
-    )
+    square, size = (Elementwise(function, [root], base.dtype) for function in (np.square, np.absolute))
+    if is_inverse:  # The cube may overflow where its inverse is still a subnormal number.
+        return np.divide, [Elementwise(np.divide, [1.0, size], base.dtype), square]
+    return np.multiply, [square, size]
 
 
 def fits_a_chain(x: Elementwise) -> bool:
