@@ -89,12 +89,13 @@ def test_packed_values_depend_on_no_other_job_and_on_nothing_that_is_sliced_off(
     with run(cluster, {"phi": phi}, {"phi": ([7, 30], 2)}) as ranks:
         x = client.array("phi")
         packed = x.packed()[..., 1:]
-        job = client.submit({"x": packed, "slope": np.diff(packed, axis=1), "change": packed - packed.lag(1)})
+        job = client.submit({"x": packed, "change": packed - packed.lag(1)})
         assert ranks.put(2) == [job.contract.nbytes] * 2
         assert inner.nbytes / 4 < job.contract.nbytes < inner.nbytes / 3.9
         assert "packed" in str(job.contract)
+        error = (packed - x[..., 1:]).astype("float32")
         others = client.submit(
-            {"whole": x.packed(), "error": (packed - x[..., 1:]).astype("float32")}, priority=1
+            {"whole": x.packed(), "error": error, "slope": np.diff(packed, axis=1)}, priority=1
         )
         ranks.put(2)
     results = published(job)
@@ -102,9 +103,12 @@ def test_packed_values_depend_on_no_other_job_and_on_nothing_that_is_sliced_off(
     assert_array_equal(later, [first] * 3)
     assert_array_equal(np.isnan(first), np.isnan(inner))
     assert 0 < np.nanmax(abs(first - inner)) <= 2**-15 * np.nanmax(abs(inner))
-    assert_array_equal(values(results["slope"]), [np.diff(first, axis=0)] * 4)
     assert_array_equal(results["change"][-1].value, 0 * first)
-    assert_array_equal(published(others)["error"][-1].value, (first - inner).astype("float32"))
+    of_others = published(others)
+    assert_array_equal(of_others["error"][-1].value, (first - inner).astype("float32"))
+    # A difference reads two slices, and each is packed by itself.
+    slope, bound = of_others["slope"][-1].value, 2 * 2**-15 * np.nanmax(abs(inner))
+    np.testing.assert_allclose(slope, np.diff(inner, axis=0), rtol=0, atol=bound)
 
 
 def test_evaluate_shows_what_packing_does():
