@@ -1,5 +1,7 @@
 # Keeping sums within the copy's time
 
+This is superseded by [sums-after-put.md](sums-after-put.md).
+
 ## Problem
 
 A rank may sum only where that costs `put` no more than the copy. The [first constants](sums-on-ranks.md#what-it-costs) suited a full node, which nobody had timed.

@@ -294,7 +294,7 @@ class Simulation:
         node = self.nodes[rank]
         if reservation and node.alive:
             declaration = dict.fromkeys(("x", "sparse"), np.full(length(rank), cell(rank, step), DTYPE))
-            orders = reservation.cut.fill(declaration, reservation.piece, True)
+            orders = reservation.fill(declaration, True)
             if reservation.cut.particles:
                 own = particles.by_rank(self.size, step, total(self.size, step))[rank]
                 limits = PutLimits(

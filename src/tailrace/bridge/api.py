@@ -313,7 +313,7 @@ class Bridge:
                 if reservation:
                     cut = reservation.cut
                     began_cpu_s = thread_time() if cut.particles else 0.0
-                    orders = cut.fill(checked, reservation.piece, True, lent)
+                    orders = reservation.fill(checked, True)
                     if cut.particles:
                         await_room = partial(self._await_room, receipt.step, began)
                         reservation.copy_particles(

@@ -104,7 +104,7 @@ class Rest:
                 return None
         session, receipt = self._machine.session, reservation.entry.receipt
         assert session and receipt
-        copy = plan.outlines, plan.blocks, reservation.piece, plan.parts, plan.sums
+        copy = plan.outlines, plan.blocks, reservation.piece, plan.parts
         terms = session.assignment.small, self._primary.queue, LEAST_GIL_WAIT_S
         return Ready(step, *copy, frames, time, reservation, orders, receipt, *terms)
 

@@ -367,13 +367,13 @@ class RankShell(Shell[Rank]):
         launched: list[tuple[TileCopy, memoryview]] | None,
         checkpoints: tuple[int, ...] | None,
     ) -> None:
-        """Cuts the lent arrays too, gives the piece to the outbox, and sets the pause before it leaves.
+        """Cuts the lent arrays too, makes the sums, gives the piece to the outbox, and sets its pause.
 
         `lent` is None for a put that took the shortcut, and so kept to its habit.
         """
-        cut, piece = reservation.cut, reservation.piece
+        cut = reservation.cut
         tiles = launched or reservation.tiles(
-            orders | cut.fill(lent or {}, piece, False), step, self.machine.join.rank
+            orders | reservation.fill(lent or {}, False), step, self.machine.join.rank
         )
         with self._lock:
             self.machine.finish(step, time, tiles, shift, sent_with=checkpoints)
@@ -443,9 +443,7 @@ class RankShell(Shell[Rank]):
                 position - self._rested_from or self._steps_a_rest,
             )
             ready: list[Ready] = []
-            is_settled = not (
-                self._starvation.has_lacked_gil or self._has_long_task or session.buffers.is_compiling
-            )
+            is_settled = not (self._starvation.has_lacked_gil or self._has_long_task)
             for step, reservation in session.routine_steps(
                 position, max(self._steps_a_rest, session.unheard_steps)
             ):

@@ -33,7 +33,7 @@ typedef struct {
 } Shortcut;
 
 /* The fields of `Ready` in shortcut.py, and of `HostPut` in native/calls.py. */
-enum { STEP, OUTLINES, BLOCKS, PIECE, PARTS, SUMS, FRAMES, TIME, RESERVATION, ORDERS, RECEIPT, WAITS, QUEUE, PATIENCE };
+enum { STEP, OUTLINES, BLOCKS, PIECE, PARTS, FRAMES, TIME, RESERVATION, ORDERS, RECEIPT, WAITS, QUEUE, PATIENCE };
 enum { SHORTCUT, VIEWS, GIVEN, SOURCES, RECEIPTS };
 
 static PyObject *array_type, *gather, *launch, *due, *position_name, *append_name, *nbytes_name, *nothing;
@@ -92,7 +92,7 @@ static PyObject *next_ready(Shortcut *self, int wait, double now) {
 /* Does what `Bridge._put` does for a step that it launches. Returns false with an error set. */
 static bool copy_and_launch(Shortcut *self, PyObject *ready, PyObject *shifts, double time, double began) {
 #define OF(field) PyTuple_GetItem(ready, field)
-    PyObject *orders = PyObject_CallFunctionObjArgs(gather, OF(PIECE), OF(PARTS), Py_True, OF(SUMS), shifts, NULL);
+    PyObject *orders = PyObject_CallFunctionObjArgs(gather, OF(PIECE), OF(PARTS), Py_True, shifts, NULL);
     if (!orders) return false;
     Py_DECREF(orders);
     if (OF(TIME) != Py_None) { /* MessagePack's floats are big-endian. */

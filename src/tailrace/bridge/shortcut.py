@@ -55,7 +55,7 @@ class OutlinedCopy:
             for name, form in by_name
         }
         self.blocks = next(numbers)
-        self.parts, self.sums, _, _ = cut.work(arguments.views(self.outlines))
+        self.parts, _ = cut.work(arguments.views(self.outlines))
 
 
 class Ready(NamedTuple):
@@ -66,7 +66,6 @@ class Ready(NamedTuple):
     blocks: int
     piece: memoryview
     parts: list[Any]
-    sums: list[Any]
     frames: _sender.Step
     time: memoryview | None
     reservation: Reservation

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from tailrace.bridge.arrays.blocks import BlockKey, array_name
 from tailrace.bridge.arrays.buffers import Buffers, Promise, Reservation
 from tailrace.bridge.arrays.statics import Statics
-from tailrace.bridge.arrays.sums import Summing
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
@@ -149,12 +148,14 @@ class Rank(Machine):
         The buffers of promised steps count too, if the simulation has set a `buffer_bytes`.
         """
         entries = {step: taken.entry for step, taken in self.handoff.uncollected().items()}
+        aside_bytes = 0
         if (session := self.session) and self.join.buffer_bytes is not None:
+            aside_bytes = session.buffers.asides.lent_bytes
             entries |= {
                 step: held.entry for step, held in session.buffers.reserved.copy().items() if held.claims
             }
         entries |= self.outbox.entries
-        return sum([entry.buffer_bytes for entry in entries.values() if entry.copies != {}])
+        return aside_bytes + sum([entry.buffer_bytes for entry in entries.values() if entry.copies != {}])
 
     @property
     def is_between_legs(self) -> bool:
@@ -530,8 +531,8 @@ class Rank(Machine):
                 self.session.links = Links(self, directions.run, self.join.rank)
                 self.outbox.unpark()
             else:
-                summing = Summing(partial(getattr, self.statics, "arrays"))
-                buffers = Buffers(self.blocks, self.join.buffer_bytes, self.handoff, summing)
+                statics = partial(getattr, self.statics, "arrays")
+                buffers = Buffers(self.blocks, self.join.buffer_bytes, self.handoff, statics)
                 self.session = RunSession(
                     self, self.join.rank, directions.run, buffers, self.outbox, self.statics
                 )

@@ -8,6 +8,15 @@ def complete(kind: str, plan: NDArray[Any], /) -> None:
 def run(kernel: int, arrays: tuple[NDArray[Any], ...], /) -> int:
     """Run the kernel at this address from its beginning to its end, without the GIL, and return its flags."""
 
+def run_all(calls: tuple[tuple[int, tuple[memoryview, ...]], ...], /) -> None:
+    """Run several kernels, each with the memory from its arrays' first elements on.
+
+    It takes the GIL back only once, since a busy solver makes it wait each time.
+    """
+
+def instruction(function: str, dtype: str, /) -> int:
+    """The address of one of the loops of `instructions.h`, or 0 if there is none."""
+
 _Reduction: TypeAlias = tuple[Any, ...]
 """A float's bytes before and after narrowing, whether it is packed, and a `SummarySpec`'s fields.
 
@@ -18,16 +27,16 @@ def gather(
     piece: memoryview,
     parts: list[tuple[NDArray[Any], int, int, _Reduction | None, *tuple[bool, ...]]],
     hold_gil: bool,
-    kernels: list[tuple[int, list[NDArray[Any]], bytes, object]] = ...,
     shifts: bytes = ...,
+    aside: memoryview = ...,
     /,
 ) -> list[bool]:
     """Fill a piece in one pass over memory, and return for each part whether it is in Fortran order.
 
     A part is an array of any strides, the offsets at which its padding and it begin, and its reduction.
     A fifth item says whether to make it in Fortran order, where it would else keep the array's own.
+    A sixth says whether it goes into `aside`, in place of the piece.
     The padding is cleared. `protocol/arrays/summaries.py` describes levels and summaries.
-    A kernel's entry has its address, its buffers, its `Places` as in `sums.h`, and what keeps it alive.
     Any array may be an outline, given the `Shifts` of `outlines.h`.
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
     """

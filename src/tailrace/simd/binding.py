@@ -5,7 +5,7 @@ fastest axes as far as they are all reduced. It is summed in blocks, and each bl
 else is added in the order of the walk. Strides only decide how the elements are fetched.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import chain
@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.simd import _native, loops
+from tailrace.simd import _native, bytecode, loops
 from tailrace.simd.compiler import compiled
 from tailrace.simd.loops import Access, Nest
 from tailrace.simd.programs import DTYPES, KernelProgram, Output, Step, check
@@ -123,13 +123,22 @@ def bind(
     layouts: Sequence[OperandLayout],
     order: Sequence[int] | None = None,
     outputs: Sequence[OperandLayout] | None = None,
-    any_strides: tuple[int, ...] = (),
+    *,
+    interpreted: bool = False,
 ) -> Bound:
     """`order` has the axes from the slowest to the fastest. Only "values" can be given their `outputs`.
 
-    `any_strides` numbers some operands. The code is then slower, but the same whatever their strides.
+    An `interpreted` reduction gives the same bits more slowly, and needs no compiler.
     """
-    return _bind(program, tuple(layouts), order and tuple(order), outputs and tuple(outputs), any_strides)
+    return _bind(program, tuple(layouts), order and tuple(order), outputs and tuple(outputs), interpreted)
+
+
+def instructions(program: KernelProgram, dtypes: Sequence[np.dtype[Any]]) -> int:
+    """How many loops the interpreter runs over each element, given the operands' types."""
+    if (output := program.outputs[0]).kind == "variance":
+        program, dtypes = _distances(program), [*dtypes, np.dtype(output.dtype)]
+    code = bytecode.translate(program, tuple(dtypes))
+    return len(code.instructions) + sum(1 + (np.dtype(own.dtype).kind == "c") for own in program.outputs)
 
 
 def run(
@@ -164,9 +173,7 @@ def _run_flat(program: KernelProgram, operands: Sequence[Array], length: int) ->
 
 
 @lru_cache(4096)
-def _bind(
-    program: KernelProgram, given: Any, order: Any, outputs: Any, any_strides: tuple[int, ...] = ()
-) -> Bound:
+def _bind(program: KernelProgram, given: Any, order: Any, outputs: Any, interpreted: bool = False) -> Bound:
     check(program)
     layouts = [
         OperandLayout(np.dtype(dtype), tuple(shape), tuple(strides)) for dtype, shape, strides in given
@@ -184,13 +191,14 @@ def _bind(
         raise ValueError("a kernel's outputs must have its values' shape and types")
     kept = [1 if axis in program.axes else length for axis, length in enumerate(shape)]
     outputs = outputs or [OperandLayout.dense(output.dtype, kept, order) for output in program.outputs]
-    if program.outputs[0].kind in ("histogram", "bincount"):
+    walk = _interpreted_walk if interpreted else _walk
+    if program.outputs[0].kind in ("histogram", "bincount") and not interpreted:
         plans, outputs = _histogram(program, layouts, shape, order)
     elif program.outputs[0].kind == "variance":
-        plans = _variance(program, operands, outputs[0], shape, order, any_strides)
+        plans = _variance(program, operands, outputs[0], shape, order, walk)
         outputs = [OperandLayout.dense(outputs[0].dtype, [3, *kept], [0, *[axis + 1 for axis in order]])]
     else:
-        plans = [_walk(program, [*operands, *outputs], shape, order, (), any_strides)]
+        plans = [walk(program, [*operands, *outputs], shape, order)]
     return bound_by(plans, layouts, outputs, [(axis, shape[axis]) for axis in order])
 
 
@@ -282,7 +290,6 @@ def _walk(
     shape: Sequence[int],
     order: Sequence[int],
     whole: Sequence[int] = (),
-    any_strides: Sequence[int] = (),
 ) -> Array:
     """The `Walk` of `walk.h`. Axes that continue each other in all arrays become one.
 
@@ -295,7 +302,7 @@ def _walk(
         own, is_reduced = [x.stride(axis, len(shape)) for x in arrays], axis in program.axes
         if (
             lengths
-            and not (whole or any_strides)
+            and not whole
             and is_reduced == reduced[-1]
             and own == [lengths[-1] * stride for stride in strides[-1]]
         ):
@@ -308,27 +315,16 @@ def _walk(
     fastest = strides[0] if strides else [x.dtype.itemsize for x in arrays]
     size, line = prod(shape), prod(lengths[:line_axes])
     accesses = [_access(x, stride, prod(whole or shape)) for x, stride in zip(arrays, fastest, strict=True)]
-    for n in any_strides:
-        if prod(arrays[n].shape) > 1:
-            accesses[n] = Access(arrays[n].dtype.char, loops.SCATTERED)
     operands = len(arrays) - len(program.outputs)
     for n in range(operands, len(arrays)):
         spacing = 0 if line_axes else 1 if fastest[n] == arrays[n].dtype.itemsize else loops.SCATTERED
         accesses[n] = Access(arrays[n].dtype.char, spacing)
-    is_short = 0 < (line if line_axes else lengths[0] if lengths else 1) <= _FEW_LANES and not (
-        whole or any_strides
-    )
+    is_short = 0 < (line if line_axes else lengths[0] if lengths else 1) <= _FEW_LANES and not whole
     lanes = _FEW_LANES if is_short else LANES
     nest = Nest(program.steps, program.outputs, tuple(accesses), line_axes, takes_rows, bool(whole), lanes)
     while len(lengths) < nest.depth:
         lengths, strides = [*lengths, 1], [*strides, fastest]
-    # A block is whole rows or planes where that can be, so that it takes one call.
-    layer = 1
-    for axis in reversed(order):
-        if (axis not in program.axes and shape[axis] > 1) or not 0 < layer * shape[axis] <= BLOCK_ELEMENTS:
-            break
-        layer *= shape[axis]
-    block = BLOCK_ELEMENTS // layer * layer
+    block = _block_elements(program, shape, order)
     most_rows = max(_FEWEST_ROWS, _TILE_ELEMENTS // max(1, lengths[0])) if takes_rows else lengths[1]
     aheads = [_PREFETCH_BYTES] * len(arrays)
     if takes_rows:
@@ -340,6 +336,41 @@ def _walk(
     head = compiled(nest) if size else 0, len(program.outputs), len(lengths), nest.depth
     table = [*lengths, *aheads, *[stride for row in strides for stride in row], *fills]
     return plan("walk", size, len(arrays), *head, line * bool(line_axes), block, most_rows, *table)
+
+
+def _interpreted_walk(
+    program: KernelProgram, arrays: Sequence[OperandLayout], shape: Sequence[int], order: Sequence[int]
+) -> Array:
+    """The `Interpreted` of `interpreter.h`. An output's axes leave out those of a line."""
+    code = bytecode.translate(program, tuple([x.dtype for x in arrays[: program.operands]]))
+    axes = [axis for axis in reversed(order) if shape[axis] != 1]
+    line_axes = [*[axis in program.axes for axis in axes], False].index(False)
+    depth, table = max(1, len(axes)), []
+    for n, layout in enumerate(arrays):
+        merged: list[list[int]] = []
+        for axis in axes if n < program.operands else axes[line_axes:]:
+            if merged and layout.stride(axis, len(shape)) == prod(merged[-1]):
+                merged[-1][0] *= shape[axis]
+            else:
+                merged.append([shape[axis], layout.stride(axis, len(shape))])
+        table += [layout.dtype.itemsize, *chain(*merged), *(1, 0) * (depth - len(merged))]
+    for ending, output, layout in zip(code.endings, program.outputs, arrays[program.operands :], strict=True):
+        table += [*ending, *_filling(output.kind, layout)]
+    line = prod(shape[axis] for axis in axes[:line_axes]) * bool(line_axes)
+    head = len(program.outputs), depth, line, _block_elements(program, shape, order)
+    counts = len(code.constants), len(code.instructions), code.registers
+    table += [*code.constants, *chain(*code.instructions)]
+    return plan("interpreted", prod(shape), len(arrays), *head, *counts, *table)
+
+
+def _block_elements(program: KernelProgram, shape: Sequence[int], order: Sequence[int]) -> int:
+    """A block is whole rows or planes where that can be, so that it takes one call."""
+    layer = 1
+    for axis in reversed(order):
+        if (axis not in program.axes and shape[axis] > 1) or not 0 < layer * shape[axis] <= BLOCK_ELEMENTS:
+            break
+        layer *= shape[axis]
+    return BLOCK_ELEMENTS // layer * layer
 
 
 def _filling(kind: str, output: OperandLayout) -> tuple[int, int]:
@@ -365,7 +396,7 @@ def _variance(
     layer: OperandLayout,
     shape: Sequence[int],
     order: Sequence[int],
-    any_strides: Sequence[int],
+    walk: Callable[..., Array],
 ) -> list[Array]:
     """The `Variance` of `walk.h`: one walk finds a rough mean, and one sums the distances from that."""
     (_, (slot,), dtype), count = program.outputs[0], program.operands
@@ -373,31 +404,13 @@ def _variance(
     first = list(shape)
     for axis in order[cut : cut + 1]:
         first[axis] = ceil(shape[axis] * _ROUGH_SHARE)
-    rough = _walk(
+    rough = walk(
         program._replace(outputs=(Output("sum", (slot,), dtype),)),
         [*operands, layer],
         first,
         order,
-        any_strides=any_strides,
     )
-    moved = [n + (n >= count) for n in range(count + len(program.steps))]
-    steps = [step._replace(arguments=tuple(moved[n] for n in step.arguments)) for step in program.steps]
-    distance = len(moved) + 1
-    steps.append(Step("subtract", dtype, (moved[slot], count)))
-    if layer.dtype.kind == "c":
-        steps += [Step(part, dtype, (distance,)) for part in ("real", "imag")]
-        steps += [Step("square", "float64", (distance + n,)) for n in (1, 2)]
-        steps.append(Step("add", "float64", (distance + 3, distance + 4)))
-    else:
-        steps.append(Step("square", dtype, (distance,)))
-    sums = Output("sum", (distance,), dtype), Output("sum", (count + len(steps),), dtype)
-    exact = _walk(
-        KernelProgram(count + 1, tuple(steps), sums, program.axes),
-        [*operands, *[layer] * 3],
-        shape,
-        order,
-        any_strides=any_strides,
-    )
+    exact = walk(_distances(program), [*operands, *[layer] * 3], shape, order)
     spans, counts = (
         prod(shape[axis] for axis in order[:cut]),
         [prod(x[n] for n in program.axes) for x in (first, shape)],
@@ -405,6 +418,23 @@ def _variance(
     parts = layer.dtype.itemsize // _DOUBLE.itemsize
     fields = rough.ctypes.data, exact.ctypes.data, spans, prod(layer.shape), parts, *counts
     return [plan("variance", prod(shape), count + 1, *fields), rough, exact]
+
+
+def _distances(program: KernelProgram) -> KernelProgram:
+    """For a variance: it sums the distances from a further operand, and their squares."""
+    (_, (slot,), dtype), count = program.outputs[0], program.operands
+    moved = [n + (n >= count) for n in range(count + len(program.steps))]
+    steps = [step._replace(arguments=tuple(moved[n] for n in step.arguments)) for step in program.steps]
+    distance = len(moved) + 1
+    steps.append(Step("subtract", dtype, (moved[slot], count)))
+    if np.dtype(dtype).kind == "c":
+        steps += [Step(part, dtype, (distance,)) for part in ("real", "imag")]
+        steps += [Step("square", "float64", (distance + n,)) for n in (1, 2)]
+        steps.append(Step("add", "float64", (distance + 3, distance + 4)))
+    else:
+        steps.append(Step("square", dtype, (distance,)))
+    sums = Output("sum", (distance,), dtype), Output("sum", (count + len(steps),), dtype)
+    return KernelProgram(count + 1, tuple(steps), sums, program.axes)
 
 
 def _histogram(

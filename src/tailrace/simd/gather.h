@@ -40,6 +40,7 @@ typedef struct Move {
     struct Move *follower; /* Another part of the very same array, which is given the stretches of this walk. */
     struct Move *copy; /* For a survey: the follower whose plain copy is made in the survey's own loop. */
     Py_buffer source;
+    char *piece; /* The buffer that it goes into. */
     Py_ssize_t gap, offset;
     int real_bytes, narrow_bytes; /* The widths of a float before and after narrowing, or 0 for a plain copy. */
     int is_surveyed, is_fortran, is_streamed, depth;
@@ -124,7 +125,6 @@ static int stays_cached(const Axis *across, const Axis *fastest) {
 static void plan_band(Move *move) {
     Band *band = &move->band;
     *band = (Band){0};
-    if (move->packing) return; /* It needs its stretches in order. */
     if (move->depth < 2 || move->source.len < STREAM_BYTES || move->run_bytes >= CACHE_LINE_BYTES) return;
     Axis *fastest = move->axes + move->depth - 1;
     if (llabs(fastest->stride) < CACHE_LINE_BYTES) return;
@@ -132,7 +132,9 @@ static void plan_band(Move *move) {
     for (Axis *axis = fastest; axis-- > move->axes; row_bytes *= axis->count)
         if (llabs(axis->stride) < CACHE_LINE_BYTES) {
             Py_ssize_t rows = Py_MIN(BAND_WIDTH_BYTES / move->run_bytes, axis->count), width = row_bytes;
-            if (move->real_bytes) /* A plain copy's band is the piece. */
+            if (move->packing) { /* It needs its stretches in order, and so whole rows. */
+                if ((rows = Py_MIN(rows, BAND_BYTES / row_bytes)) < 2) return;
+            } else if (move->real_bytes) /* A plain copy's band is the piece. */
                 width = Py_MIN(width, BAND_BYTES / BAND_WIDTH_BYTES * move->run_bytes);
             /* Runs of one or two bytes take too long one by one, even from the cache. */
             int needs_squares = move->run_bytes <= 2 && axis->stride == move->run_bytes &&
@@ -143,7 +145,8 @@ static void plan_band(Move *move) {
 }
 
 /* Plans the walk. Unless it is given an order, it keeps the array's own if that is C's or Fortran's. */
-static void begin_move(Move *move, char *piece, Axis *axes) {
+static void begin_move(Move *move, Axis *axes) {
+    char *piece = move->piece;
     const Py_buffer *source = &move->source;
     Axis found[PyBUF_MAX_NDIM];
     int count = 0, depth = 0;
@@ -245,7 +248,7 @@ static void fill_band(Move *move) {
 /* Tells a part that its next stretch lies this far into the walk. */
 INLINE void seek(Move *move, Py_ssize_t bytes) {
     if (move->is_surveyed) move->survey->position = bytes / move->real_bytes;
-    else move->to = move->part + (move->real_bytes ? bytes / move->real_bytes * move->narrow_bytes : bytes);
+    else if (!move->packing) move->to = move->part + (move->real_bytes ? bytes / move->real_bytes * move->narrow_bytes : bytes);
 }
 
 INLINE const char *next_from_band(Move *move, Py_ssize_t *size_bytes) {
@@ -406,9 +409,9 @@ static void lead(Move *survey, Move **moves, Py_ssize_t count) {
     }
 }
 
-static void gather_batch(const Loops *loops, char *piece, Move **moves, Py_ssize_t count, Sums *sums) {
+static void gather_batch(const Loops *loops, Move **moves, Py_ssize_t count) {
     Axis axes[BATCH_PARTS][PyBUF_MAX_NDIM];
-    for (Py_ssize_t n = 0; n < count; n++) begin_move(moves[n], piece, axes[n]);
+    for (Py_ssize_t n = 0; n < count; n++) begin_move(moves[n], axes[n]);
     for (Py_ssize_t n = 0; n < count; n++)
         if (moves[n]->is_surveyed && moves[n]->left_bytes) lead(moves[n], moves, count);
     for (;;) {
@@ -421,9 +424,8 @@ static void gather_batch(const Loops *loops, char *piece, Move **moves, Py_ssize
             if (ahead) limit = Py_MIN(limit, (uintptr_t)ahead->from);
         }
         if (!last) break;
-        uintptr_t summed = advance_sums(sums, (uintptr_t)last->from);
         if (last->band.across && !last->real_bytes) copy_in_bands(last);
-        else advance(loops, last, Py_MIN(limit, summed));
+        else advance(loops, last, limit);
     }
 }
 
@@ -433,17 +435,15 @@ static int by_address(const void *a, const void *b) {
 }
 
 /* `order` has room for a pointer to each move. */
-static void gather_moves(const Loops *loops, char *piece, Move *moves, Move **order, Py_ssize_t count, Sums sums) {
+static void gather_moves(const Loops *loops, Move *moves, Move **order, Py_ssize_t count) {
     /* A solver may flush subnormal numbers to zero, round another way, or trap on NaN and overflow. */
     fenv_t solvers;
     int computes = 0;
     for (Py_ssize_t n = 0; n < count; n++) order[n] = moves + n, computes |= moves[n].real_bytes;
     if (count > BATCH_PARTS) qsort(order, count, sizeof *order, by_address);
-    qsort(sums.first, sums.end - sums.first, sizeof(Sum), by_start);
     if (computes) fegetenv(&solvers), fesetenv(FE_DFL_ENV);
     for (Py_ssize_t first = 0; first < count; first += BATCH_PARTS)
-        gather_batch(loops, piece, order + first, Py_MIN(BATCH_PARTS, count - first), &sums);
-    advance_sums(&sums, UINTPTR_MAX);
+        gather_batch(loops, order + first, Py_MIN(BATCH_PARTS, count - first));
     if (computes) fesetenv(&solvers);
     _mm_sfence(); /* Another thread sends the piece. */
 }

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tailrace.simd.elementary import Elementary
-from tailrace.simd.programs import FOLDS, REALS, Output, Step, weighted_term
+from tailrace.simd.programs import FOLDS, REALS, Output, Step
 from tailrace.simd.vectors import BOOL, LANES, ZERO, Dtype, Vector, real_of, scalar_type
 
 NUMBER, SCATTERED = -2, -1
@@ -210,15 +210,7 @@ class _Loops(Elementary):
         return self.constant(dtype := np.dtype(output.dtype), neutral(output.kind, dtype))
 
     def _value(self, output: Output, values: dict[int, Vector]) -> Vector:
-        dtype, kinds = np.dtype(output.dtype), {slot: value.dtype.kind for slot, value in values.items()}
-        if not (slots := weighted_term(output, self._nest.steps, self._operands, kinds)):
-            return self.convert(values[output.slots[0]], dtype)
-        # NumPy gives a real weight an imaginary 0. In a sum that only turns an infinity's other part into
-        # NaN, which is done here once for all weights.
-        real, (value, weight) = real_of(dtype), (values[slot] for slot in slots)
-        parts, (scale,) = self.convert(value, dtype).parts, self.convert(weight, real).parts
-        terms = [self._real("fma", real, parts[1 - n], ZERO, parts[n]) for n in (0, 1)]
-        return Vector(dtype, tuple([self._real("multiply", real, term, scale) for term in terms]))
+        return self.term(output, values, self._nest.steps, self._operands)
 
     def _fold(self, output: Output, new: Vector, old: Vector) -> Vector:
         return self.apply(FOLDS[output.kind], old.dtype, new, old)

@@ -27,6 +27,12 @@
 #include "fourier.h"
 #include "eigen.h"
 
+/* One of the interpreter's loops. */
+typedef struct {
+    const char *function, *dtype;
+    void (*loop)(void);
+} Named;
+
 typedef struct {
     void (*survey32)(Survey *, const char *, Py_ssize_t, const Streaming *);
     void (*survey64)(Survey *, const char *, Py_ssize_t, const Streaming *);
@@ -43,11 +49,12 @@ typedef struct {
     int (*leading)(double *, int, int, double *, double *);
     Pack *to_codes32, *to_codes64;
     Unpack *from_codes32, *from_codes64;
+    const Named *const *instructions; /* A list for each type. All of these lists end with NULL. */
 } Loops;
 
 #include "outlines.h"
-#include "sums.h"
 #include "gather.h"
+#include "interpreter.h"
 #include "compress.h"
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
@@ -97,6 +104,7 @@ static const struct {
 } kinds[] = {
     {"walk", {begin_walk, add_to_walk, finish_walk}, walk_state_bytes},
     {"boxes", {begin_boxes, add_to_boxes, finish_boxes}, boxes_state_bytes},
+    {"interpreted", {begin_interpreted, add_to_interpreted, finish_interpreted}, interpreted_state_bytes},
     {"variance", {begin_variance, add_to_variance, finish_variance}, variance_state_bytes},
     {"histogram", {begin_histogram, add_to_histogram, finish_histogram}, histogram_state_bytes},
     {"scatter", {begin_scatter, add_to_scatter, finish_scatter}, scatter_state_bytes},
@@ -153,6 +161,63 @@ static PyObject *run(PyObject *module, PyObject *args) {
     return result;
 }
 
+/* Notes where a kernel's arrays begin, and returns the kernel. Returns NULL with an error set if they do not fit it. */
+static const Kernel *read_call(PyObject *call, char **firsts) {
+    PyObject *arrays;
+    unsigned long long address;
+    if (!PyArg_Parse(call, "(KO!)", &address, &PyTuple_Type, &arrays))
+        return NULL;
+    const Kernel *kernel = (const Kernel *)(uintptr_t)address;
+    if (PyTuple_Size(arrays) != kernel->arrays)
+        return PyErr_Format(PyExc_ValueError, "this kernel takes %d arrays", (int)kernel->arrays), NULL;
+    for (Py_ssize_t n = 0; n < kernel->arrays; n++) {
+        Py_buffer view;
+        if (PyObject_GetBuffer(PyTuple_GetItem(arrays, n), &view, PyBUF_STRIDED_RO))
+            return NULL;
+        firsts[n] = view.buf;
+        PyBuffer_Release(&view); /* The tuples keep the array alive. */
+    }
+    return kernel;
+}
+
+static PyObject *run_all(PyObject *module, PyObject *args) {
+    PyObject *calls;
+    if (!PyArg_ParseTuple(args, "O!", &PyTuple_Type, &calls))
+        return NULL;
+    Py_ssize_t count = PyTuple_Size(calls), known = 0;
+    struct {
+        const Kernel *kernel;
+        char *firsts[WALK_ARRAYS];
+    } *runs = PyMem_Malloc(count * sizeof *runs);
+    int64_t state_bytes = 1;
+    for (; runs && known < count && (runs[known].kernel = read_call(PyTuple_GetItem(calls, known), runs[known].firsts)); known++)
+        state_bytes = Py_MAX(state_bytes, runs[known].kernel->state_bytes);
+    void *state = runs && known == count ? malloc(state_bytes) : NULL;
+    if (state) {
+        Py_BEGIN_ALLOW_THREADS
+        for (Py_ssize_t n = 0; n < count; n++) {
+            runs[n].kernel->begin(runs[n].kernel, state, runs[n].firsts);
+            runs[n].kernel->finish(runs[n].kernel, state);
+        }
+        Py_END_ALLOW_THREADS
+    } else if (!PyErr_Occurred())
+        PyErr_NoMemory();
+    free(state);
+    PyMem_Free(runs);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *instruction(PyObject *module, PyObject *args) {
+    const char *function, *dtype;
+    if (!PyArg_ParseTuple(args, "ss", &function, &dtype))
+        return NULL;
+    for (const Named *const *list = loops->instructions; *list; list++)
+        for (const Named *named = *list; named->function; named++)
+            if (!strcmp(named->function, function) && !strcmp(named->dtype, dtype))
+                return PyLong_FromVoidPtr((void *)named->loop);
+    return PyLong_FromLong(0);
+}
+
 /* Reads how a part is narrowed, packed or surveyed. Returns whether there are loops for that. */
 static int read_reduction(PyObject *reduction, Move *move) {
     const char *levels;
@@ -181,30 +246,30 @@ static int read_reduction(PyObject *reduction, Move *move) {
 }
 
 static PyObject *gather(PyObject *module, PyObject *args) {
-    PyObject *parts, *array, *reduction, *kernels = NULL;
-    Py_buffer piece;
+    PyObject *parts, *array, *reduction;
+    Py_buffer piece, aside = {0};
     int holds_gil;
     Shifts shifts = {0};
-    if (!PyArg_ParseTuple(args, "w*O!p|O!y#", &piece, &PyList_Type, &parts, &holds_gil, &PyList_Type, &kernels,
-                          &shifts.bytes, &shifts.size_bytes))
+    if (!PyArg_ParseTuple(args, "w*O!p|y#w*", &piece, &PyList_Type, &parts, &holds_gil, &shifts.bytes, &shifts.size_bytes,
+                          &aside))
         return NULL;
-    Py_ssize_t count = PyList_Size(parts), held = 0, sum_count = kernels ? PyList_Size(kernels) : 0;
+    Py_ssize_t count = PyList_Size(parts), held = 0;
     Move *moves = PyMem_Malloc(count * (sizeof(Move) + sizeof(Move *)));
-    Sum *sums = PyMem_Calloc(sum_count, sizeof(Sum));
-    if (!moves || !sums)
+    if (!moves)
         PyErr_NoMemory();
-    for (Py_ssize_t n = 0; n < sum_count && !PyErr_Occurred(); n++)
-        begin_sum(sums + n, PyList_GetItem(kernels, n), &piece, shifts);
     for (Move *move = moves; held < count && !PyErr_Occurred(); move++) {
+        int is_aside = 0;
         move->is_fortran = OWN_ORDER;
-        if (!PyArg_ParseTuple(PyList_GetItem(parts, held), "OnnO|p", &array, &move->gap, &move->offset, &reduction,
-                              &move->is_fortran) ||
+        if (!PyArg_ParseTuple(PyList_GetItem(parts, held), "OnnO|pp", &array, &move->gap, &move->offset, &reduction,
+                              &move->is_fortran, &is_aside) ||
             PyObject_GetBuffer(array, &move->source, PyBUF_STRIDES))
             break;
         held++;
+        const Py_buffer *room = is_aside ? &aside : &piece;
+        move->piece = room->buf;
         if (!read_reduction(reduction, move))
             PyErr_SetString(PyExc_ValueError, "only float32 or float64 values can be narrowed or surveyed");
-        else if (move->gap < 0 || move->gap > move->offset || move->offset > piece.len - part_bytes(move))
+        else if (move->gap < 0 || move->gap > move->offset || move->offset > room->len - part_bytes(move))
             PyErr_SetString(PyExc_ValueError, "the array does not fit in the piece");
         else
             find_array(&move->source.buf, shifts);
@@ -212,7 +277,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     PyObject *orders = PyErr_Occurred() ? NULL : PyList_New(count);
     if (orders) {
         PyThreadState *thread = holds_gil ? NULL : PyEval_SaveThread();
-        gather_moves(loops, piece.buf, moves, (Move **)(moves + count), count, (Sums){sums, sums + sum_count});
+        gather_moves(loops, moves, (Move **)(moves + count), count);
         if (thread)
             PyEval_RestoreThread(thread);
     }
@@ -223,11 +288,9 @@ static PyObject *gather(PyObject *module, PyObject *args) {
         PyMem_Free(moves[held].survey);
         PyMem_Free(moves[held].packing);
     }
-    while (sums && sum_count--)
-        PyMem_Free(sums[sum_count].state);
-    PyMem_Free(sums);
     PyMem_Free(moves);
     PyBuffer_Release(&piece);
+    PyBuffer_Release(&aside);
     return orders;
 }
 
@@ -471,6 +534,8 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     {"complete", complete, METH_VARARGS, NULL},
     {"run", run, METH_VARARGS, NULL},
+    {"run_all", run_all, METH_VARARGS, NULL},
+    {"instruction", instruction, METH_VARARGS, NULL},
     {"gather", gather, METH_VARARGS, NULL},
     {"unpack", unpack, METH_VARARGS, NULL},
     {"compress", compress, METH_VARARGS, NULL},

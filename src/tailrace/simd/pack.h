@@ -17,14 +17,22 @@ TARGET static double TYPED(to_codes)(int16_t *codes, const char *group, Py_ssize
         for (Py_ssize_t i = 0; i < size; i++) codes[i] = (int32_t)(values[i] * factor + (REAL)(bits[i] < 0 ? -0.5 : 0.5));
         return largest.value;
     }
-    /* The group has a NaN or an infinity, or values so tiny that the factor overflows. */
-    largest.value = 0;
+    /* The group has a NaN or an infinity, or values so tiny that the factor overflows. These loops are vectors
+     * too, since no value may make put slow. */
+    union { KEY bits[GROUP_VALUES]; REAL values[GROUP_VALUES]; } finite;
+    for (Py_ssize_t i = 0; i < size; i++) finite.bits[i] = (bits[i] & KEY_MAX) < infinity.bits ? bits[i] : 0;
+    most = 0;
+    for (Py_ssize_t i = 0; i < size; i++) most = Py_MAX(most, finite.bits[i] & KEY_MAX);
+    largest.bits = most;
+    const REAL boost = isfinite(LARGEST_CODE / largest.value) ? 1 : 0x1p80;
+    factor = most ? LARGEST_CODE / (largest.value * boost) : 0;
     for (Py_ssize_t i = 0; i < size; i++)
-        if (isfinite(values[i])) largest.bits = Py_MAX(largest.bits, bits[i] & KEY_MAX);
-    for (Py_ssize_t i = 0; i < size; i++)
-        if (isnan(values[i])) codes[i] = NAN_CODE;
-        else if (isinf(values[i])) codes[i] = values[i] > 0 ? INFINITY_CODE : -INFINITY_CODE;
-        else codes[i] = values[i] ? lround(values[i] / largest.value * LARGEST_CODE) : 0;
+        codes[i] = (int32_t)(finite.values[i] * boost * factor + (REAL)(finite.bits[i] < 0 ? -0.5 : 0.5));
+    for (Py_ssize_t i = 0; i < size; i++) {
+        KEY magnitude = bits[i] & KEY_MAX, sign = bits[i] >> (8 * sizeof(KEY) - 1);
+        KEY is_nan = -(KEY)(magnitude > infinity.bits), is_infinite = -(KEY)(magnitude == infinity.bits);
+        codes[i] |= (NAN_CODE & is_nan) | (((INFINITY_CODE ^ sign) - sign) & is_infinite);
+    }
     return largest.value;
 }
 

@@ -40,8 +40,6 @@ OUTPUTS: dict[str, tuple[str, ...]] = {
 MOST_OPERANDS, MOST_STEPS, MOST_OUTPUTS = 66, 128, 40
 """They keep the time to compile a program short."""
 
-_SLOW = {"divide": 4, "sqrt": 6, "hypotenuse": 20, "exponential": 30, "logarithm": 40, "real_power": 80}
-_COMPLEX_COSTS = {"multiply": 4, "square": 4, "squared_size": 9, "absolute": 20, "divide": 12}
 _Key = TypeVar("_Key", bound=Hashable)
 
 
@@ -146,19 +144,3 @@ def weighted_term(
             return factors * is_weighted
         (slot,) = step.arguments
     return []
-
-
-def cost(program: KernelProgram, operand_kinds: Sequence[str]) -> int:
-    """Roughly how many additions an element costs, apart from reading it."""
-    total = sum(
-        _COMPLEX_COSTS.get(function, 2) if dtype in COMPLEXES else _SLOW.get(function, 1)
-        for function, dtype, _ in program.steps
-        if function not in ("astype", "real", "imag")
-    )
-    kinds = dict(enumerate([*operand_kinds, *[np.dtype(step.dtype).kind for step in program.steps]]))
-    for output in program.outputs:
-        per_part = {"variance": 6, "histogram": 30 * len(output.slots), "bincount": 30}.get(output.kind, 2)
-        total += per_part * (1 + (output.dtype in COMPLEXES))
-        if weighted_term(output, program.steps, program.operands, kinds):
-            total -= _COMPLEX_COSTS["multiply"] // 2
-    return total

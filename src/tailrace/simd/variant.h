@@ -34,6 +34,7 @@
 #include "bins.h"
 #include "fourier.h"
 #include "eigen.h"
+#include "instruction_types.h"
 
 TARGET static void VARIANT(to_single)(char *to, const char *stretch, Py_ssize_t size) {
     typedef double __attribute__((may_alias, aligned(1))) Unaligned;
@@ -48,6 +49,7 @@ static const Loops VARIANT(loops) = {
     VARIANT(fold32),    VARIANT(fold64),    VARIANT(place_on_axis), VARIANT(place_labels),
     VARIANT(transform), VARIANT(leading),
     VARIANT(to_codes32),    VARIANT(to_codes64),    VARIANT(from_codes32),  VARIANT(from_codes64),
+    VARIANT(instructions),
 };
 
 #undef VARIANT

@@ -3,16 +3,16 @@
 A vector has `LANES` elements on every processor. LLVM splits it into as many registers as that takes.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-from tailrace.simd.programs import COMPARISONS
+from tailrace.simd.programs import COMPARISONS, Output, Step, weighted_term
 
 LANES = 16
 BOOL = np.dtype(bool)
-ZERO = "zeroinitializer"
+ZERO, TRUE = "zeroinitializer", "splat (i1 true)"
 
 Dtype: TypeAlias = np.dtype[Any]
 
@@ -91,16 +91,22 @@ class Code:
             return self.apply("not_equal", given, value, self.constant(given, 0))
         if _GENERALITY[dtype.kind] < _GENERALITY[given.kind]:
             raise ValueError(f"a kernel cannot convert {given} to {dtype}")
-        grows = real_of(dtype).itemsize > real_of(given).itemsize
-        if given.kind in "fc":
-            how = "fpext" if grows else "fptrunc"
-        elif dtype.kind in "fc":
-            how = "sitofp" if given.kind == "i" else "uitofp"
-        else:
-            how = "sext" if given.kind == "i" and grows else "zext" if grows or given == BOOL else "trunc"
-        old, new = self.vector(given), self.vector(dtype)
-        parts = [part if old == new else self.let(f"{how} {old} {part} to {new}") for part in value.parts]
+        parts = [self._converted(part, given, dtype) for part in value.parts]
         return Vector(dtype, (*parts, ZERO)[: 1 + (dtype.kind == "c")])
+
+    def term(
+        self, output: Output, values: Mapping[int, Vector], steps: Sequence[Step], operands: int
+    ) -> Vector:
+        """What an output takes from a program's values."""
+        dtype, kinds = np.dtype(output.dtype), {slot: value.dtype.kind for slot, value in values.items()}
+        if not (slots := weighted_term(output, steps, operands, kinds)):
+            return self.convert(values[output.slots[0]], dtype)
+        # NumPy gives a real weight an imaginary 0. In a sum that only turns an infinity's other part into
+        # NaN, which is done here once for all weights.
+        real, (value, weight) = real_of(dtype), (values[slot] for slot in slots)
+        parts, (scale,) = self.convert(value, dtype).parts, self.convert(weight, real).parts
+        terms = [self._real("fma", real, parts[1 - n], ZERO, parts[n]) for n in (0, 1)]
+        return Vector(dtype, tuple([self._real("multiply", real, term, scale) for term in terms]))
 
     def apply(self, function: str, dtype: Dtype, *arguments: Vector) -> Vector:
         if function == "where":
@@ -117,10 +123,21 @@ class Code:
         name = (self._real if dtype.kind == "f" else self._integer)(function, dtype, *names)
         return Vector(BOOL if function in _RELATIONS or function.startswith("is") else dtype, (name,))
 
+    def _converted(self, part: str, given: Dtype, dtype: Dtype) -> str:
+        grows = real_of(dtype).itemsize > real_of(given).itemsize
+        if given.kind in "fc":
+            how = "fpext" if grows else "fptrunc"
+        elif dtype.kind in "fc":
+            how = "sitofp" if given.kind == "i" else "uitofp"
+        else:
+            how = "sext" if given.kind == "i" and grows else "zext" if grows or given == BOOL else "trunc"
+        old, new = self.vector(given), self.vector(dtype)
+        return part if old == new else self.let(f"{how} {old} {part} to {new}")
+
     def _select(self, condition: str, vector: str, yes: str, no: str) -> str:
         return self.let(f"select {self.vector(BOOL)} {condition}, {vector} {yes}, {vector} {no}")
 
-    def _integer(self, function: str, dtype: Dtype, a: str, b: str = "splat (i1 true)") -> str:
+    def _integer(self, function: str, dtype: Dtype, a: str, b: str = TRUE) -> str:
         vector, sign = self.vector(dtype), "s" if dtype.kind == "i" else "u"
         if function in _RELATIONS:
             relation = _RELATIONS[function]

@@ -221,8 +221,8 @@ static void begin_variance(const Kernel *kernel, void *state, char *const *array
     memcpy(own, arrays, operands * sizeof *own);
     own[operands] = layers + layer_bytes, own[operands + 1] = layers, own[operands + 2] = layers + 2 * layer_bytes;
     varying->spans = 0;
-    begin_walk(variance->rough, varying->walks, own);
-    begin_walk(variance->exact, varying->walks + variance->rough->state_bytes, own);
+    variance->rough->begin(variance->rough, varying->walks, own);
+    variance->exact->begin(variance->exact, varying->walks + variance->rough->state_bytes, own);
 }
 
 static void add_to_variance(const Kernel *kernel, void *state, int64_t end, const Fetch *fetch) {
@@ -232,14 +232,14 @@ static void add_to_variance(const Kernel *kernel, void *state, int64_t end, cons
         return;
     int64_t span = kernel->size / variance->spans, head = variance->rough->size / variance->spans;
     int64_t spans = (Py_MIN(end, kernel->size) + span - head) / span, numbers = variance->cells * variance->parts;
-    add_to_walk(variance->rough, varying->walks, spans * head, NULL);
+    variance->rough->add(variance->rough, varying->walks, spans * head, NULL);
     AnyDouble *means = (AnyDouble *)varying->layers + numbers;
     Modes modes = default_modes();
     for (int64_t each = numbers / variance->spans, n = varying->spans * each; n < spans * each; n++)
         means[n] /= variance->rough_count;
     restore_modes(modes);
     varying->spans = Py_MAX(spans, varying->spans);
-    add_to_walk(variance->exact, varying->walks + variance->rough->state_bytes, Py_MIN(end, spans * span), NULL);
+    variance->exact->add(variance->exact, varying->walks + variance->rough->state_bytes, Py_MIN(end, spans * span), NULL);
 }
 
 static int finish_variance(const Kernel *kernel, void *state) {
@@ -262,6 +262,6 @@ static int finish_variance(const Kernel *kernel, void *state) {
             squares[cell] = squares[cell] < excess ? 0 : squares[cell] - excess;
     }
     restore_modes(modes);
-    return finish_walk(variance->rough, varying->walks) |
-           finish_walk(variance->exact, varying->walks + variance->rough->state_bytes);
+    return variance->rough->finish(variance->rough, varying->walks) |
+           variance->exact->finish(variance->exact, varying->walks + variance->rough->state_bytes);
 }

@@ -91,7 +91,7 @@ def put_and_see_whether_in_c(bridge, *arguments, **options):
 
 
 def test_a_put_that_repeats_the_last_runs_in_c_wherever_its_arrays_lie(cluster, client):
-    """Elements, a summary and a sum, of sections that run backwards, and of a list of blocks."""
+    """Elements and a summary, of sections that run backwards, and of a list of blocks."""
     halves = [tailrace.Block((8, 6), (4 * half, 0), (4, 6), "complex64") for half in range(2)]
     declared = {"x": tailrace.Block((40, 50, 64), (0, 0, 0), (40, 50, 64), "float64"), "y": halves}
     random, fields, in_c = np.random.default_rng(0), [], []

@@ -124,10 +124,10 @@ def test_the_text_gives_each_contract_and_rates(tmp_path):
     code, output, _ = commands.run("plan", write_recipe(tmp_path, "lags"), *FIELD, "--period", 2)
     assert code == 0
     assert re.search(r"lags +change +phi +\[:200, :\] +every step +elements +2 +2.4 MB +20%", output)
-    assert re.search(r"lags +sum +phi +\[:, :\] +every step +elements and sums +4 +6.0 MB", output)
+    assert re.search(r"lags +sum +phi +\[:, :\] +every step +sums +4 +32 bytes", output)
     assert "lags, sum, phi: the ranks reduce it, since" in output
-    assert "lags, sum, phi: the workers reduce it, since 40% of those elements are needed anyway" in output
-    assert re.search(r"All ranks send up to +8.4 MB a step, or 4.2 MB/s", output)
+    assert "lags, change, phi: the workers make a reduction, since it needs an earlier step" in output
+    assert re.search(r"All ranks send up to +2.4 MB a step, or 1.2 MB/s", output)
     assert re.search(r"A worker needs +--memory-limit \d+MB", output)
 
 

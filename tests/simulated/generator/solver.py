@@ -69,7 +69,7 @@ class Ranks:
         receipt, reservation = machine.begin(put.is_checkpoint)
         if reservation:
             own = float(put.token) * PLACES[self.edges[rank] : self.edges[rank + 1]]
-            orders = reservation.cut.fill({"x": own, "y": own}, reservation.piece, True)
+            orders = reservation.fill({"x": own, "y": own}, True)
             if reservation.cut.particles:
                 limits = PutLimits(
                     rank, 0.2, None, machine.outbox, machine.held_bytes, lambda make, _: make()

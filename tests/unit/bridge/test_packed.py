@@ -67,6 +67,23 @@ def test_arrays_of_any_layout_come_back_within_the_bound(dtype):
         assert_within_bound(round_trip(array), array)
 
 
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("shape", [(3, 100, 1024), (2, 50_000, 20)])
+def test_a_transposed_view_is_packed_as_its_copy_is(dtype, shape):
+    """Such views pass through a band, in which rows may be too long for the usual number of them."""
+    view = noise(shape, dtype).transpose(0, 2, 1)
+    assert_array_equal(round_trip(view), round_trip(view.copy()))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+def test_a_nan_changes_no_other_value(dtype):
+    x = noise((400, GROUP_VALUES), dtype)
+    x[:, 7] = 0
+    without = round_trip(x).copy()
+    x[:, 7] = without[:, 7] = np.nan
+    assert_array_equal(round_trip(x), without)
+
+
 @pytest.mark.parametrize("dtype", ["float32", "float64"])
 def test_extreme_values_survive(dtype):
     limits, x = np.finfo(dtype), noise((8, GROUP_VALUES), dtype).clip(-1, 1)

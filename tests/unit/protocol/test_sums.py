@@ -1,7 +1,6 @@
 """Ranks sum in place of workers where that is cheap, and no bit of a result shows who did."""
 
 import random
-import time
 from itertools import combinations
 from unittest import mock
 
@@ -11,8 +10,9 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.bridge.arrays.blocks import all_blocks, array_name
+from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.arrays.cutting import RankContract
-from tailrace.bridge.arrays.sums import Summing
+from tailrace.bridge.handoff import Handoff
 from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.compile.traffic import TileTraffic, readers_of
 from tailrace.protocol.arrays.assembly import assemble
@@ -22,7 +22,6 @@ from tailrace.protocol.wire import documents, pushdown, sum_costs, tasks
 from tailrace.protocol.wire.tiles import Clause
 from tailrace.scheduler.jobs.validation import open_job
 from tailrace.scheduler.placement.demand import Claim, Demand
-from tailrace.simd import compiler
 from tests.unit.harness import STATIC_STEP, _Run
 from tests.unit.protocol.test_pushdown import LAYOUTS, as_a_solver_sets_it, bits
 
@@ -58,7 +57,7 @@ class Plasma:
         self.layouts = assemble(self.declared)
         self.arrays = {name: source(NO_LEG, layout) for name, layout in self.layouts.items()}
 
-    def contract(self, specs, rank=0, summing=None):
+    def contract(self, specs, rank=0, statics=dict):
         clauses = [
             Clause(
                 n,
@@ -73,7 +72,7 @@ class Plasma:
             for n, spec in enumerate(specs)
             if rank in spec.reads
         ]
-        return RankContract(clauses, self.declared[rank], summing)
+        return RankContract(clauses, self.declared[rank], statics)
 
     def draw(self, rng):
         draws, step = np.random.default_rng(rng.randrange(1 << 32)), {}
@@ -92,11 +91,10 @@ class Plasma:
         }
 
     def results(self, specs, steps, layouts):
-        """The first step has the kernels for any strides, where the arrays have ghost cells."""
         runs = [_Run(spec, [0, 1, 1, 0, 0], list(range(len(steps))), None) for spec in specs]
         for rank in range(len(self.declared)):
             first = self.blocks(rank, steps[0], layouts)
-            contract = self.contract(specs, rank, summing := Summing(first.copy))
+            contract = self.contract(specs, rank, first.copy)
             for cut in contract.static.values():
                 ((copy, payload),) = cut.copy(first, memoryview(bytearray(cut.size_bytes)), STATIC_STEP, rank)
                 for run in runs:
@@ -104,10 +102,9 @@ class Plasma:
             for number, step in enumerate(steps):
                 cut, own = contract.largest, self.blocks(rank, step, layouts)
                 piece = memoryview(bytearray(b"\xff" * cut.size_bytes))
-                no_compiler = mock.patch.object(compiler, "_compile", side_effect=AssertionError)
+                no_compiler = mock.patch("tailrace.simd.binding.compiled", side_effect=AssertionError)
                 with no_compiler, as_a_solver_sets_it():
                     tiles = cut.copy(own, piece, number, rank)
-                summing.compile_missing()
                 for copy, payload in tiles:
                     for pipeline, count in zip(copy.key.readers, copy.counts, strict=True):
                         arrived = tasks.Arrived(number, rank, copy.parts, copy.tile, count)
@@ -221,27 +218,28 @@ def test_three_moments_are_one_loop_and_a_hundredth_of_the_bytes():
     cut, contract = large.contract(job.analyses).largest, Contract(job, large.layouts)
     assert len(cut._kernels) == 1 and cut.size_bytes == cut.bulk_bytes == 3 * 32 * 96 * 8
     assert (contract.arrays["f"].sent, contract.nbytes) == ("sums", 2 * cut.nbytes)
-    assert "f: the ranks reduce it, since the 3 reductions of all jobs should cost put" in str(contract)
+    assert "f: the ranks reduce it, since the 3 reductions should cost" in str(contract)
 
 
-def test_sums_that_together_cost_more_than_the_copy_are_all_left_to_the_workers(large):
+def test_sums_that_together_cost_more_than_sending_are_all_left_to_the_workers(large):
     sent, why = outcome(large, moments(large.arrays["f"], 12))
-    assert sent == 12 * [{"elements"}] and "the 12 reductions of all jobs and any summaries would" in why
+    assert sent == 12 * [{"elements"}] and "the 12 reductions would cost a rank" in why
 
 
-@pytest.mark.parametrize(
-    ("dtype", "most"), {"float32": 1, "complex64": 1, "float64": 3, "complex128": 3}.items()
-)
-def test_ranks_make_only_as_many_moments_as_keep_up_with_a_copy_in_fortran_order(dtype, most):
-    plasma = Plasma(dtype, (32, 96, 32, 16), (0, 32), (0, 32), ranks=1)
-    for count, form in (most, "sums"), (most + 1, "elements"):
-        job = compile_job("", moments(plasma.arrays["f"], count), None)
-        assert Contract(job, plasma.layouts).arrays["f"].sent == form
+def test_a_weighted_energy_a_density_and_a_peak_of_complex_values_send_under_two_percent():
+    plasma = Plasma("complex128", (32, 128, 32, 16), (0, 32), (0, 32), ranks=1)
+    f = plasma.arrays["f"]
+    analyses = {
+        "energy": (abs(f) ** 2 * LARGE_WEIGHTS).sum(axis=VELOCITY),
+        "density": (f * LARGE_WEIGHTS).sum(axis=VELOCITY),
+        "peak": abs(f).max(axis=(1, 2, 3, 4)),
+    }
+    assert Contract(compile_job("", analyses, None), plasma.layouts).nbytes < 0.02 * 32 * 128 * 32 * 16 * 16
 
 
-def test_a_summary_of_the_whole_block_leaves_no_time_for_sums(large):
-    sent, why = outcome(large, moments(f := large.arrays["f"], 1) | {"alert": tailrace.alert(f)})
-    assert sent == [{"elements"}, {"summary"}] and "would cost put" in why
+def test_a_summary_of_the_whole_block_does_not_displace_sums(large):
+    sent, _ = outcome(large, moments(f := large.arrays["f"], 1) | {"alert": tailrace.alert(f)})
+    assert sent == [{"sum"}, {"summary"}]
 
 
 def test_elements_that_are_sent_anyway_replace_no_copy(large):
@@ -257,16 +255,15 @@ def test_elements_that_are_sent_anyway_replace_no_copy(large):
     ("reduction", "reason"),
     [
         (lambda f: np.sin(f).sum(axis=VELOCITY), "more than one loop"),
-        (lambda f: np.exp(f).sum(axis=VELOCITY), "% of the copy"),
+        (lambda f: np.exp(f).sum(axis=VELOCITY), "no loop for exponential"),
         (lambda f: f.map(lambda x: 2 * x, elementwise=True).sum(axis=VELOCITY), "more than one loop"),
         (lambda f: (f * f.lag(1)).sum(axis=VELOCITY), "an earlier step"),
         (lambda f: (f[..., 1:] - f[..., :-1]).sum(axis=VELOCITY), "as a stencil does"),
         (lambda f: (f[:, :32] * f[:, 32:]).sum(axis=VELOCITY), "on the same rank"),
         (lambda f: (f * f.max(axis=(1, 2, 3, 4), keepdims=True)).sum(axis=VELOCITY), "the workers compute"),
         (lambda f: f[..., :2].sum(axis=4), "not much smaller"),
-        (lambda f: np.sqrt(np.sqrt(np.sqrt(f))).sum(axis=VELOCITY), "% of the copy"),
-        (lambda f: f[..., ::-1].sum(axis=VELOCITY), "% of the copy"),
-        (lambda f: f[..., :8].sum(axis=4), "% of the copy"),
+        (lambda f: sum(np.sqrt(f + n) for n in range(9)).sum(axis=VELOCITY), "% of sending"),
+        (lambda f: f[..., :8].sum(axis=4), "% of sending"),
         (lambda f: (f * np.ones(f.shape[1:])).sum(axis=VELOCITY), "its constants take over"),
         (lambda f: np.histogram(f, 9, (0, 1))[0], "a histogram"),
     ],
@@ -290,15 +287,15 @@ def test_the_plan_counts_what_ranks_send_and_fewer_pipelines_never_send_elements
     rng = random.Random(seed)
     job = compile_job("", {str(n): some_company(rng, large.arrays) for n in range(5)}, None)
     readers = readers_of(job.analyses)
-    with mock.patch.object(Summing, "kernels", lambda *_, **__: []):
-        cut = large.contract(job.analyses).largest
+    cut = large.contract(job.analyses).largest
     run = documents.Run(NO_LEG, large.layouts, [""] * 2, [None] * 2, 0.2)
-    assert Demand(run, [Claim(*reader) for reader in readers]).whole[0] == cut.bulk_bytes
+    demand = Demand(run, [Claim(*reader) for reader in readers])
+    assert (demand.whole[0], demand.summed[0]) == (cut.bulk_bytes, cut.summands.nbytes)
     assert TileTraffic(readers, large.layouts).bytes_by_rank()[0] == cut.nbytes
     for count in range(2, 6):
         for some in combinations(readers, count):
-            fewer = pushdown.verdicts_on_sums(some[1:], large.layouts, 0)
-            more = pushdown.verdicts_on_sums(some, large.layouts, 0)
+            fewer = pushdown.verdicts_on_sums(some[1:], large.layouts, 0).get(0, {})
+            more = pushdown.verdicts_on_sums(some, large.layouts, 0).get(0, {})
             assert all(verdict.is_made or not more[read].is_made for read, verdict in fewer.items())
 
 
@@ -312,16 +309,75 @@ def test_the_plan_scales_a_sum_by_the_axes_that_it_keeps():
         np.testing.assert_array_equal(traffic.bytes_by_rank(), np.multiply(cells, 8))
 
 
-def test_a_sum_of_lent_arrays_waits_only_if_all_of_them_are_lent(large):
+def test_put_only_copies_and_the_sums_come_from_that_copy(large):
+    """The arrays come in two calls, as when one of them is lent."""
     job = compile_job("", {"x": (large.arrays["f"] * large.arrays["g"]).sum(axis=VELOCITY)}, None)
     cut = large.contract(job.analyses).largest
     f, g = ({key: np.ones(BLOCK)} for key in sorted(cut.deferrable))
     assert cut.arrays == {"f", "g"}
-    for now, later, is_made_at_once in (f, g, True), ({}, f | g, False):
-        piece = np.zeros(cut.size_bytes // 8)
-        assert bool(cut.fill(now, piece.data, True, later)) == is_made_at_once
-        assert bool(cut.fill(later, piece.data, False)) != is_made_at_once
-        np.testing.assert_array_equal(piece, 32 * 16)
+    piece, aside = np.zeros(cut.size_bytes // 8), np.empty(cut.aside_bytes, "uint8").data
+    orders = cut.fill(f, piece.data, True, aside) | cut.fill(g, piece.data, False, aside)
+    assert not piece.any()
+    for array in (*f.values(), *g.values()):
+        array.fill(7)
+    cut.add_sums(orders, piece.data.cast("B"), aside)
+    np.testing.assert_array_equal(piece, 32 * 16)
+
+
+def sums_beside_elements(plasma, priority, region=np.s_[:]):
+    """The contract of a sum, and of a pipeline of this priority that reads elements. It checks the tiles."""
+    f = plasma.arrays["f"]
+    specs = compile_job("", {"sum": f.sum(axis=VELOCITY), "elements": f[region] + 0}, None).analyses
+    summing, other = plasma.contract(specs).clauses
+    contract = RankContract([summing, replace(other, priority=priority)], plasma.declared[0])
+    values = np.asfortranarray(np.random.default_rng(0).integers(9, size=BLOCK), float)
+    for cut in contract.largest, contract.cut_for({0}):
+        tiles = cut.copy({("f", 0): values}, memoryview(bytearray(cut.size_bytes)), 0, 0)
+        for copy, payload in tiles:
+            (part,) = copy.parts
+            right = values.sum(axis=(2, 3)) if part.summary else values[*(slice(*span) for span in part.box)]
+            np.testing.assert_array_equal(np.ndarray(right.shape, float, payload, order=part.order), right)
+    return contract
+
+
+def test_a_lower_job_leaves_a_higher_ones_sums_alone_and_the_elements_are_copied_once(large):
+    contract = sums_beside_elements(large, -1)
+    assert forms(contract.largest) == [{"sum"}, {"elements"}] and not contract.largest.aside_bytes
+    assert contract.cut_for({0}).aside_bytes == 8 * np.prod(BLOCK)
+
+
+@pytest.mark.parametrize("priority", [-1, 0])
+def test_put_copies_no_element_twice_for_a_job_that_reads_a_part(large, priority):
+    cut = sums_beside_elements(large, priority, np.s_[:, :, 1:9:2]).largest
+    parts, _ = cut.work({("f", 0): np.ones(BLOCK)})
+    assert forms(cut) == [{"sum"}, {"elements"}] and [part[0].shape for part in parts] == [BLOCK]
+
+
+def test_sums_that_only_some_steps_make_take_the_room_of_their_elements(large):
+    contract = sums_beside_elements(large, 0)
+    alone = contract.cut_for({0})
+    assert forms(contract.largest) == 2 * [{"elements"}] and forms(alone) == [{"sum"}]
+    assert not (alone.aside_bytes or contract.largest.summands.nbytes)
+
+
+def test_the_copies_for_sums_count_against_buffer_bytes(large):
+    clauses = large.contract(compile_job("", moments(large.arrays["f"], 1), None).analyses).clauses
+    step_bytes = 8 * np.prod(BLOCK)
+    buffers = Buffers(large.declared[0], int(3.5 * step_bytes), handoff := Handoff(0))
+    buffers.clauses = clauses
+
+    def reserve(step):
+        while buffers.renew(0, Promise(0)) is None or not buffers.reserve(step, frozenset({0})):
+            task, buffers.deferred_task = buffers.deferred_task, None
+            if task is None:
+                return False
+            task()
+        return True
+
+    assert [*map(reserve, range(4))] == [True, True, True, False]
+    assert 3 * step_bytes < buffers.current_bytes < 3.5 * step_bytes
+    buffers.release(0)
+    assert reserve(3) and handoff.position == 0
 
 
 def test_a_sum_reaches_a_task_that_has_moved_to_the_coordinator():
@@ -359,23 +415,3 @@ def test_no_other_job_changes_a_sum_of_a_slice_of_an_array_in_neither_order():
     steps = [plasma.draw(random.Random(0))]
     (alone,), (in_company,) = (plasma.results(some, steps, layouts)[0] for some in (specs[:1], specs))
     assert bits(alone.value) == bits(in_company.value)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 7411, which depends on the caches")
-def test_a_sum_of_a_transposed_view_costs_a_put_no_more_than_its_copy():
-    """It compares the thread's own times, at best, since cache misses cannot be counted here."""
-    plasma = Plasma("float32", (2, 2, 2048, 2048), rows=(0, 2), columns=(0, 2048), ranks=1)
-    f, step = plasma.arrays["f"], {name: np.ones(shape, "float32") for name, shape in plasma.shapes.items()}
-    step["f"] = step["f"].transpose(0, 1, 3, 2)
-    blocks, costs = plasma.blocks(0, step, dict.fromkeys(step, np.asarray)), []
-    for analysis in f.sum(axis=(1, 2, 3, 4)), f:
-        specs = compile_job("", {"only": analysis}, None).analyses
-        cut = plasma.contract(specs, summing=(summing := Summing())).largest
-        piece, seconds = np.ones(cut.size_bytes, "uint8").data, []
-        for number in range(5):
-            began = time.thread_time()
-            cut.copy(blocks, piece, number, 0)
-            seconds.append(time.thread_time() - began)
-            summing.compile_missing()
-        costs.append(min(seconds))
-    assert costs[0] < 1.5 * costs[1]

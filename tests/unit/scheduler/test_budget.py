@@ -246,7 +246,7 @@ def test_a_ranks_slots_are_the_pieces_that_its_buffers_hold():
         ({"analyses": [reading(scratch_bytes={COORDINATOR: 300 * MB})]}, "executors would need 306.3 MB"),
         ({"analyses": [reading()] * 100}, "100 executors would need"),
         ({"analyses": [reading(40, depth=2000)]}, "lags by 2000 steps"),
-        ({"buffer_bytes": MB}, "would send 2.0 MB a step, and its buffer_bytes is 1000000"),
+        ({"buffer_bytes": MB}, "would copy 2.0 MB a step, and its buffer_bytes is 1000000"),
         ({"analyses": [reading(300 * MB)], "limits": [10**12]}, "put_timeout of 0.2 s. Make that 0.3 s"),
     ],
 )

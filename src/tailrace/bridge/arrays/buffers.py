@@ -11,8 +11,8 @@ from math import ceil
 
 import numpy as np
 
-from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders, RankContract
-from tailrace.bridge.arrays.sums import Summing
+from tailrace.bridge.arrays.cutting import NOTHING_ASIDE, Arrays, Cut, Orders, RankContract
+from tailrace.bridge.arrays.sums import GetStatics
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import OutboxEntry
 from tailrace.bridge.particles.cutting import Copied
@@ -23,7 +23,7 @@ from tailrace.net.system import pages
 from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
-from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots, programs_of
+from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause
 
@@ -57,6 +57,8 @@ class Reservation:
     entry: OutboxEntry
     """The step's entry in the outbox. It is made ahead, since making it would take a tenth of a small put."""
     particle_memory: ParticleMemory
+    aside: memoryview = field(default_factory=lambda: NOTHING_ASIDE)
+    """The room for the elements that its sums are made from. It returns to its pool with the reservation."""
     particles: Copied | None = None
     """They have a buffer of their own, which is taken only when `put` knows their size."""
 
@@ -72,6 +74,10 @@ class Reservation:
         piece = pool.take(pool.size_bytes) if pool.size_bytes < LATE_BYTES else None
         self.claims.append(piece if piece and len(piece) >= size_bytes else memoryview(bytearray(size_bytes)))
 
+    def fill(self, arrays: Arrays, hold_gil: bool) -> Orders:
+        """As in `Cut`."""
+        return self.cut.fill(arrays, self.piece, hold_gil, self.aside)
+
     def copy_particles(self, arrays: Arrays, limits: PutLimits) -> None:
         receipt, cut = self.entry.receipt, self.cut.particles
         assert receipt and cut
@@ -82,7 +88,9 @@ class Reservation:
         receipt.distinct_bytes += copied.distinct_bytes
 
     def tiles(self, orders: Orders, step: int, rank: int) -> list[tuple[TileCopy, memoryview]]:
-        """All the tiles of a step that has been copied, the most urgent first."""
+        """All the tiles of a step that has been copied, the most urgent first. It makes the sums."""
+        if self.cut.has_sums:
+            orders = orders | self.cut.add_sums(orders, self.piece, self.aside)
         tiles = self.cut.tiles(orders, self.piece, step, rank)
         if self.cut.particles and self.particles:
             tiles += self.cut.particles.tiles(self.particles, step, rank)
@@ -111,15 +119,17 @@ class Buffers:
         blocks: Declaration,
         budget_bytes: int | None,
         handoff: Handoff[Reservation],
-        summing: Summing | None = None,
+        statics: GetStatics = dict,
     ) -> None:
-        self._summing = summing or Summing()
+        self._statics = statics
         self.clauses: list[Clause] = []
         """The latest clauses that the rank has received. A deferred task works `contract` out from them."""
         self.contract = RankContract(self.clauses, blocks)
         self.revision = NO_REVISION
         """The latest revision of the placement whose clauses `contract` has."""
         self.pool = BufferPool(0, pages.touched)
+        self.asides = BufferPool(0, pages.touched)
+        """The rooms for the elements of sums. Each slot counts one, but a step frees it once it is summed."""
         self.parts: BufferPool | None = None
         """The parts of the slot that is split among smaller steps, if one is."""
         self.particles = ParticleMemory(budget_bytes, self.pool)
@@ -146,6 +156,7 @@ class Buffers:
     def slots(self) -> int:
         """How many pieces with elements the rank may hold. Summaries alone have room of their own."""
         field_bytes, particles, least = self.contract.largest.bulk_bytes, self.particles, 1
+        field_bytes += self.contract.largest.summands.nbytes
         if (budget_bytes := self._budget_bytes) is not None:  # Any one of those steps may be a burst.
             if particles.higher_bytes:  # `put` leaves out the lower priority's particles that lack room.
                 least = min(LEAST_SLOTS, buffer_slots(field_bytes + particles.higher_bytes, budget_bytes))
@@ -153,13 +164,8 @@ class Buffers:
         return max(1, least, buffer_slots(field_bytes + particles.pool.size_bytes, budget_bytes))
 
     @property
-    def is_compiling(self) -> bool:
-        """Whether some sum is about to get a quicker loop."""
-        return bool(self._summing.uncompiled)
-
-    @property
     def current_bytes(self) -> int:
-        return self.pool.current_bytes + self.particles.pool.current_bytes
+        return self.pool.current_bytes + self.asides.current_bytes + self.particles.pool.current_bytes
 
     def reserve(
         self,
@@ -186,6 +192,8 @@ class Buffers:
         is_small = may_be_small and not cut.particles and cut.size_bytes <= SMALL_SHARE * self.pool.size_bytes
         if (takes_slot := cut.takes_slot and not (is_small or takes_part)) and not has_slot:
             return False
+        if (aside := self._aside_for(cut, readers, held)) is None:
+            return False
         if takes_part and self.parts:
             claims = [self.parts.take(self.parts.size_bytes)]
         elif is_small or not cut.bulk_bytes:
@@ -209,7 +217,7 @@ class Buffers:
         entry = OutboxEntry(
             receipt, takes_slot=takes_slot, takes_part=takes_part, buffer_bytes=cut.bulk_bytes
         )
-        reservation = Reservation(cut, claims, self.pool, readers, entry, self.particles)
+        reservation = Reservation(cut, claims, self.pool, readers, entry, self.particles, aside)
         if is_in_time := self._handoff.place(step, reservation):
             self.reserved[step] = reservation
         return is_in_time
@@ -266,10 +274,13 @@ class Buffers:
         needed_bytes = largest.size_bytes if largest.bulk_bytes else 0
         most_bytes = (1 + SLACK_SHARE) * needed_bytes
         if self._budget_bytes is not None:
-            most_bytes = min(most_bytes, max(needed_bytes, self._budget_bytes // self.slots))
+            share_bytes = self._budget_bytes // self.slots - largest.summands.most_bytes
+            most_bytes = min(most_bytes, max(needed_bytes, share_bytes))
         if not needed_bytes <= self.pool.size_bytes <= most_bytes:
             spare_bytes = min(SPARE_SHARE * needed_bytes, MOST_SPARE_BYTES)
             self.pool.resize(int(min(needed_bytes + spare_bytes, most_bytes)))
+        if self.asides.size_bytes != largest.summands.most_bytes:
+            self.asides.resize(largest.summands.most_bytes)
 
     def renew(self, position: int, promise: Promise) -> int | None:
         """Brings the reservations up to the latest clauses, so that nothing is cut for a job that has gone.
@@ -304,8 +315,23 @@ class Buffers:
             self.deferred_task = self.deferred_task or self._grow
         elif self.particles.needs_buffer(self.slots):
             self.deferred_task = self.deferred_task or self.particles.add_buffer
-        elif self._summing.uncompiled and not self.deferred_task:
-            self.deferred_task, self.is_task_long = self._summing.compile_missing, True
+        while self.asides.idle and len(self.asides) > self.slots:
+            self.asides.idle.popleft()
+
+    def _aside_for(self, cut: Cut, readers: frozenset[int], held: Reservation | None) -> memoryview | None:
+        """Returns None if the step has to wait for room. One that is only cut anew never waits for a slot."""
+        if not cut.aside_bytes:
+            return NOTHING_ASIDE
+        if held and len(held.aside) >= cut.aside_bytes:
+            return held.aside
+        if self.asides.idle:
+            return self.asides.take(self.asides.size_bytes)
+        if len(self.asides) < self.slots or (held and (held.aside or held.readers == readers)):
+            self.deferred_task = self.deferred_task or self._add_aside
+        return None
+
+    def _add_aside(self) -> None:
+        self.asides.add(pages.touched(self.asides.size_bytes))
 
     def _is_understocked(self) -> bool:
         return self.pool.size_bytes > 0 and self._stocked < self._least_stock
@@ -336,9 +362,8 @@ class Buffers:
     def _defer_layout(self, task: Callable[[], object], clauses: list[Clause]) -> None:
         if self.deferred_task is None:
             self.deferred_task = task
-            reads = [read for clause in clauses for read in clause.reads]
-            self.is_task_long = len(reads) > MANY_READS or bool(programs_of(reads))  # Sums are compiled.
+            self.is_task_long = sum(len(clause.reads) for clause in clauses) > MANY_READS
 
     def _work_out(self) -> None:
         """It changes nothing that is in use, so the rank can vote under the old contract meanwhile."""
-        self._next_contract = RankContract(self.clauses, self._blocks, self._summing)
+        self._next_contract = RankContract(self.clauses, self._blocks, self._statics)

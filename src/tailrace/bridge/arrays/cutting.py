@@ -1,19 +1,28 @@
 """Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from functools import partial
 from itertools import compress
 from math import prod
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
 
+from tailrace.bridge.arrays import sums
 from tailrace.bridge.arrays.blocks import Arrays as Arrays
-from tailrace.bridge.arrays.blocks import BlockKey, array_name, blocks_of, first_blocks, is_fortrans
+from tailrace.bridge.arrays.blocks import (
+    BlockKey,
+    all_blocks,
+    array_name,
+    blocks_of,
+    first_blocks,
+    is_fortrans,
+)
 from tailrace.bridge.arrays.devices import Wanted, WithDevices
-from tailrace.bridge.arrays.sums import PlacedSum, SumKernel, Summing
+from tailrace.bridge.arrays.summands import Place, Summands
+from tailrace.bridge.arrays.sums import Elements, GetStatics, PlacedSum, SumKernel
 from tailrace.bridge.particles.cutting import ParticleCut
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
@@ -27,7 +36,8 @@ from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
 Orders: TypeAlias = dict[int, bool]
-"""By a part's offset in the piece: whether it lies there in Fortran order."""
+"""By a part's offset in the piece, or the key of a `Place` aside: whether it lies there in Fortran order."""
+NOTHING_ASIDE = memoryview(bytearray())
 
 
 class _Move(NamedTuple):
@@ -43,6 +53,21 @@ class _Move(NamedTuple):
     offset: int
     """It starts at `offset` in the piece, and the padding before it at `gap`."""
     reduction: tuple[Any, ...] | None
+
+
+class _Copy(NamedTuple):
+    """What `put` does for one box, which goes into the piece or aside. The fields are as in `_Move`."""
+
+    block: BlockKey
+    selection: Any
+    gap: int
+    offset: int
+    reduction: tuple[Any, ...] | None
+    is_aside: bool
+    key: int
+    """Its key among the `Orders`."""
+    summary: SummarySpec | None
+    """The summary that a device may make in its place."""
 
 
 class _Extent(NamedTuple):
@@ -62,7 +87,7 @@ class Cut:
         declared: Declaration,
         lists: index_lists.Table,
         clauses: Sequence[Clause] = (),
-        compile_sums: Callable[[list[PlacedSum]], Sequence[SumKernel]] = lambda _: (),
+        make_kernels: Callable[[list[PlacedSum]], Sequence[SumKernel]] = lambda _: (),
     ) -> None:
         self.arrays = {read.array for tile in every_tile for read in tile.reads}
         numbered = {number: tile for number, tile in enumerate(every_tile) if not tile.has_particles}
@@ -81,8 +106,6 @@ class Cut:
         ending = [read for clause in clauses if clause.ends_pause for read in clause.reads]
         self.awaits_word = bool(ending) and all(read.is_tiny for read in ending)
         """Whether the primary will say when the elements should leave, and needs none of them for that."""
-        self.takes_views = not (self.particles or any(read.lists for read in reads))
-        """Whether `work` needs only the forms of the arrays, and none of their elements."""
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
         self.whole_blocks: dict[BlockKey, int] = {}
@@ -95,77 +118,105 @@ class Cut:
             moves = self._lay_out(tile.reads, start, declared, lists)
             own_counts = [counts[pipeline] for pipeline in tile.readers]
             self._extents[number] = _Extent(tile.readers, own_counts, start, self.size_bytes, moves)
-        self._copies = [
-            (move.block, move.selection, move.gap, move.offset, move.reduction)
-            for extent in self._extents.values()
-            for move in extent.moves
-            if not isinstance(move.in_c.summary, SumSpec)
-        ]
-        self._kernels = compile_sums(self._sums) if self._sums else ()
-        summed = {key for kernel in self._kernels for key in kernel.changing}
-        self.arrays.update(map(array_name, summed))
+        moves = [move for extent in self._extents.values() for move in extent.moves]
+        self._kernels = make_kernels(self._sums) if self._sums else ()
+        self.has_sums = bool(self._sums)
+        self.takes_views = not (self.particles or self._sums or any(read.lists for read in reads))
+        """Whether `work` is all that a step needs, and that needs only the forms of the arrays."""
+        self._copies: list[_Copy] = []
+        self._derived: list[tuple[_Move, Place, str]] = []
+        """The parts that are cut from a copy aside, which has this type. So `put` copies no element twice."""
+        self.summands = self._plan_copies(moves, all_blocks(declared) if self._sums else {})
+        self.aside_bytes = self.summands.size_bytes
+        """The room that it needs beside the piece."""
+        self._aside_at: int | None = None
+        self.arrays.update(array_name(key) for key, _ in self.summands.places)
         self.deferrable = {key for name in self.arrays for key in _deferrable(declared, name, divided)}
         """The blocks that `put` can put off if lent: a pipeline gets all of one, or none gets any."""
+
+    def keep_aside_in_piece(self) -> None:
+        """Has the copies for the sums follow the tiles, in the same buffer."""
+        self._aside_at = self.size_bytes + -self.size_bytes % ALIGN_BYTES
+        self.size_bytes, self.aside_bytes = self._aside_at + self.aside_bytes, 0
 
     def copy(
         self, arrays: Arrays, piece: memoryview, step: int, rank: int, *, hold_gil: bool = True
     ) -> list[tuple[TileCopy, memoryview]]:
         """Fills the piece, and returns its tiles."""
-        return self.tiles(self.fill(arrays, piece, hold_gil), piece, step, rank)
+        aside = memoryview(bytearray(self.aside_bytes))
+        orders = self.fill(arrays, piece, hold_gil, aside)
+        return self.tiles(orders | self.add_sums(orders, piece, aside), piece, step, rank)
 
-    def fill(self, arrays: Arrays, piece: memoryview, hold_gil: bool, later: Arrays | None = None) -> Orders:
+    def fill(
+        self, arrays: Arrays, piece: memoryview, hold_gil: bool, aside: memoryview = NOTHING_ASIDE
+    ) -> Orders:
         """Makes these arrays' parts of the piece in one pass, except any that was computed in place.
 
-        This is the one step from a caller's arrays to their elements, summaries and sums. Another call will
-        bring the `later` arrays, and make the sums that need no others.
+        This is the one step from a caller's arrays to their elements and summaries, and to the copies that
+        the sums are made from.
         """
-        parts, calls, offsets, orders = self.work(arrays, later)
-        if parts or calls:
-            orders.update(zip(offsets, _native.gather(piece, parts, hold_gil, calls), strict=True))
-        return orders
+        parts, keys = self.work(arrays)
+        aside = aside if self._aside_at is None else piece[self._aside_at :]
+        return (
+            dict(zip(keys, _native.gather(piece, parts, hold_gil, b"", aside), strict=True)) if parts else {}
+        )
 
-    def work(
-        self, arrays: Arrays, later: Arrays | None = None
-    ) -> tuple[list[Any], list[Any], list[int], Orders]:
-        """The parts and the kernels for `gather`, the parts' offsets, and the orders of the sums."""
+    def work(self, arrays: Arrays) -> tuple[list[Any], list[int]]:
+        """The parts for `gather`, and their keys among the orders."""
         parts: list[Any] = []
-        offsets: list[int] = []
-        copies = self._fetch(arrays, parts, offsets) if type(arrays) is WithDevices else self._copies
-        for key, selection, gap, offset, reduction in copies:
-            if key in arrays:
-                block = arrays[key]
+        keys: list[int] = []
+        copies = self._fetch(arrays, parts, keys) if type(arrays) is WithDevices else self._copies
+        for name, selection, gap, offset, reduction, is_aside, key, _ in copies:
+            if name in arrays:
+                block = arrays[name]
                 source = block if selection is None else block[selection]
-                parts.append((source, gap, offset, reduction, is_fortrans(block.shape, block.strides)))
-                offsets.append(offset)
-        orders: Orders = {}
-        calls: list[Any] = []
-        given = {**later, **arrays} if later else arrays
-        for kernel in self._kernels:
-            if given.keys() >= kernel.changing and not arrays.keys().isdisjoint(kernel.changing):
-                call, follows_fortran = kernel.call(given)
-                calls.append(call)
-                orders |= dict.fromkeys(kernel.offsets, follows_fortran)
-        return parts, calls, offsets, orders
+                parts.append(
+                    (source, gap, offset, reduction, is_fortrans(block.shape, block.strides), is_aside)
+                )
+                keys.append(key)
+        return parts, keys
 
-    def _fetch(self, arrays: WithDevices, parts: list[Any], offsets: list[int]) -> list[Any]:
+    def add_sums(self, orders: Orders, piece: memoryview, aside: memoryview) -> Orders:
+        """Completes the piece once all arrays have been copied, without the GIL. Returns the new orders."""
+        aside = aside if self._aside_at is None else piece[self._aside_at :]
+
+        def copied(block: BlockKey, box: boxes.Box) -> Elements:
+            place = self.summands.places[block, box]
+            return Elements(
+                (aside if place.is_aside else piece)[place.offset :], place.box, orders[place.key]
+            )
+
+        calls, made = [], self._derive(orders, piece, aside)
+        for kernel in self._kernels:
+            call, is_fortran = kernel.call(copied, piece)
+            calls.append(call)
+            made |= {placed.offset: is_fortran for placed in kernel.placed}
+        if calls:
+            _native.run_all(tuple(calls))
+        return made
+
+    def _derive(self, orders: Orders, piece: memoryview, aside: memoryview) -> Orders:
+        parts: list[Any] = []
+        for move, place, dtype in self._derived:
+            order: Literal["C", "F"] = "F" if orders[place.key] else "C"
+            whole = np.ndarray(boxes.shape(place.box), dtype, aside, place.offset, None, order)
+            selection: Any = (*boxes.locate(move.in_c.box, place.box), ...)
+            parts.append((whole[selection], move.gap, move.offset, move.reduction, order == "F"))
+        offsets = [move.offset for move, _, _ in self._derived]
+        return dict(zip(offsets, _native.gather(piece, parts, False), strict=True)) if parts else {}
+
+    def _fetch(self, arrays: WithDevices, parts: list[Any], keys: list[int]) -> list[_Copy]:
         """Adds the parts that come from devices, and returns the copies that are left to the host."""
-        moves = [move for extent in self._extents.values() for move in extent.moves]
-        moves = [move for move in moves if not isinstance(move.in_c.summary, SumSpec)]
-        wanted = [
-            Wanted(move.block, move.selection, spec if isinstance(spec, SummarySpec) else None)
-            for move in moves
-            for spec in [None if move.in_c.narrowed else move.in_c.summary]
-        ]
-        left, summed = [], {key for kernel in self._kernels for key in kernel.changing}
-        for move, copy, fetched in zip(moves, self._copies, arrays.fetch(wanted, summed), strict=True):
+        left, wanted = [], [Wanted(copy.block, copy.selection, copy.summary) for copy in self._copies]
+        for copy, fetched in zip(self._copies, arrays.fetch(wanted), strict=True):
             if fetched is None:
                 left.append(copy)
                 continue
             if isinstance(fetched, bytes):
-                parts.append((np.frombuffer(fetched, np.uint8), move.gap, move.offset, None, False))
+                parts.append((np.frombuffer(fetched, np.uint8), copy.gap, copy.offset, None, False))
             else:
-                parts.append((fetched, move.gap, move.offset, move.reduction, False))
-            offsets.append(move.offset)
+                parts.append((fetched, copy.gap, copy.offset, copy.reduction, False, copy.is_aside))
+            keys.append(copy.key)
         return left
 
     def tiles(
@@ -222,6 +273,36 @@ class Cut:
             self.size_bytes = offset + documents.sent_bytes(read, block.dtype)
         return moves
 
+    def _plan_copies(self, moves: list[_Move], blocks: Mapping[BlockKey, Block]) -> Summands:
+        """Decides what `put` copies into the piece, and what it copies aside."""
+        plain = (
+            Place(move.block, move.in_c.box, move.offset, False)
+            for move in (moves if self._sums else ())
+            if not (move.in_c.summary or move.in_c.narrowed or move.in_c.lists)
+        )
+        summands = Summands(
+            [own for kernel in self._kernels for own in kernel.changing.values()], plain, blocks
+        )
+        for move in moves:
+            part = move.in_c
+            if not (part.summary or part.lists) and (place := summands.aside_with(move.block, part.box)):
+                self._derived.append((move, place, blocks[move.block].dtype))
+            elif not isinstance(part.summary, SumSpec):
+                self._copies.append(_copy_of(move))
+        for place in summands.aside:
+            whole, at = blocks[place.block].box, place.offset
+            selection = None if place.box == whole else (*boxes.locate(place.box, whole), ...)
+            self._copies.append(_Copy(place.block, selection, at, at, None, True, place.key, None))
+        return summands
+
+
+def _copy_of(move: _Move) -> _Copy:
+    spec = None if move.in_c.narrowed else move.in_c.summary
+    summary = spec if isinstance(spec, SummarySpec) else None
+    return _Copy(
+        move.block, move.selection, move.gap, move.offset, move.reduction, False, move.offset, summary
+    )
+
 
 def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockKey, Block, Read]]:
     """The reads, grouped by array and by form. One that spans several blocks is divided among them."""
@@ -255,10 +336,10 @@ def _deferrable(declared: Declaration, name: str, divided: Sequence[Tile]) -> se
 class RankContract:
     """One rank's share of all the running jobs."""
 
-    def __init__(self, clauses: list[Clause], declared: Declaration, summing: Summing | None = None) -> None:
+    def __init__(self, clauses: list[Clause], declared: Declaration, statics: GetStatics = dict) -> None:
         self.clauses = clauses
         programs = {digest: packed for clause in clauses for digest, packed in clause.sum_programs.items()}
-        self._compile_sums = partial((summing or Summing()).kernels, declared=declared, packed=programs)
+        self._make_kernels = partial(sums.kernels, declared=declared, packed=programs, statics=statics)
         self._declared = declared
         self._lists = {digest: packed for clause in clauses for digest, packed in clause.index_lists.items()}
         self._blocks = blocks = first_blocks(declared)
@@ -272,7 +353,7 @@ class RankContract:
             read.array for clause in clauses for read in clause.reads if read.is_tiny
         )
         self._cuts: dict[tuple[tuple[bool, ...], frozenset[str]], Cut] = {}
-        self.largest = self._cut((True,) * len(clauses), frozenset())
+        self.largest = self._cuts[(True,) * len(clauses), frozenset()] = self._new_cut(clauses, frozenset())
         static: dict[int, list[list[Read]]] = {}
         for clause in sorted(clauses, key=lambda clause: -clause.priority):
             if reads := [read for read in clause.reads if blocks[read.array].static]:
@@ -295,16 +376,22 @@ class RankContract:
 
     def _cut(self, asking: tuple[bool, ...], lent: frozenset[str]) -> Cut:
         if (asking, lent) not in self._cuts:
-            clauses = list(compress(self.clauses, asking))
-            changing = {name for name, block in self._blocks.items() if not block.static}
-            requests = [
-                pushdown.PipelineReads(
-                    clause.pipeline, clause.priority, [r for r in clause.reads if r.array in changing]
-                )
-                for clause in clauses
-            ]
-            chosen = pushdown.choose(requests, self._held, lent)
-            clauses = [replace(clause, reads=chosen[clause.pipeline]) for clause in clauses]
-            divided = tiles.divide(clauses, self._blocks)
-            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists, clauses, self._compile_sums)
+            cut = self._new_cut(list(compress(self.clauses, asking)), lent)
+            # Fewer pipelines may make more sums. Those replace elements, and so can have their room.
+            if cut.aside_bytes > self.largest.summands.most_bytes:
+                cut.keep_aside_in_piece()
+            self._cuts[asking, lent] = cut
         return self._cuts[asking, lent]
+
+    def _new_cut(self, clauses: list[Clause], lent: frozenset[str]) -> Cut:
+        changing = {name for name, block in self._blocks.items() if not block.static}
+        requests = [
+            pushdown.PipelineReads(
+                clause.pipeline, clause.priority, [r for r in clause.reads if r.array in changing]
+            )
+            for clause in clauses
+        ]
+        chosen = pushdown.choose(requests, self._held, lent)
+        clauses = [replace(clause, reads=chosen[clause.pipeline]) for clause in clauses]
+        divided = tiles.divide(clauses, self._blocks)
+        return Cut(divided, self._declared, self._lists, clauses, self._make_kernels)

@@ -4,7 +4,7 @@ It uses nothing but DLPack and the array API, so it needs no vendor's library.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Iterable
 from functools import cache
 from math import isfinite, prod
 from typing import Any, NamedTuple
@@ -52,15 +52,13 @@ class Wanted(NamedTuple):
 class WithDevices(dict[BlockKey, Any]):
     """A step's arrays, if any of them is a `DeviceBlock`."""
 
-    def fetch(self, wanted: Iterable[Wanted], whole: Set[BlockKey]) -> list[NDArray[Any] | bytes | None]:
+    def fetch(self, wanted: Iterable[Wanted]) -> list[NDArray[Any] | bytes | None]:
         """For each box: its elements on the host, or its summary, or None if its block is on the host.
 
-        The `whole` blocks move to the host, and so does any whose boxes add up to no less than itself.
+        A block moves to the host whole if its boxes add up to no less than itself.
         """
         fetched: list[NDArray[Any] | bytes | None] = []
         boxes: dict[BlockKey, dict[int, Any]] = defaultdict(dict)
-        for key in whole:
-            self._move(key)
         for key, selection, spec in wanted:
             summary = None
             if type(block := self.get(key)) is DeviceBlock:

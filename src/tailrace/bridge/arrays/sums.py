@@ -1,36 +1,32 @@
-"""The sums that `put` makes in place of a copy, with the kernels that a worker would use on the elements.
+"""The sums that a rank sends in place of elements. They have the bits that a worker would get from those.
 
-A kernel's code depends on how its arrays lie in memory, which shows only in `put`, where nothing may be
-compiled. So code for the likely layouts is compiled with the contract, and so is a slower one for any layout.
-That serves until the background thread has compiled the right one. All give the same bits.
+`put` only copies a sum's elements. The background thread then makes the sum from that copy, with the
+interpreter of `simd`, so that no compiler enters the simulation's process.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import lru_cache, partial
-from itertools import chain
-from typing import Any, NamedTuple, TypeAlias
+from functools import lru_cache
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec import msgpack
-from numpy.typing import NDArray
 
 from tailrace.bridge.arrays.blocks import Arrays, BlockKey, blocks_of, is_fortrans
 from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.arrays.sums import BROADCAST, Operand, PackedConstant, SumSpec
 from tailrace.protocol.control.jobs import Read
-from tailrace.protocol.wire.tiles import ALIGN_BYTES
 from tailrace.simd import programs
 from tailrace.simd.binding import Bound, OperandLayout, bind
 from tailrace.simd.programs import KernelProgram
 
 MOST_FUSED = 6
-"""The running results of so many sums still fit in the registers of one loop."""
-_IN_PIECE = -1
+"""So many sums share one pass over their elements."""
 
-_Strides: TypeAlias = tuple[tuple[int, ...], ...]
-"""Those of each block that a kernel reads."""
+GetStatics: TypeAlias = Callable[[], Arrays | None]
+"""It returns the rank's own copy of its static arrays."""
 
 
 class PlacedSum(NamedTuple):
@@ -41,12 +37,19 @@ class PlacedSum(NamedTuple):
     offset: int
 
 
+class Elements(NamedTuple):
+    """A box of a block, which lies in memory without gaps."""
+
+    memory: memoryview
+    box: Box
+    is_fortran: bool
+
+
 class _View(NamedTuple):
     """An operand in one part of an expression. Sums that have equal ones read them once."""
 
     source: BlockKey | PackedConstant
     indices: tuple[range, ...]
-    """They count from the block's start."""
     axes: tuple[int, ...]
 
 
@@ -59,130 +62,90 @@ class _Sum(NamedTuple):
 
 
 class _BoundKernel(NamedTuple):
-    """What `_native.gather` needs to run a kernel on blocks with certain strides."""
-
     bound: Bound
-    constants: list[NDArray[Any]]
-    places: bytes
+    operands: list[int | memoryview]
+    """For each: its first element's offset in the `Elements` that hold it, or a constant's memory."""
     is_fortran: bool
 
 
-class Summing:
-    """What a rank's kernels share, from one contract to the next."""
-
-    def __init__(self, statics: Callable[[], Arrays | None] = dict) -> None:
-        self.statics = statics
-        """It returns the rank's own copy of its static arrays."""
-        self.strides: dict[BlockKey, tuple[int, ...]] = {}
-        """By block: those that it had when they last surprised a kernel."""
-        self.uncompiled: list[Callable[[], object]] = []
-        """Each compiles the code that a kernel has lacked in a `put`."""
-
-    def compile_missing(self) -> None:
-        wanted, self.uncompiled = self.uncompiled, []
-        for compile_one in wanted:
-            compile_one()
-
-    def kernels(
-        self, placed: Iterable[PlacedSum], declared: Declaration, packed: Mapping[str, bytes]
-    ) -> list["SumKernel"]:
-        """Compiles as few kernels as can make these sums. `packed` has their programs."""
-        blocks = _BlockFinder(declared)
-        groups: dict[object, list[list[_Sum]]] = defaultdict(lambda: [[]])
-        for own in (_open(one, blocks, packed) for one in placed):
-            pacer, can_share = (
-                own.views[own.spec.pacer(own.part)],
-                own.program.outputs[0].kind in programs.FOLDS,
-            )
-            alike = groups[(pacer, own.part, own.program.axes) if can_share else own.placed]
-            if alike[-1] and not _fit_one_loop([*alike[-1], own]):
-                alike.append([])
-            alike[-1].append(own)
-        return [SumKernel(sums, blocks.found, self) for alike in groups.values() for sums in alike]
+def kernels(
+    placed: Iterable[PlacedSum], declared: Declaration, packed: Mapping[str, bytes], statics: GetStatics
+) -> list["SumKernel"]:
+    """As few kernels as can make these sums. `packed` has their programs."""
+    blocks = _BlockFinder(declared)
+    groups: dict[object, list[list[_Sum]]] = defaultdict(lambda: [[]])
+    for own in (_open(one, blocks, packed) for one in placed):
+        pacer, can_share = own.views[own.spec.pacer(own.part)], own.program.outputs[0].kind in programs.FOLDS
+        alike = groups[(pacer, own.part, own.program.axes) if can_share else own.placed]
+        if alike[-1] and not _fit_one_loop([*alike[-1], own]):
+            alike.append([])
+        alike[-1].append(own)
+    return [SumKernel(sums, blocks.found, statics) for alike in groups.values() for sums in alike]
 
 
 class SumKernel:
-    """One loop, which makes one sum or several."""
+    """One pass, which makes one sum or several."""
 
-    def __init__(self, sums: Sequence[_Sum], blocks: Mapping[BlockKey, Block], shared: Summing) -> None:
-        self._sums, self._shared, self._first = sums, shared, sums[0]
+    def __init__(self, sums: Sequence[_Sum], blocks: Mapping[BlockKey, Block], statics: GetStatics) -> None:
+        self._sums, self._blocks, self._statics = sums, blocks, statics
         self._program, self._views = sums[0].program, sums[0].views
         if len(sums) > 1:
             self._program, self._views = programs.fused((own.program, own.views) for own in sums)
-        sources = (view.source for view in self._views)
-        self._blocks = {key: blocks[key] for key in sources if not isinstance(key, PackedConstant)}
-        self.changing = {key for key, block in self._blocks.items() if not block.static}
-        self._shapes = [block.shape for block in self._blocks.values()]
-        self.offsets = [own.placed.offset for own in sums]
-        self._calls: dict[_Strides, _BoundKernel] = {}
-        self._compiled: set[tuple[OperandLayout, ...]] = set()
-        for is_fortran in False, True:
-            guess = tuple([_dense_strides(block, is_fortran) for block in self._blocks.values()])
-            self._bind(guess, any_strides=True)
-            self._compile(guess)
-        if shared.strides.keys() >= self._blocks.keys():
-            self._compile(tuple([shared.strides[key] for key in self._blocks]))
-
-    def call(self, arrays: Arrays) -> tuple[tuple[int, list[NDArray[Any]], bytes, Bound], bool]:
-        """Returns an entry for `_native.gather`, and whether the sums follow Fortran's order."""
-        statics = self._shared.statics() or {}
-        given = [arrays[key] if key in self.changing else statics[key] for key in self._blocks]
-        if [array.shape for array in given] != self._shapes:
-            raise ValueError("a sum's arrays do not have the shapes of their blocks")
-        strides = tuple([array.strides for array in given])
-        bound, constants, places, is_fortran = self._calls.get(strides) or self._improvise(strides)
-        return (bound.address, given + constants, places, bound), is_fortran
-
-    def _improvise(self, strides: _Strides) -> _BoundKernel:
-        self._shared.strides.update(zip(self._blocks, strides, strict=True))
-        if not (is_compiled := self._layouts(strides) in self._compiled):
-            self._shared.uncompiled.append(partial(self._compile, strides))
-        call = self._bind(strides, any_strides=not is_compiled)
-        return self._calls.setdefault(strides, call)
-
-    def _compile(self, strides: _Strides) -> None:
-        self._calls[strides] = self._bind(strides, any_strides=False)
-        self._compiled.add(self._layouts(strides))
-
-    def _layouts(self, strides: _Strides) -> tuple[OperandLayout, ...]:
-        """Those of the operands that are the simulation's."""
-        by_block = dict(zip(self._blocks, strides, strict=True))
-        return tuple(
-            _layout(view, self._blocks[view.source].dtype, by_block[view.source])
+        self.placed = [own.placed for own in sums]
+        self.changing = {
+            view: (view.source, tuple(map(boxes.span, view.indices)))
             for view in self._views
-            if not isinstance(view.source, PackedConstant)
-        )
+            if not (isinstance(view.source, PackedConstant) or blocks[view.source].static)
+        }
+        """For each operand that `put` has to copy: its block and its box."""
+        self._bound: dict[tuple[bool, ...], _BoundKernel] = {}
+        """By the orders of the operands."""
 
-    def _bind(self, strides: _Strides, *, any_strides: bool) -> _BoundKernel:
-        first, by_block = self._first, dict(zip(self._blocks, strides, strict=True))
-        pacer, lead = first.views[first.spec.pacer(first.part)], first.views[first.spec.lead]
-        is_fortran = pacer.source in by_block and is_fortrans(
-            self._blocks[pacer.source].shape, by_block[pacer.source]
-        )
-        order, of_blocks = first.spec.order(first.part, is_fortran), iter(self._layouts(strides))
-        layouts, constants, rows = [], list[NDArray[Any]](), []
-        for view in self._views:
+    def call(
+        self, copied: Callable[[BlockKey, Box], Elements], piece: memoryview
+    ) -> tuple[tuple[int, tuple[memoryview, ...]], bool]:
+        """Returns an entry for `_native.run_all`, and whether the sums follow Fortran's order."""
+        held = [
+            copied(*self.changing[view]) if view in self.changing else self._unchanging(view.source)
+            for view in self._views
+        ]
+        if (orders := tuple([elements.is_fortran for elements in held])) not in self._bound:
+            self._bound[orders] = self._bind(held)
+        bound, operands, is_fortran = self._bound[orders]
+        arrays = [
+            elements.memory[at:] if isinstance(at, int) else at
+            for elements, at in zip(held, operands, strict=True)
+        ]
+        for _, gap, offset in self.placed:
+            piece[gap:offset] = bytes(offset - gap)  # The buffer may have held anything before.
+            arrays.append(piece[offset:])
+        return (bound.address, tuple(arrays)), is_fortran
+
+    def _unchanging(self, source: BlockKey | PackedConstant) -> Elements:
+        if isinstance(source, PackedConstant):
+            return Elements(memoryview(source.contents), tuple([(0, n, 1) for n in source.shape]), False)
+        array = (self._statics() or {})[source]
+        memory = array.ravel("K").view(np.uint8).data
+        return Elements(memory, self._blocks[source].box, is_fortrans(array.shape, array.strides))
+
+    def _bind(self, held: Sequence[Elements]) -> _BoundKernel:
+        first = self._sums[0]
+        is_fortran = held[self._views.index(first.views[first.spec.pacer(first.part)])].is_fortran
+        order = first.spec.order(first.part, is_fortran)
+        layouts, operands = [], list[int | memoryview]()
+        for view, elements in zip(self._views, held, strict=True):
             if isinstance(view.source, PackedConstant):
-                rows.append((len(by_block) + len(constants), 0, 0, 0))
-                constants.append(_values(view, view.source, order))
-                layouts.append(OperandLayout.of(constants[-1]))
+                layout, memory = _in_order(view, view.source, order)
+                operands.append(memory)
             else:
-                rows.append(([*by_block].index(view.source), _offset(view, by_block[view.source]), 0, 0))
-                layouts.append(next(of_blocks))
-        unknown = [n for n, view in enumerate(self._views) if any_strides and view.source in by_block]
-        bound = bind(self._program, layouts, order, any_strides=tuple(unknown))
-        if [x.nbytes for x in bound.outputs] != [
-            own.spec.size_bytes(own.placed.read.box) for own in self._sums
-        ]:
+                layout, offset = _locate(view, self._blocks[view.source].dtype, elements)
+                operands.append(offset)
+            layouts.append(layout)
+        bound = bind(self._program, layouts, order, interpreted=True)
+        sizes = [own.spec.size_bytes(own.placed.read.box) for own in self._sums]
+        if [output.nbytes for output in bound.outputs] != sizes:
             raise ValueError("a sum's program does not fit its place in the piece")
-        for own, output in zip(self._sums, bound.outputs, strict=True):
-            rows.append((_IN_PIECE, own.placed.offset, own.placed.gap, output.nbytes))
-        walked = layouts[number := self._views.index(lead)]
-        span_bytes = sum(
-            abs(stride) * (n - 1) for n, stride in zip(walked.shape, walked.strides, strict=True)
-        )
-        places = np.array([number, span_bytes, *chain(*rows)], np.int64).tobytes()
-        return _BoundKernel(bound, constants, places, is_fortran)
+        return _BoundKernel(bound, operands, is_fortran)
 
 
 class _BlockFinder:
@@ -191,7 +154,7 @@ class _BlockFinder:
     def __init__(self, declared: Declaration) -> None:
         self.found: dict[BlockKey, Block] = {}
         self._declared = declared
-        self._indexes: dict[str, tuple[boxes.Index, dict[boxes.Box, tuple[BlockKey, Block]]]] = {}
+        self._indexes: dict[str, tuple[boxes.Index, dict[Box, tuple[BlockKey, Block]]]] = {}
 
     def view(self, operand: Operand, part: Sequence[range]) -> _View:
         if operand.array not in self._indexes:
@@ -202,9 +165,7 @@ class _BlockFinder:
         (index, by_box), box = self._indexes[operand.array], operand.box(part)
         key, block = by_box[next(outer for outer in index.near(box) if boxes.intersect(box, outer) == box)]
         self.found[key] = block
-        along = zip(operand.indices(part), block.box, strict=True)
-        local = [range(x.start - start, x.stop - start, x.step) for x, (start, _, _) in along]
-        return _View(key, tuple(local), operand.axes)
+        return _View(key, tuple(operand.indices(part)), operand.axes)
 
 
 def _open(placed: PlacedSum, blocks: _BlockFinder, packed: Mapping[str, bytes]) -> _Sum:
@@ -232,40 +193,24 @@ def _fit_one_loop(sums: Sequence[_Sum]) -> bool:
     )
 
 
-def _dense_strides(block: Block, is_fortran: bool) -> tuple[int, ...]:
-    return OperandLayout.dense(
-        block.dtype, block.shape, range(len(block.shape))[:: -1 if is_fortran else 1]
-    ).strides
-
-
-def _layout(view: _View, dtype: str, strides: Sequence[int]) -> OperandLayout:
-    """That of the view, with the expression's axes, if its block has these strides."""
-    along = [
-        (1, 0) if n == BROADCAST else (len(view.indices[n]), view.indices[n].step * strides[n])
-        for n in view.axes
-    ]
-    return OperandLayout(
-        np.dtype(dtype), tuple([n for n, _ in along]), tuple([stride * (n > 1) for n, stride in along])
-    )
-
-
-def _offset(view: _View, strides: Sequence[int]) -> int:
-    return sum(along.start * stride for along, stride in zip(view.indices, strides, strict=True))
+def _locate(view: _View, dtype: str, held: Elements) -> tuple[OperandLayout, int]:
+    """The view's layout, with the expression's axes, and the offset of its first element."""
+    order = range(len(held.box))[:: -1 if held.is_fortran else 1]
+    strides, steps, offset = OperandLayout.dense(dtype, boxes.shape(held.box), order).strides, [], 0
+    for indices, (origin, _, unit), stride in zip(view.indices, held.box, strides, strict=True):
+        offset += (indices.start - origin) // unit * stride
+        steps.append(indices.step // unit * stride if len(indices) > 1 else 0)
+    shape = tuple([1 if n == BROADCAST else len(view.indices[n]) for n in view.axes])
+    along = tuple([0 if n == BROADCAST else steps[n] for n in view.axes])
+    return OperandLayout(np.dtype(dtype), shape, along), offset
 
 
 @lru_cache(32)
-def _values(view: _View, constant: PackedConstant, order: tuple[int, ...]) -> NDArray[Any]:
+def _in_order(
+    view: _View, constant: PackedConstant, order: tuple[int, ...]
+) -> tuple[OperandLayout, memoryview]:
     """A copy of the view of a constant, which lies in memory in the order of the walk. Blocks share it."""
-    whole = np.frombuffer(constant.contents, constant.dtype).reshape(constant.shape)
-    _, shape, strides = _layout(view, constant.dtype, whole.strides)
-    taken = np.ndarray(shape, whole.dtype, constant.contents, _offset(view, whole.strides), strides)
-    room = np.empty(taken.nbytes + ALIGN_BYTES, np.uint8)  # A vector that spans two cache lines loads slowly.
-    copy = np.ndarray(
-        shape,
-        whole.dtype,
-        room,
-        -room.ctypes.data % ALIGN_BYTES,
-        OperandLayout.dense(whole.dtype, shape, order).strides,
-    )
-    copy[...] = taken
-    return copy
+    whole = Elements(memoryview(constant.contents), tuple([(0, n, 1) for n in constant.shape]), False)
+    (dtype, shape, strides), offset = _locate(view, constant.dtype, whole)
+    taken = np.ndarray(shape, dtype, constant.contents, offset, strides)
+    return OperandLayout.dense(dtype, shape, order), memoryview(taken.transpose(order).tobytes())

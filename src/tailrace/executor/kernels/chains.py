@@ -11,7 +11,6 @@ from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.simd import binding, programs
 from tailrace.simd.programs import KernelProgram as KernelProgram
 from tailrace.simd.programs import Output
-from tailrace.simd.programs import cost as cost
 
 
 def squared_size(z: Any) -> Any:

@@ -132,12 +132,11 @@ def _reasons(traffic: TileTraffic, readers: Sequence[ReadingPipeline]) -> dict[s
         found[read.array, verdict.is_made, verdict.cost > 1].append(verdict)
     for (array, is_made, is_dear), verdicts in found.items():
         sums, cost, replaced = max(verdicts, key=lambda verdict: (verdict.cost, -verdict.replaced))
-        together = f"the {sums} reductions of all jobs" if sums > 1 else "the reduction"
+        together = f"the {sums} reductions" if sums > 1 else "the reduction"
         if is_made:
-            reason = f"the ranks reduce it, since {together} should cost put {cost:.0%} of the copy"
+            reason = f"the ranks reduce it, since {together} should cost {cost:.0%} of sending it"
         elif is_dear:
-            together += " and any summaries"
-            reason = f"the workers reduce it, since {together} would cost put {cost:.0%} of the copy"
+            reason = f"the workers reduce it, since {together} would cost a rank {cost:.0%} of sending it"
         else:
             reason = f"the workers reduce it, since {1 - replaced:.0%} of those elements are needed anyway"
         reasons[array].add(reason)

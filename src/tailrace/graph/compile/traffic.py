@@ -71,10 +71,11 @@ class TileTraffic:
     def verdicts_for(self, readers: Sequence[ReadingPipeline]) -> Iterator[tuple[Read, Verdict]]:
         """The sums that these pipelines ask of one rank of each kind, and what comes of them."""
         for rank in self._kinds.alike:
-            asked = [read for _, _, spec in readers for read in spec.reads.get(rank, ())]
-            if documents.programs_of(asked):
+            if documents.programs_of(read for _, _, spec in readers for read in spec.reads.get(rank, ())):
                 verdicts = pushdown.verdicts_on_sums(self._readers, self.layouts, rank)
-                yield from ((read, verdicts[read]) for read in asked if read in verdicts)
+                for _, priority, spec in readers:
+                    own = verdicts[priority]
+                    yield from ((read, own[read]) for read in spec.reads.get(rank, ()) if read in own)
 
     def _total(self, sample: int, read: Read, amount: int) -> int:
         return int(self._kinds.scaled(sample, read, amount).sum())

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import msgpack
 
 from tailrace.executor.kernels import summaries
-from tailrace.executor.kernels.chains import KernelProgram, cost, readable
+from tailrace.executor.kernels.chains import KernelProgram, readable
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection
 from tailrace.graph.templates.blocks import Blocks
 from tailrace.graph.templates.groups import Tasks
@@ -23,6 +23,7 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.arrays.sums import BROADCAST, Operand, OperandOfSum, PackedConstant, SumSpec
 from tailrace.protocol.wire import sum_costs
+from tailrace.simd import binding, bytecode
 
 MOST_CONSTANT_BYTES = 512 << 10
 """Each rank is sent a pipeline's constants whole, so these are limited."""
@@ -135,7 +136,7 @@ def _spec(
     partial_bytes: Integers,
 ) -> SumSpec:
     """Also puts the sum's program into the graph."""
-    operands, constants, kinds = [], [], []
+    operands, constants, dtypes = [], [], []
     for x in given:
         if isinstance(x, Selection) and fields[x].is_on_ranks:
             layout = fields[x].layout
@@ -143,10 +144,10 @@ def _spec(
             operands.append(
                 Operand(layout.name, x.dtype.itemsize, not layout.static, narrowed, *_geometry(x))
             )
-            kinds.append(x.dtype.kind)
+            dtypes.append(np.dtype(layout.dtype))
             continue
         constants.append(_packed(values := _constant(x)))
-        kinds.append(values.dtype.kind)
+        dtypes.append(values.dtype)
         geometry = _geometry(x) if isinstance(x, Selection) else ((), (), (BROADCAST,) * len(lead.shape))
         operands.append(Operand("", values.itemsize, False, "", *geometry))
     filling = (
@@ -156,13 +157,15 @@ def _spec(
     if sum_costs.LEAST_SHRINKAGE * partial_bytes.sum() > element_bytes * sizes.sum():
         raise _Declined("its partial results are not much smaller than the elements")
     typical = int(sizes.argsort()[len(sizes) // 2])
-    backward = sum(min(x.steps, default=1) < 0 for x in operands if x.array)
-    operations = cost(program, kinds) + sum_costs.BACKWARD_OPERATIONS * backward
+    try:
+        instructions = binding.instructions(program, dtypes)
+    except bytecode.NoInstruction as lacking:
+        raise _Declined(f"a rank has no loop for {lacking}") from None
     work, start = sum_costs.percents(
-        operations, int(sizes[typical]), element_bytes, int(partial_bytes[typical])
+        instructions, int(sizes[typical]), element_bytes, int(partial_bytes[typical])
     )
-    if (percent := start + max(work, round(100 * sum_costs.READ_SHARE))) > 100:
-        raise _Declined(f"it would cost put {percent:,}% of the copy")
+    if start + work > 100:
+        raise _Declined(f"it would cost a rank {start + work:,}% of sending the elements")
     packed = msgpack.encode((program, constants))
     if sum(map(len, {*graph.sum_programs.values(), packed})) > MOST_CONSTANT_BYTES:
         raise _Declined(f"its constants take over {MOST_CONSTANT_BYTES >> 10} KiB, which a static array may")

@@ -73,7 +73,7 @@ class SumSpec(Struct, frozen=True, array_like=True, gc=False, cache_hash=True, t
     """The partial result has this type. Its first axes have these lengths, and the expression's follow."""
     work_percent: int
     start_percent: int
-    """The times for its arithmetic and for starting it, as shares of copying a typical block's elements."""
+    """The times for its arithmetic and for starting it, as shares of sending a typical block's elements."""
 
     def part(self, box: Box) -> tuple[range, ...]:
         """The part of the expression in which the lead has this box."""

@@ -56,8 +56,8 @@ def choose(
     one.
     """
     ordered = sorted(requests, key=_urgency)
-    if verdicts := _judge_sums(ordered, held):
-        ordered = [request._replace(reads=_as_judged(request.reads, verdicts)) for request in ordered]
+    if verdicts := _judge_sums(ordered):
+        ordered = [own._replace(reads=_as_judged(own.reads, verdicts[own.priority])) for own in ordered]
     asked = dict.fromkeys(read for request in ordered for read in request.reads)
     sent = dict(zip(asked, _within_passes(asked, held), strict=True))
     widened = _not_worth_narrowing(sent.values(), held)
@@ -116,10 +116,9 @@ def planned(
 
 def verdicts_on_sums(
     pipelines: Iterable[tuple[int, int, AnalysisSpec]], layouts: Mapping[str, Layout], rank: int
-) -> dict[Read, Verdict]:
-    """Takes the same as `planned`. Returns why the rank makes each sum, or does not."""
-    requests, held = _requests_to(rank, pipelines, layouts)
-    return _judge_sums(sorted(requests, key=_urgency), held)
+) -> dict[int, dict[Read, Verdict]]:
+    """Takes the same as `planned`. Returns by priority why the rank makes each sum, or does not."""
+    return _judge_sums(_requests_to(rank, pipelines, layouts)[0])
 
 
 def _requests_to(
@@ -144,9 +143,16 @@ def _urgency(request: PipelineReads) -> tuple[int, int]:
     return -request.priority, request.pipeline
 
 
-def _judge_sums(ordered: Sequence[PipelineReads], held: Mapping[str, RankHolding]) -> dict[Read, Verdict]:
-    asked = dict.fromkeys(read for request in ordered for read in request.reads)
-    return sum_costs.judge(_within_passes(asked, held)) if documents.programs_of(asked) else {}
+def _judge_sums(requests: Sequence[PipelineReads]) -> dict[int, dict[Read, Verdict]]:
+    """By priority. Each is judged with the higher ones alone, so that no lower job can take its sums away."""
+    if not documents.programs_of(read for request in requests for read in request.reads):
+        return {}
+    return {
+        priority: sum_costs.judge(
+            dict.fromkeys(read for own in requests if own.priority >= priority for read in own.reads)
+        )
+        for priority in {request.priority for request in requests}
+    }
 
 
 def _as_judged(reads: list[Read], verdicts: Mapping[Read, Verdict]) -> list[Read]:

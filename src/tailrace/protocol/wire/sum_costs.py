@@ -1,14 +1,13 @@
-"""Whether a rank makes its sums: only where they cost `put` no more than the copy that they replace.
+"""Whether a rank makes its sums: only where that costs it less than sending the elements that they replace.
 
-Costs are shares of the time that copying the same elements takes. They come from counts alone, so the
-scheduler and every rank find the same on any processor. Counts cannot know an array's order, or how many
-ranks share the memory, so they suit the worst case: a lone rank, whose reduced axes are its slowest.
+`put` copies those elements either way, so its bound depends on nothing here. Costs are shares of the time
+that sending takes. They come from counts alone, so the scheduler and every rank find the same.
 
 The sums that have one lead share a pass over memory, and are made either all or not at all. Fewer pipelines
 never turn a sum into elements, which the plan of memory relies on.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -17,18 +16,12 @@ from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.jobs import Read
 
-OPERATION_BYTES = 0.75
-"""One addition on each element takes as long as copying this many bytes for each."""
-PARTIAL_COPIES = 10
-"""Beginning, folding and storing a partial result takes as long as copying it so many times."""
-BACKWARD_OPERATIONS = 12
-"""A kernel fetches a reversed array's elements one by one, and each takes as long as so many additions."""
-START_BYTES = 512 << 10
-"""With the cold caches of a put, starting a pass takes as long as copying this much."""
-READ_SHARE = 0.5
-"""Reading from memory takes this share of a copy. It overlaps with the arithmetic."""
-SURVEY_SHARE = 0.6
-"""What a summary adds to a pass of sums. Beside a copy it is free, since the two share a loop."""
+INSTRUCTION_BYTES = 0.25
+"""One of the interpreter's instructions takes as long for an element as sending this many bytes."""
+PARTIAL_SENDS = 4
+"""Folding and sending a partial result takes as long as only sending it so many times."""
+START_BYTES = 1 << 20
+"""A step with sums needs Python in `put` and after it. That takes as long as sending this much."""
 LEAST_SHRINKAGE = 8
 """A partial result must be this many times smaller than its elements."""
 
@@ -38,7 +31,7 @@ class Verdict(NamedTuple):
 
     sums: int
     cost: float
-    """As a share of copying their elements."""
+    """As a share of sending their elements."""
     replaced: float
     """The share of those elements that nothing else needs."""
 
@@ -78,13 +71,11 @@ class _Places:
                 yield _Place(place.array, box), boxes.size(shared)
 
 
-def percents(operations: int, elements: int, element_bytes: int, partial_bytes: int) -> tuple[int, int]:
+def percents(instructions: int, elements: int, element_bytes: int, partial_bytes: int) -> tuple[int, int]:
     """As in `SumSpec`. `element_bytes` is for all the changing operands that are not broadcast."""
-    work_bytes, copied_bytes = (
-        OPERATION_BYTES * operations * elements + PARTIAL_COPIES * partial_bytes,
-        elements * element_bytes,
-    )
-    return round(100 * work_bytes / copied_bytes), round(100 * START_BYTES / copied_bytes)
+    work_bytes = INSTRUCTION_BYTES * instructions * elements + PARTIAL_SENDS * partial_bytes
+    sent_bytes = elements * element_bytes
+    return round(100 * work_bytes / sent_bytes), round(100 * START_BYTES / sent_bytes)
 
 
 def elements_for(read: Read) -> list[Read]:
@@ -96,19 +87,15 @@ def elements_for(read: Read) -> list[Read]:
 def judge(reads: Iterable[Read]) -> dict[Read, Verdict]:
     """Takes all the different reads of changing arrays on one rank. Returns a verdict for each sum."""
     by_lead: dict[_Place, dict[Read, SumSpec]] = defaultdict(dict)
-    elements, surveyed = set[_Place](), Counter[_Place]()
+    elements = set[_Place]()
     for read in reads:
         place = _Place(read.array, read.box)
         if isinstance(read.summary, SumSpec):
             by_lead[place][read] = read.summary
-        elif read.is_tiny:
-            surveyed[place] += 1
         elif not read.summary:
             elements.add(place)
-    surveys, passes = _Places(surveyed), []
-    for lead in sorted(by_lead, key=lambda lead: (boxes.size(lead.box), lead)):
-        surveyed_elements = sum(surveyed[place] * count for place, count in surveys.shared_with(lead))
-        passes.append(_pass(lead.box, by_lead[lead], surveyed_elements / boxes.size(lead.box)))
+    leads = sorted(by_lead, key=lambda lead: (boxes.size(lead.box), lead))
+    passes = [_pass(lead.box, by_lead[lead]) for lead in leads]
     # Where passes overlap, the copy counts as replaced by the smallest alone.
     owners = {
         place: n for n, own in reversed([*enumerate(passes)]) for sizes in own.operands for place in sizes
@@ -132,17 +119,18 @@ def judge(reads: Iterable[Read]) -> dict[Read, Verdict]:
     return verdicts
 
 
-def _pass(box: Box, specs: Mapping[Read, SumSpec], surveys: float) -> _Pass:
-    """The lead has this box, and summaries go over its elements so many times."""
-    operands, static_bytes = [], dict[_Place, int]()
-    for spec in specs.values():  # Broadcast operands stay in the cache, and do not count.
-        large = [(x, own) for x, own in spec.arrays(box) if boxes.size(own) == boxes.size(box)]
-        operands.append({_Place(x.array, own): x.item_bytes for x, own in large if x.is_changing})
-        static_bytes |= {_Place(x.array, own): x.item_bytes for x, own in large if not x.is_changing}
-    reading = READ_SHARE * (1 + sum(static_bytes.values()) / min(sum(own.values()) for own in operands))
-    work = sum(spec.work_percent for spec in specs.values()) / 100
-    start = max(spec.start_percent for spec in specs.values()) / 100
-    return _Pass(list(specs), start + max(work, reading) + SURVEY_SHARE * surveys, operands)
+def _pass(box: Box, specs: Mapping[Read, SumSpec]) -> _Pass:
+    """The lead has this box."""
+    operands = [
+        {
+            _Place(x.array, own): x.item_bytes
+            for x, own in spec.arrays(box)
+            if x.is_changing and boxes.size(own) == boxes.size(box)
+        }
+        for spec in specs.values()
+    ]
+    work = sum(spec.work_percent for spec in specs.values())
+    return _Pass(list(specs), (work + max(spec.start_percent for spec in specs.values())) / 100, operands)
 
 
 def _share_left(item_bytes: Mapping[_Place, int], taken: Mapping[_Place, int]) -> float:

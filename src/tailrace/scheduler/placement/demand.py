@@ -12,10 +12,11 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.integers import rows_by_number
+from tailrace.protocol.arrays.sums import SumSpec
 from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, MOST_STEPS, AnalysisSpec, Read, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
-from tailrace.protocol.wire import documents, pushdown, tiles
+from tailrace.protocol.wire import documents, pushdown, sum_costs, tiles
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.rank_kinds import RankKinds
 
@@ -112,6 +113,8 @@ class Demand(Tiling):
         """What each rank's `put` reads, which may be far more than it sends."""
         self.piece: Bytes = by_rank(effort.piece for effort in efforts)
         """What each rank sends on a step that all pipelines ask for, with each element counted once."""
+        self.summed: Bytes = by_rank(effort.summed for effort in efforts)
+        """The elements that each rank may copy beside its piece, to make its sums from."""
         self.summarised = frozenset(pipeline for pipeline, read in self._read.items() if not read.any())
         """The pipelines that ranks send no elements for."""
         self.summaries_suffice = self.pipelines.difference(
@@ -287,6 +290,7 @@ class _Effort(NamedTuple):
     read: dict[int, _Sizes]
     passed: _Sizes
     piece: _Sizes
+    summed: _Sizes
     tiles: Mapping[tuple[int, ...], _Sizes]
     """By their readers, and without their summaries."""
     parts: int
@@ -318,11 +322,13 @@ def _effort(run: Run, claims: Sequence[Claim], rank: int) -> _Effort:
     reads, parts = [read for tile in divided for read in tile.reads], 0
     for read in (*reads, *{read for read in chain(*asked) if layouts[read.array].static}):
         parts += len(layouts[read.array].blocks.boxes_meeting(rank, read.box))
+    sums = [read for read in reads if isinstance(read.summary, SumSpec)]
     return _Effort(
         static={job: exactly(tiles.static_tile(own).reads) for job, own in static.items()},
         read={pipeline: at_most(*own) for pipeline, own in sent.items()},
         passed=at_most(*map(documents.plain, chain(*asked))),
         piece=at_most(*chain(*sent.values())),
+        summed=at_most(*[documents.plain(own) for read in sums for own in sum_costs.elements_for(read)]),
         tiles=by_readers,
         parts=parts,
         listed=sum(boxes.size(read.box) for read in reads if read.lists),

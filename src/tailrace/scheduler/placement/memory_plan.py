@@ -354,7 +354,7 @@ def plan(placement: Placement, demand: Demand) -> Budget:
 
 def budget_of(reservations: Reservations) -> Budget:
     placement, demand = reservations.placement, reservations.demand
-    slots, tightest_rank = demand.fewest_slots(demand.whole)
+    slots, tightest_rank = demand.fewest_slots(demand.whole + demand.summed)
     beyond_ranks = _why_beyond_ranks(demand, slots, tightest_rank)
     shortfall = reservations.shortfall()
     if not shortfall and weights.crowds_out_second_copies(placement, demand):
@@ -402,8 +402,8 @@ def _why_beyond_ranks(demand: Demand, slots: int, rank: int) -> str:
         return f"it lags by {depth} steps, and the limit is {MAX_LAG}. Use a scan."
     if slots < 1:
         return (
-            f"rank {rank} would send {_mb(demand.whole[rank])} a step, and its buffer_bytes is "
-            f"{run.buffer_bytes[rank]}. Raise that, or read less."
+            f"rank {rank} would copy {_mb(demand.whole[rank] + demand.summed[rank])} a step, and its "
+            f"buffer_bytes is {run.buffer_bytes[rank]}. Raise that, or read less."
         )
     passed_bytes = max(demand.whole.max(), demand.passed.max())
     picking_s = demand.most_parts / PARTS_PER_S + demand.most_listed / LISTED_PER_S

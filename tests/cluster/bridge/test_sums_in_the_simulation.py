@@ -1,0 +1,49 @@
+"""A job with sums changes nothing about the simulation's process."""
+
+import subprocess
+import sys
+from itertools import islice
+
+import numpy as np
+import pytest
+
+from tests.system import PATIENCE_S
+
+RANK = """
+import sys
+from pathlib import Path
+import numpy as np
+import tailrace
+
+def code():
+    lines = map(str.split, Path("/proc/self/maps").read_text().splitlines())
+    return {(fields[0], *fields[5:]) for fields in lines if "x" in fields[1]}
+
+field = np.ones((66, 130, 66))[1:-1, 1:-1, 1:-1]
+block = tailrace.Block(field.shape, (0, 0, 0), field.shape, "float64")
+with tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": block}) as bridge:
+    input()
+    before = code()
+    print(flush=True)
+    for step in range(6):
+        field[...] = step
+        assert bridge.wait_for_analysis(float(sys.argv[2]))
+        assert bridge.put({"x": field}, wait=False).nbytes < field.nbytes / 100
+        field[...] = np.nan
+assert code() == before, code() - before
+"""
+
+
+def test_a_rank_sums_without_mapping_any_code(cluster, client):
+    command = [sys.executable, "-c", RANK, cluster.address, str(PATIENCE_S)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as rank:
+        try:
+            x = client.array("x", timeout=PATIENCE_S)
+            rank.stdin.write(b"\n")
+            rank.stdout.readline()
+            job = client.submit({"mean": (x * np.arange(64)).mean(axis=(2, 3))})
+            assert rank.wait(2 * PATIENCE_S) == 0
+        finally:
+            rank.kill()
+    for step, result in enumerate(islice(job.results("mean", start=0, timeout=PATIENCE_S), 6)):
+        assert result.value == pytest.approx(np.full(64, 31.5 * step))
