@@ -106,7 +106,10 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
             )
             if was_restored or _has_gone_on_elsewhere(campaign, states, before):
                 earlier.remove(job)
-                is_idle = campaign.is_active and _state(client, campaign.name) == "waiting"
+                state = _state(client, campaign.name)
+                # The cluster refuses such a job for the run that it is starting in.
+                is_doomed = was_restored and state == "starting" and not campaign.is_between_legs
+                is_idle = campaign.is_active and (state == "waiting" or is_doomed)
                 if is_idle and job.name == wanted.name and (was_restored or _is_noted(campaign)):
                     wanted = wanted._replace(replace=True)
         active = next((job for job in earlier if job.present_listing().is_active), None)

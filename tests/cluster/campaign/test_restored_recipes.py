@@ -10,6 +10,7 @@ import pytest
 import tailrace
 from tests.cluster.commands import Command, run
 from tests.cluster.test_replacement import Allocation, has_recipes
+from tests.promises.harness.processes import paused
 from tests.system import PATIENCE_S, eventually
 
 STEPS = 16
@@ -169,6 +170,41 @@ def test_a_job_whose_directory_was_restored_leaves_the_next_run_to_its_command(p
                 put(bridge, range(4, 6), 3)
             assert recorder.wait() == 0
     assert tailrace.open_results(kept)["sum"].value.sel(step=5).values[:6].tolist() == [1, 1, 1, 1, 3, 3]
+
+
+@pytest.mark.slow
+def test_a_save_during_the_compile_does_not_make_the_directory_an_older_copy(path):
+    """The recipe runs once its worker has read the directory."""
+    kept, gate = path.with_name("kept"), path.with_name("gate")
+    waiting = (
+        f"    while os.path.exists({str(gate)!r}):\n"
+        f"        open({str(gate)!r} + '.reached', 'w'), time.sleep(0.05)\n"
+    )
+    path.with_name("edge.py").write_text(
+        "import os, time\n" + RECIPE.replace("    return", waiting + "    return")
+    )
+    batch_job(path, "kept", range(2), 1)
+    gate.touch()
+    with (
+        allocation(path) as client,
+        Command("submit", path, path.with_name("edge.py"), "--keep", kept) as recorder,
+    ):
+        recorder.line("Recording job")
+        with ExitStack() as stack:
+            with paused([recorder.process.pid]):
+                stack.enter_context(bridge_at(path, 2))
+                eventually(gate.with_suffix(".reached").exists)
+
+            def is_run_saved():
+                (record,) = client.jobs() and client.directory.placement.records
+                return record.latest.saved_run == client.directory.placement.run
+
+            eventually(is_run_saved)
+            gate.unlink()
+            (job,) = eventually(
+                lambda: [n for n in client.status().jobs if n.state in ("refused", "running")]
+            )
+            assert (job.state, job.reason) == ("running", "")
 
 
 def test_a_stop_is_answered_only_once_it_is_on_disk(path, tmp_path, monkeypatch):
