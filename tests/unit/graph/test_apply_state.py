@@ -2,7 +2,8 @@
 
 from collections import Counter, defaultdict, deque
 from copy import deepcopy
-from dataclasses import dataclass, field
+from dataclasses import MISSING, dataclass, field
+from enum import Enum
 
 import numpy as np
 import pytest
@@ -152,6 +153,60 @@ def test_what_cannot_be_carried_fails_the_step(f, reason):
 def test_what_cannot_work_is_refused_on_its_line(options, message):
     with pytest.raises((TypeError, ValueError), match=message):
         SIM["u"].apply(add_in_place, shape=(), dtype=float, **options)
+
+
+class Named:
+    def __init__(self, name):
+        self.name = name
+
+
+class Phase(Enum):
+    RISING = 1
+
+
+UNSET, ION = object(), Named("ion")
+MASSES = {ION: 1836}
+
+
+def idle():
+    pass
+
+
+@pytest.mark.parametrize(
+    ("f", "state"),
+    [
+        (lambda state, step: (state, state["first"] is UNSET), {"first": UNSET}),
+        (lambda state, step: (state, [UNSET].count(state)), UNSET),
+        (lambda state, step: (state, ION is state[0]), [ION]),  # noqa: SIM300
+        (lambda state, step: (state, state.name == ION), Named(ION)),
+        (lambda state, step: (state, state[ION, 0]), Counter({(ION, 0): 1})),
+        (lambda state, step: (state, MASSES.get(state, 0)), ION),
+        (lambda state, step: (state, state is idle), idle),
+        (lambda state, step: (state, state is MISSING), MISSING),
+    ],
+)
+def test_a_state_that_shares_a_marker_with_its_function_is_refused(f, state):
+    with pytest.raises(ValueError, match="equals only itself"):
+        SIM["u"].apply(f, shape=(), dtype=float, state=state)
+
+
+def test_a_step_that_puts_a_marker_into_the_state_fails():
+    found = SIM["u"].apply(lambda state, step: (UNSET, state is UNSET), shape=(), dtype=bool, state=0)
+    assert all("equals only itself" in result.reason for result in SIM.run(found))
+
+
+@pytest.mark.parametrize(
+    ("f", "state"),
+    [
+        (lambda state, step: (state, state is Phase.RISING), Phase.RISING),
+        (lambda state, step: (state, state is UNSET), Named("own")),
+        (lambda state, step: ({"ion": ION}, "ion" in state and state["ion"].name == "ion"), {}),
+        (lambda state, step: (state, len(ION.name + state.track[0].name) + Blob(1).peak), Blob(0, [ION])),
+    ],
+)
+def test_what_keeps_its_identity_or_is_only_read_may_be_shared(f, state):
+    found = SIM.values(SIM["u"].apply(f, shape=(), dtype=float, state=state))
+    assert found == loop(f, state, DATA[:6])
 
 
 @pytest.mark.parametrize("zeros", [lambda first: 0 * first, np.zeros_like])

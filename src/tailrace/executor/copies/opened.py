@@ -198,12 +198,14 @@ def _is_pythons(name: str, value: Any) -> bool:
     return name.startswith("__") and name.endswith("__") and not isinstance(value, FunctionType)
 
 
-def arrays_in(value: Any) -> list[Any]:
-    """The arrays of numbers that its pickle would hold, each once."""
+def parts_of(value: Any) -> tuple[list[Any], list[Any]]:
+    """The arrays of numbers that its pickle would hold, each once, and all of the objects in it."""
     kept: list[Any] = []
+    splitter = _Splitter(io.BytesIO(), kept)
     with suppress(Exception):  # Whoever packs the value will say what has no pickle.
-        _Splitter(io.BytesIO(), kept).dump(value)
-    return [*{id(item): item for item in kept if _is_numbers(item)}.values()]
+        splitter.dump(value)
+    arrays = {id(item): item for item in kept if _is_numbers(item)}
+    return [*arrays.values()], [*kept, *(item for _, item in splitter.memo.copy().values())]
 
 
 def _is_numbers(value: Any) -> bool:

@@ -20,6 +20,7 @@ from tailrace.executor.copies.installed.installed_code import Reachable
 from tailrace.executor.copies.installed.lazy_arrays import LazyArrays
 from tailrace.executor.copies.installed.named_files import NamedFiles
 from tailrace.executor.copies.installed.settings import settings_behind
+from tailrace.executor.copies.markers import Markers
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.ownership import is_own
@@ -61,7 +62,7 @@ class Copy:
         written = _Writer(values, what, views.SharedMemory(), builds_analyses, files)
         if len(written.arrays) > 1 and (shared := views.SharedMemory(written.arrays)).stretches:
             written = _Writer(values, what, shared, builds_analyses, files)
-        self.data, self.classes = written.file.getvalue(), written.classes
+        self.data, self.classes, self.markers = written.file.getvalue(), written.classes, written.markers
         self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
         self._uncopied = written.uncopied
@@ -87,7 +88,7 @@ class Copy:
 
     def without_originals(self) -> dict[str, Any]:
         """Its attributes, less the analyst's own objects that it was taken from."""
-        return vars(self) | {"classes": [], "_functions": [], "_undefined": set()}
+        return vars(self) | {"classes": [], "markers": Markers(), "_functions": [], "_undefined": set()}
 
     def open(self) -> Opened:
         return Opened(self.data, self.tables)
@@ -143,6 +144,9 @@ class _Writer(bytecode.Pickler):
         self.by_name: list[Any] = []
         self.uncopied: set[str] = set()
         self.generators: list[Any] = []
+        self.markers = Markers()
+        self._objects: list[Any] = []
+        """Those that are copied by their own pickle."""
         self._postponed: list[Variable] = []
         self._jitted: set[int] = set()
         self._integers: dict[int, Referrer] = {}
@@ -206,12 +210,19 @@ class _Writer(bytecode.Pickler):
         if kind is _Postponed:
             variables, self._postponed = self._postponed, []
             return len, ([*variables, _Postponed()] if variables else [],)
+        if kind is Markers:
+            reached = (item for _, item in self.memo.copy().values())
+            self.markers = Markers.of(self._objects, self.functions, reached)
+            return Markers, (*self.markers,)
         if kind is Noise:  # A recipe's copy chooses no seed, which would then enter its definitions.
             return NotImplemented if self._keeps_axes else item.reduce_for_a_call()
         if issubclass(kind, generators.KINDS) and not singletons.name_of(item):
             self.generators.append(item)
         if not issubclass(kind, np.ndarray):
-            return self._lazy.reduce(item) or super()._reduce_object(item)
+            reduced = self._lazy.reduce(item) or super()._reduce_object(item)
+            if reduced is NotImplemented:
+                self._objects.append(item)
+            return reduced
         is_ours = kind.__module__.startswith("tailrace.")
         if is_ours and self._keeps_axes and getattr(item, "dims", None):
             return NotImplemented

@@ -5,12 +5,14 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.copies.opened import arrays_in
+from tailrace.executor.copies.markers import Markers
+from tailrace.executor.copies.opened import parts_of
 from tailrace.executor.copies.views import SharedMemory
 from tailrace.executor.kernels import guards
 
 
 def advance(
+    markers: Markers,
     function: Callable[..., Any],
     skeleton: Any,
     shape: tuple[int, ...],
@@ -30,13 +32,15 @@ def advance(
         return output
 
     output = guards.call_on_steps(output_of, skeleton, shape, dtype, joined, *steps)
-    refuse_views(state)
+    refuse_sharing(state, markers)
     return state, output
 
 
-def refuse_views(state: Any) -> None:
-    """Each array of a state is packed by itself, after which a write to one would miss the other."""
-    for memory in SharedMemory(arrays_in(state)).stretches:
+def refuse_sharing(state: Any, markers: Markers) -> None:
+    """A state is packed apart from its function, and each of its arrays apart from the others."""
+    arrays, objects = parts_of(state)
+    markers.refuse(objects)
+    for memory in SharedMemory(arrays).stretches:
         if any(array.flags.writeable for array in memory.arrays):
             raise ValueError(
                 f"arrays in the state share their memory, such as one of the shape {memory.arrays[0].shape}, "
